@@ -1,0 +1,19 @@
+package dev.holdfast.api;
+
+/**
+ * Durable calls to an outside HTTP service.
+ *
+ * <p>A call is saved with its turn and sent only after that, so the service never hears of a turn
+ * that is later lost. It is sent until it is answered: again after a failure, with back-off, and
+ * again by any later owner. Every attempt has the same {@code Idempotency-Key} header, which no
+ * other call has, and the service must use it to act only once. Calls are not ordered.
+ *
+ * <p>The answer is handled exactly once, in a later turn. An answer that cannot be read, or whose
+ * handler throws, counts as a failed attempt.
+ *
+ * @param <Q> what is sent, as JSON; it must read back from that JSON too
+ */
+public interface Calls<Q> {
+  /** Sends {@code POST} to {@code path}, which starts with a slash, under the destination's URL. */
+  void post(String path, Q request);
+}

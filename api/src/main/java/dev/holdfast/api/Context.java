@@ -1,0 +1,85 @@
+package dev.holdfast.api;
+
+import java.time.Instant;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * An object's view of itself, handed to its constructor.
+ *
+ * <p>State and handlers are declared in the constructor, each under a name that must never change: a
+ * timer set by one version of the code may fire in the next. The context and all that it returns may
+ * be used only by that constructor and by the object's own turns, on their thread.
+ *
+ * <h2>Stored values</h2>
+ *
+ * <p>State and messages may be a {@code boolean}, {@code int}, {@code long}, {@code double} (or
+ * their boxes), {@code String}, {@code Instant}, {@code Duration}, {@code UUID}, an enum, {@code
+ * byte[]}, {@code int[]}, {@code long[]}, or a record of those. A record's components may also be
+ * null, or a {@code List}, {@code Map} or {@code Optional} of stored values.
+ *
+ * <p>Components are stored by position. A later version may rename them, and may add more <em>at the
+ * end</em>: an older value gives those as null, zero, false or empty, and older code skips them.
+ * Enum constants are stored by name. Treat every value as immutable, arrays included.
+ */
+public interface Context {
+  /** Returns the object's id. */
+  String id();
+
+  /**
+   * Returns the owner's wall-clock time at the start of this turn. It can step back when the clock
+   * is set or the owner changes, so order things by a {@link Counter}.
+   */
+  Instant now();
+
+  /** Declares a single value. */
+  <V> Cell<V> cell(String name, Class<V> type);
+
+  /** Declares a number that starts at 0. */
+  Counter counter(String name);
+
+  /**
+   * Declares a map, which may be larger than memory.
+   *
+   * @param keyType {@code Integer} or {@code Long}, in numeric order, or {@code String}, in the
+   *     order of its code points
+   */
+  <K, V> OrderedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType);
+
+  /**
+   * Declares a family of timers.
+   *
+   * @param handler is given the name of the timer that fired
+   */
+  Timers timers(String name, Consumer<String> handler);
+
+  /**
+   * Declares a kind of call to an outside service.
+   *
+   * @param destination the name of a declared {@link Destination}
+   * @param handler is given what was sent and what came back
+   */
+  <Q, A> Calls<Q> calls(
+      String name,
+      String destination,
+      Class<Q> requestType,
+      Class<A> answerType,
+      BiConsumer<Q, A> handler);
+
+  /** Declares how this object handles a message that is addressed to its type. */
+  <M> void on(Message<M> message, Consumer<M> handler);
+
+  /** Declares how this object answers a question that is addressed to its type. */
+  <Q, A> void on(Question<Q, A> question, Function<Q, A> handler);
+
+  /** Declares that this object sends a message. */
+  <M> Sender<M> sender(Message<M> message);
+
+  /**
+   * Declares that this object asks a question.
+   *
+   * @param handler is given what was asked and the answer, exactly once, in a later turn
+   */
+  <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler);
+}

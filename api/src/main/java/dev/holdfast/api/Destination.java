@@ -1,0 +1,76 @@
+package dev.holdfast.api;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * An outside HTTP service that objects {@linkplain Calls call}, and the limits that each node keeps
+ * to in calling it. Start from {@link #at}.
+ *
+ * @param name what objects know it by
+ * @param url the base of every call: {@code http}, {@code https}, or {@code h2c} for HTTP/2 without
+ *     TLS
+ * @param timeout how long an attempt may take
+ * @param concurrency how many attempts a node may have under way
+ * @param ratePerSecond how many attempts a node may start in a second
+ * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare
+ *     calls to this service refuse all requests but {@code GET} with 429. No call is ever dropped.
+ * @param answers which statuses are answers; after any other, the call is tried again
+ */
+public record Destination(
+    String name,
+    URI url,
+    Duration timeout,
+    int concurrency,
+    int ratePerSecond,
+    int backlog,
+    IntPredicate answers) {
+
+  public Destination {
+    if (!List.of("http", "https", "h2c").contains(String.valueOf(url.getScheme()))
+        || url.getHost() == null) {
+      throw new IllegalArgumentException(
+          "the URL of " + name + " must be http://, https:// or h2c:// and a host, not " + url);
+    }
+    if (!timeout.isPositive() || concurrency < 1 || ratePerSecond < 1 || backlog < 1) {
+      throw new IllegalArgumentException("the limits of " + name + " must be positive");
+    }
+  }
+
+  /**
+   * Returns a destination with a time-out of 10 seconds, 1,024 attempts at once, no limit on the
+   * rate and a backlog of a million calls, for which any 2xx status is an answer.
+   */
+  public static Destination at(String name, URI url) {
+    IntPredicate success = status -> status / 100 == 2;
+    return new Destination(
+        name, url, Duration.ofSeconds(10), 1024, Integer.MAX_VALUE, 1_000_000, success);
+  }
+
+  /** Returns this destination with another {@link #timeout}. */
+  public Destination withTimeout(Duration timeout) {
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+  }
+
+  /** Returns this destination with another {@link #concurrency}. */
+  public Destination withConcurrency(int concurrency) {
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+  }
+
+  /** Returns this destination with another {@link #ratePerSecond}. */
+  public Destination withRatePerSecond(int ratePerSecond) {
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+  }
+
+  /** Returns this destination with another {@link #backlog}. */
+  public Destination withBacklog(int backlog) {
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+  }
+
+  /** Returns this destination with other {@link #answers}. */
+  public Destination withAnswers(IntPredicate answers) {
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+  }
+}

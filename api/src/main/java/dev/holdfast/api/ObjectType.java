@@ -1,0 +1,44 @@
+package dev.holdfast.api;
+
+import java.util.function.BiFunction;
+
+/**
+ * Declares the HTTP routes of a type of object. Routes are the only way in from outside: no client
+ * can reach the handler of a timer, a message or a call.
+ *
+ * <p>A path is made of literal segments and {@code {parameters}}. Its first parameter is the id of
+ * the object, as in {@code /shows/{show}/holds/{hold}}. Any node takes any request and carries it to
+ * the object's owner, through a change of owner if need be.
+ *
+ * <p>A request that changes its object takes effect at most once. If it has an {@code
+ * Idempotency-Key} header, a repeat of it gets the first reply and runs nothing, on any node, after
+ * any failure, for at least an hour.
+ *
+ * @param <T> the object's class
+ */
+public interface ObjectType<T> {
+  /** Declares a route that only reads. Its handler fails if it changes or sends anything. */
+  ObjectType<T> get(String path, BiFunction<T, Request, Reply> handler);
+
+  /** Declares a {@code POST} route. */
+  ObjectType<T> post(String path, BiFunction<T, Request, Reply> handler);
+
+  /** Declares a {@code PUT} route. */
+  ObjectType<T> put(String path, BiFunction<T, Request, Reply> handler);
+
+  /** Declares a {@code PATCH} route. */
+  ObjectType<T> patch(String path, BiFunction<T, Request, Reply> handler);
+
+  /** Declares a {@code DELETE} route. */
+  ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler);
+
+  /** Declares a {@code POST} route whose handler needs only the {@linkplain Request#body body}. */
+  default <B> ObjectType<T> post(String path, Class<B> body, BiFunction<T, B, Reply> handler) {
+    return post(path, (object, request) -> handler.apply(object, request.body(body)));
+  }
+
+  /** Declares a {@code PUT} route whose handler needs only the {@linkplain Request#body body}. */
+  default <B> ObjectType<T> put(String path, Class<B> body, BiFunction<T, B, Reply> handler) {
+    return put(path, (object, request) -> handler.apply(object, request.body(body)));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.holdfast.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A map of {@linkplain Context stored values}, in the order of its keys. Only the entries that a
+ * turn touches are read or logged, so it may be larger than memory. A turn sees its own changes, and
+ * those of every turn before it.
+ *
+ * <p>A read may wait for the disk. That delays this object, and no other.
+ *
+ * @param <K> the keys' type
+ * @param <V> the values' type
+ */
+public interface OrderedMap<K, V> {
+  /** Returns the value of {@code key}, if it has one. */
+  Optional<V> get(K key);
+
+  /** Sets the value of {@code key}, without reading the old one. */
+  void put(K key, V value);
+
+  /** Removes {@code key}, if it is there. */
+  void remove(K key);
+
+  /** Returns the first {@code limit} entries, or all if there are fewer. */
+  List<Map.Entry<K, V>> first(int limit);
+
+  /** Returns the first {@code limit} entries with keys above {@code key}, or all if fewer. */
+  List<Map.Entry<K, V>> after(K key, int limit);
+
+  /**
+   * Returns every entry, reading a page at a time. The iteration must end within the turn, and need
+   * not show changes that are made during it.
+   */
+  Iterable<Map.Entry<K, V>> entries();
+}

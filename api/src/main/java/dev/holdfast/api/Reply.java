@@ -1,0 +1,76 @@
+package dev.holdfast.api;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a request. It reaches the client only once all that it could reveal is saved.
+ *
+ * <p>A refusal such as "that seat is taken" is a {@link Problem}: an ordinary answer, as cheap as
+ * any other, which keeps whatever the turn changed.
+ */
+public sealed interface Reply {
+  /** Returns the HTTP status. */
+  int status();
+
+  /** Returns 200 with {@code body} as JSON. */
+  static Reply ok(Object body) {
+    return new Success(200, body);
+  }
+
+  /** Returns 201 with {@code body} as JSON. */
+  static Reply created(Object body) {
+    return new Success(201, body);
+  }
+
+  /** Returns 204. */
+  static Reply noContent() {
+    return new Success(204, null);
+  }
+
+  /** Returns 400 {@code bad_request}. */
+  static Problem badRequest(String detail) {
+    return problem(400, "bad_request", detail);
+  }
+
+  /** Returns 404 {@code not_found}. */
+  static Problem notFound(String detail) {
+    return problem(404, "not_found", detail);
+  }
+
+  /** Returns a refusal with a {@code code} for programs and a {@code detail} for people. */
+  static Problem problem(int status, String code, String detail) {
+    return new Problem(status, code, detail, Map.of());
+  }
+
+  /** A 2xx status, with a body to send as {@code application/json} unless it is null. */
+  record Success(int status, @Nullable Object body) implements Reply {
+    public Success {
+      if (status < 200 || status > 299) {
+        throw new IllegalArgumentException("a success has a 2xx status, not " + status);
+      }
+    }
+  }
+
+  /**
+   * A 4xx status, sent as {@code application/problem+json} (RFC 9457). Status 429 is the runtime's
+   * own, since it promises the client that no handler ran.
+   */
+  record Problem(int status, String code, String detail, Map<String, Object> fields)
+      implements Reply {
+    public Problem {
+      if (status < 400 || status > 499 || status == 429) {
+        throw new IllegalArgumentException("a problem has a 4xx status but 429, not " + status);
+      }
+    }
+
+    /** Returns this problem with one more field in its JSON. */
+    public Problem with(String name, Object value) {
+      var more = new LinkedHashMap<>(fields);
+      more.put(name, value);
+      return new Problem(status, code, detail, Collections.unmodifiableMap(more));
+    }
+  }
+}

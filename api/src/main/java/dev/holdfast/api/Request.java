@@ -1,0 +1,33 @@
+package dev.holdfast.api;
+
+import java.util.Optional;
+
+/**
+ * The HTTP request that a turn is handling.
+ *
+ * <p>Where a method finds the request malformed, it ends the turn by throwing, and the client gets
+ * 400 {@code bad_request} with the reason. The turn's changes are dropped, but the instance is kept
+ * if there were none: read the request before touching the object's own fields.
+ */
+public interface Request {
+  /** Returns a parameter of the route's path, percent-decoded. */
+  String path(String name);
+
+  /** Returns a parameter of the query string, percent-decoded. */
+  Optional<String> query(String name);
+
+  /**
+   * Returns a whole number from the query string, or {@code fallback} if it is left out. Anything
+   * that is not a number from {@code min} to {@code max} is a bad request.
+   */
+  long query(String name, long fallback, long min, long max);
+
+  /**
+   * Reads the JSON body, usually into a record.
+   *
+   * <p>Unknown fields are ignored. A missing field is null, or a bad request if it is a primitive.
+   * Values are not coerced: {@code "7"} and {@code 7.5} are not integers. To validate further, throw
+   * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
+   */
+  <B> B body(Class<B> type);
+}

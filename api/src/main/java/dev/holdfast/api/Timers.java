@@ -1,0 +1,21 @@
+package dev.holdfast.api;
+
+import java.time.Duration;
+
+/**
+ * A family of named, durable timers that share a handler. An object may have millions.
+ *
+ * <p>A timer fires exactly once, as a turn, and never early by its owner's clock. It fires whether
+ * or not the object is in memory, and after any change of owner. If the handler throws, the timer
+ * stays set and is tried again, with back-off.
+ */
+public interface Timers {
+  /**
+   * Sets the timer called {@code name} to fire {@code delay} after {@link Context#now}, in place of
+   * any timer of that name.
+   */
+  void set(String name, Duration delay);
+
+  /** Makes sure that the timer called {@code name} does not fire, even if it is already due. */
+  void cancel(String name);
+}
