@@ -1,0 +1,49 @@
+package dev.holdfast.replication;
+
+/**
+ * The protocol's timings and bounds. Safety depends on none of them.
+ *
+ * @param heartbeatNanos how often nodes that share a shard hear from each other
+ * @param silenceNanos how long an owner may go unheard before its followers ask about it
+ * @param retryNanos how long a message may go unanswered before it is sent again
+ * @param deferenceNanos how long a follower leaves a claim to an equally good, preferred one
+ * @param foldNanos how often durable entries are folded into the store
+ * @param repairGraceNanos how long a replica may be away before it is replaced
+ * @param batchBytes the size of an append, or of a part of a snapshot
+ * @param windowBytes what may be on its way to one follower of one shard
+ * @param unfoldedBytesMax what one shard may hold that the store does not have yet
+ * @param retainedBytesMax what a node keeps of folded entries, for replicas that lag
+ * @param checkpointBytes how much write-ahead log is written between checkpoints
+ */
+public record Settings(
+    long heartbeatNanos,
+    long silenceNanos,
+    long retryNanos,
+    long deferenceNanos,
+    long foldNanos,
+    long repairGraceNanos,
+    int batchBytes,
+    long windowBytes,
+    long unfoldedBytesMax,
+    long retainedBytesMax,
+    long checkpointBytes) {
+
+  private static final long MILLIS = 1_000_000;
+
+  /** How often {@code Replicator.tick} should be called. */
+  public static final long TICK_NANOS = 10 * MILLIS;
+
+  public static final Settings DEFAULTS =
+      new Settings(
+          100 * MILLIS,
+          600 * MILLIS,
+          200 * MILLIS,
+          400 * MILLIS,
+          20 * MILLIS,
+          30_000 * MILLIS,
+          256 << 10,
+          4 << 20,
+          64 << 20,
+          128 << 20,
+          64 << 20);
+}

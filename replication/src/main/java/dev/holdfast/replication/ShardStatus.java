@@ -1,0 +1,26 @@
+package dev.holdfast.replication;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+
+/**
+ * One replica's view of its shard, for operators.
+ *
+ * @param serving this node owns the shard, and its barrier is durable
+ * @param inSync if serving, the voters that are up, trusted and close behind; otherwise empty
+ */
+public record ShardStatus(
+    ShardRecord record,
+    Trust trust,
+    LogPoint end,
+    long durable,
+    boolean serving,
+    List<NodeId> inSync) {
+
+  public boolean isAtFullStrength() {
+    return serving && !record.isChanging() && inSync.size() == record.voters().size();
+  }
+}

@@ -1,0 +1,16 @@
+package dev.holdfast.replication;
+
+/** Whatever serves a shard during a {@link Tenure}. */
+public interface Tenant {
+  /** The durable position, the folded position or the confirmed round has moved. */
+  void advanced();
+
+  /** G4: the tenure is over for good. What was not yet durable may or may not survive. */
+  void fenced();
+
+  /** Makes the tenant for each tenure. */
+  interface Factory {
+    /** Called once the barrier is durable (T4), and the store holds every entry before it. */
+    Tenant open(Tenure tenure);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.holdfast.replication;
+
+/**
+ * One node's ownership of one shard for one epoch: all that the runtime needs to write and to gate.
+ * Use it only on the loop, and not at all once its {@link Tenant} has been fenced.
+ */
+public interface Tenure {
+  /** No entry is larger. */
+  int ENTRY_BYTES_MAX = 4 << 20;
+
+  int shard();
+
+  long epoch();
+
+  /**
+   * Adds an entry to the shard's log, to be shipped at the next flush. It never refuses: ask {@link
+   * #hasRoom} before running the turn.
+   *
+   * @param changes encoded {@code Changes}
+   * @return the entry's position
+   */
+  long append(byte[] changes);
+
+  /** False while so much awaits a majority or the store that new turns should be refused. */
+  boolean hasRoom();
+
+  /** G2: every entry up to this position is synced on a majority, in this epoch. */
+  long durable();
+
+  /** Every entry up to this position is durable, and visible in the store. */
+  long folded();
+
+  /** G3: asks for a round that has not been sent yet, and returns its number. */
+  long nextRound();
+
+  /** G3: a majority has confirmed the epoch in this round, which vouches for all before it. */
+  long confirmedRound();
+}

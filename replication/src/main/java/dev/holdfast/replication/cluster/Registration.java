@@ -1,0 +1,13 @@
+package dev.holdfast.replication.cluster;
+
+import java.util.List;
+
+/**
+ * What a starting node learns from the coordinator, before it answers any peer.
+ *
+ * @param previousRun the run that registered before this one, or 0 if this is the name's first
+ * @param records read fresh after registering (D1): of every shard that has this node among its
+ *     members, and of every shard that its store holds
+ */
+public record Registration(
+    Peer self, long previousRun, int shardCount, Roster roster, List<ShardRecord> records) {}

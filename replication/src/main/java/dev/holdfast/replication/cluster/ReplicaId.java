@@ -1,0 +1,20 @@
+package dev.holdfast.replication.cluster;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+
+/**
+ * A node and one of its disks.
+ *
+ * @param disk a random number, drawn when the data folder is made
+ */
+public record ReplicaId(NodeId node, long disk) {
+  public static ReplicaId read(Decoder in) {
+    return new ReplicaId(NodeId.read(in), in.number());
+  }
+
+  public void write(Encoder out) {
+    node.write(out);
+    out.number(disk);
+  }
+}

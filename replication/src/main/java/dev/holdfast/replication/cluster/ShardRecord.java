@@ -1,0 +1,128 @@
+package dev.holdfast.replication.cluster;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the coordinator knows of a shard. It changes only by compare-and-set, so any copy,
+ * wherever it came from, is true of some moment, and the one with the higher version is newer.
+ *
+ * @param version 0 at first, and one higher with each change
+ * @param epoch 0 until the first claim
+ * @param owner the run that claimed {@code epoch}, if any did
+ * @param voters the replicas whose majority makes a write durable
+ * @param planned the voters to be, while newcomers are seeded as learners (C1); otherwise empty
+ * @param next the voters to be, while a majority of both sets is needed (C2); otherwise empty
+ * @param lossAccepted an operator has agreed to go on from whatever the voters still hold (D4)
+ */
+public record ShardRecord(
+    int shard,
+    long version,
+    long epoch,
+    @Nullable Peer owner,
+    List<ReplicaId> voters,
+    List<ReplicaId> planned,
+    List<ReplicaId> next,
+    boolean lossAccepted) {
+
+  /** A new shard's record. The first voter gets the first chance to claim it. */
+  public static ShardRecord initial(int shard, List<ReplicaId> voters) {
+    return new ShardRecord(shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false);
+  }
+
+  /** T1. */
+  public ShardRecord claimedBy(Peer claimant) {
+    return new ShardRecord(
+        shard, version + 1, epoch + 1, claimant, voters, planned, next, lossAccepted);
+  }
+
+  /** C1; an empty plan calls the change off. */
+  public ShardRecord planning(List<ReplicaId> plan) {
+    return with(voters, List.copyOf(plan), List.of());
+  }
+
+  /** C2. */
+  public ShardRecord joint() {
+    return with(voters, List.of(), planned);
+  }
+
+  /** C3. */
+  public ShardRecord settled() {
+    return with(next, List.of(), List.of());
+  }
+
+  /** Gives a node's seat to its new disk, which has caught up (D3). */
+  public ShardRecord reseated(ReplicaId successor) {
+    return with(reseat(voters, successor), reseat(planned, successor), reseat(next, successor));
+  }
+
+  /** D4: fences any owner, and lets {@code survivors} go on with the best log among them. */
+  public ShardRecord acceptingLoss(List<ReplicaId> survivors) {
+    return new ShardRecord(
+        shard, version + 1, epoch + 1, null, List.copyOf(survivors), List.of(), List.of(), true);
+  }
+
+  /** Ends the operator's waiver, so that it cannot excuse a later loss. */
+  public ShardRecord recovered() {
+    return new ShardRecord(shard, version + 1, epoch, owner, voters, planned, next, false);
+  }
+
+  /** Each set of which a majority is needed. */
+  public List<List<ReplicaId>> electorates() {
+    return next.isEmpty() ? List.of(voters) : List.of(voters, next);
+  }
+
+  /** The nodes that have a vote, in order of preference. */
+  public List<NodeId> electors() {
+    return nodes(Stream.concat(voters.stream(), next.stream()));
+  }
+
+  /** Every node that keeps a copy, learners included. The coordinator indexes shards by these. */
+  public List<NodeId> members() {
+    return nodes(seats());
+  }
+
+  public Stream<ReplicaId> seats() {
+    return Stream.of(voters, next, planned).flatMap(List::stream);
+  }
+
+  public boolean isChanging() {
+    return !planned.isEmpty() || !next.isEmpty();
+  }
+
+  public static ShardRecord read(Decoder in) {
+    return new ShardRecord(
+        in.count(),
+        in.number(),
+        in.number(),
+        in.flag() ? Peer.read(in) : null,
+        in.list(ReplicaId::read),
+        in.list(ReplicaId::read),
+        in.list(ReplicaId::read),
+        in.flag());
+  }
+
+  public void write(Encoder out) {
+    out.number(shard).number(version).number(epoch).flag(owner != null);
+    if (owner != null) {
+      owner.write(out);
+    }
+    out.list(voters, ReplicaId::write).list(planned, ReplicaId::write).list(next, ReplicaId::write);
+    out.flag(lossAccepted);
+  }
+
+  private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
+    return new ShardRecord(shard, version + 1, epoch, owner, voters, planned, next, lossAccepted);
+  }
+
+  private static List<ReplicaId> reseat(List<ReplicaId> seats, ReplicaId successor) {
+    return seats.stream().map(s -> s.node().equals(successor.node()) ? successor : s).toList();
+  }
+
+  private static List<NodeId> nodes(Stream<ReplicaId> replicas) {
+    return replicas.map(ReplicaId::node).distinct().toList();
+  }
+}

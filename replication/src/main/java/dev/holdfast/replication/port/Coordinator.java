@@ -1,0 +1,21 @@
+package dev.holdfast.replication.port;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the shards' records. Besides answering these calls it offers hints, which may be late or
+ * missing: records go to {@code ShardMap.learn}, and the roster to {@code Replicator.onRoster}.
+ */
+public interface Coordinator {
+  /**
+   * Replaces the record whose version is one below {@code proposed}'s.
+   *
+   * <p>An unknown outcome is the implementation's to settle: it repeats the attempt for as long as
+   * it takes to get a definite answer, after which no earlier attempt can still succeed.
+   *
+   * @param settled gets {@code proposed} if that is known to have been written; otherwise the
+   *     record as it stands afterwards, whose version is at least {@code proposed}'s
+   */
+  void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled);
+}

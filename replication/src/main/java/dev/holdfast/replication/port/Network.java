@@ -1,0 +1,28 @@
+package dev.holdfast.replication.port;
+
+import dev.holdfast.replication.cluster.NodeId;
+
+/**
+ * Links to other nodes, opened on demand. Frames in one lane to one node usually arrive whole and
+ * in order, but any may be lost, late or repeated; a link that is down or full drops them.
+ */
+public interface Network {
+  /** No frame is larger. */
+  int FRAME_BYTES_MAX = 16 << 20;
+
+  /** Each lane is a connection of its own, so that bulk never queues ahead of a live write. */
+  enum Lane {
+    LIVE,
+    REPAIR
+  }
+
+  /**
+   * Sends a frame to another node. The caller never changes the array afterwards.
+   *
+   * @param frame its first byte names its protocol: 0 is replication, the rest are the runtime's
+   */
+  void send(NodeId to, Lane lane, byte[] frame);
+
+  /** Whether the live link could take more without growing a long queue. */
+  boolean hasRoom(NodeId to);
+}

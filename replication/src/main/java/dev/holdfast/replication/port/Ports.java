@@ -1,0 +1,5 @@
+package dev.holdfast.replication.port;
+
+/** The world, as one node sees it. */
+public record Ports(
+    Network network, WriteAheadLog log, MarkFile mark, Store store, Coordinator coordinator) {}

@@ -1,0 +1,16 @@
+package dev.holdfast.replication.port;
+
+import org.jspecify.annotations.Nullable;
+
+/** Reads a shard's folded state. Any thread may call it, and it may block: the loop must not. */
+public interface StoreReader {
+  /** Receives keys and values, until it returns false. */
+  interface Cursor {
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  byte @Nullable [] get(int shard, byte[] key);
+
+  /** Visits the keys from {@code from}, inclusive, to {@code to}, exclusive, in ascending order. */
+  void scan(int shard, byte[] from, byte[] to, Cursor cursor);
+}

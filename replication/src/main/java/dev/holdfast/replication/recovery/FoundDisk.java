@@ -1,0 +1,29 @@
+package dev.holdfast.replication.recovery;
+
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a starting node found in its data folder. Whoever reads it syncs it first (D5).
+ *
+ * @param checkpoint the store's last one, or null if the store is new
+ * @param folded how far the store has folded each shard that it holds
+ * @param records the checkpoint's log, from its offset up to the first record that is not intact
+ * @param logEnd the offset after the last of {@code records}
+ * @param damaged the log is missing, or shows that it once went on past {@code logEnd}, further
+ *     than a torn last write would explain
+ */
+public record FoundDisk(
+    Store.@Nullable Checkpoint checkpoint,
+    SortedMap<Integer, LogPoint> folded,
+    List<byte[]> records,
+    long logEnd,
+    boolean damaged) {
+  public static FoundDisk empty() {
+    return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
+  }
+}

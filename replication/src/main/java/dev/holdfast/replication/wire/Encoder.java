@@ -1,0 +1,82 @@
+package dev.holdfast.replication.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes the compact binary form that {@link Decoder} reads. */
+public final class Encoder {
+  private byte[] buffer;
+  private int size;
+
+  public Encoder() {
+    this(64);
+  }
+
+  public Encoder(int expectedBytes) {
+    buffer = new byte[expectedBytes];
+  }
+
+  /** One byte. */
+  public Encoder tag(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public Encoder flag(boolean value) {
+    return tag(value ? 1 : 0);
+  }
+
+  /** An unsigned LEB128 varint: one byte below 128, ten for a negative number. */
+  public Encoder number(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    buffer[size++] = (byte) rest;
+    return this;
+  }
+
+  /** A length, and then the bytes. */
+  public Encoder bytes(byte[] value) {
+    return number(value.length).raw(value);
+  }
+
+  /** The bytes alone. */
+  public Encoder raw(byte[] value) {
+    reserve(value.length);
+    System.arraycopy(value, 0, buffer, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  public Encoder text(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public <T> Encoder list(Collection<T> values, BiConsumer<T, Encoder> writer) {
+    number(values.size());
+    for (T value : values) {
+      writer.accept(value, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  private void reserve(int bytes) {
+    if (buffer.length - size < bytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes));
+    }
+  }
+}
