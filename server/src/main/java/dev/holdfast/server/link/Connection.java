@@ -1,0 +1,216 @@
+package dev.holdfast.server.link;
+
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.server.link.Packet.Kind;
+import dev.holdfast.server.loop.Halt;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection to a peer. Both ends send on it, whichever of them dialled. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger log = LoggerFactory.getLogger(Connection.class);
+
+  private final Links links;
+  private final Channel channel;
+  private final boolean dialled;
+  private final List<byte[]> staged = new ArrayList<>();
+
+  /** Known from the start to the end that dialled, and from the handshake to the other. */
+  private @Nullable Link link;
+
+  /** Known from the handshake. */
+  private @Nullable Peer peer;
+
+  private int stagedBytes;
+  private long unsentBytes;
+  private boolean awaitingFlush;
+  private boolean leaving;
+  private boolean wroteThisTick;
+  private int silentTicks;
+  private int unusedTicks;
+
+  Connection(Links links, Channel channel, @Nullable Link dialledFor) {
+    this.links = links;
+    this.channel = channel;
+    this.link = dialledFor;
+    this.dialled = dialledFor != null;
+  }
+
+  Peer peer() {
+    return Objects.requireNonNull(peer);
+  }
+
+  boolean wasDialled() {
+    return dialled;
+  }
+
+  boolean wasGreeted() {
+    return peer != null;
+  }
+
+  /** What has been sent, but not yet taken by the kernel. */
+  long backlogBytes() {
+    return stagedBytes + unsentBytes;
+  }
+
+  void send(byte[] frame) {
+    unusedTicks = 0;
+    staged.add(frame);
+    stagedBytes += Integer.BYTES + frame.length;
+    if (stagedBytes >= Packet.FULL_BYTES) {
+      writeStaged();
+    }
+    if (!awaitingFlush) {
+      awaitingFlush = true;
+      links.flushLater(this);
+    }
+  }
+
+  void flush() {
+    awaitingFlush = false;
+    writeStaged();
+    channel.flush();
+  }
+
+  void tick(LinkTimings timings) {
+    if (++silentTicks > timings.silentTicks()) {
+      drop();
+    } else if (peer != null && !leaving) {
+      if (++unusedTicks > timings.unusedTicks()) {
+        leave();
+      } else if (!wroteThisTick) {
+        write(new Packet(Kind.FRAMES, List.of()));
+        channel.flush();
+      }
+      wroteThisTick = false;
+    }
+  }
+
+  /** Closes with a reset, so that the kernel does not go on sending stale frames to nobody. */
+  void drop() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (link != null) {
+      greet(link);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var packet = (Packet) message;
+    if (!channel.isOpen()) {
+      return;
+    }
+    if ((peer == null) != (packet.kind() == Kind.HELLO)) {
+      throw new MalformedException("a packet out of turn: " + packet.kind());
+    }
+    switch (packet.kind()) {
+      case HELLO -> onHello(packet.frames());
+      case FRAMES -> {
+        for (byte[] frame : packet.frames()) {
+          unusedTicks = 0;
+          links.deliver(peer(), frame);
+        }
+      }
+      case GOODBYE -> leave().addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // Any bytes count, since one large frame may take a while; but a handshake cannot be dripped.
+    if (peer != null) {
+      silentTicks = 0;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    switch (cause) {
+      case MalformedException malformed ->
+          links.rejected(channel.remoteAddress(), String.valueOf(malformed.getMessage()));
+      case IOException broken -> log.debug("The connection {} broke", channel, broken);
+      default -> Halt.because("an unexpected exception on the connection " + channel, cause);
+    }
+    drop();
+  }
+
+  /** The channel has closed, or could not be opened. */
+  void onClosed() {
+    if (link != null) {
+      link.onClosed(this);
+    }
+  }
+
+  private void onHello(List<byte[]> frames) {
+    if (frames.size() != 1) {
+      throw new MalformedException("a handshake of " + frames.size() + " frames");
+    }
+    Hello hello = Hello.decode(frames.getFirst());
+    link = links.admit(hello, link);
+    peer = hello.from();
+    if (!dialled) {
+      greet(link);
+    }
+    link.onOpened(this);
+  }
+
+  private void greet(Link to) {
+    channel.write(Packet.preamble(channel.alloc()));
+    write(new Packet(Kind.HELLO, List.of(links.helloTo(to).encode())));
+    channel.flush();
+  }
+
+  /** Stops sending but goes on reading, so that closing an unused connection loses no frame. */
+  private ChannelFuture leave() {
+    if (leaving) {
+      return channel.newSucceededFuture();
+    }
+    leaving = true;
+    Objects.requireNonNull(link).onLeaving(this);
+    writeStaged();
+    ChannelFuture said = write(new Packet(Kind.GOODBYE, List.of()));
+    channel.flush();
+    return said;
+  }
+
+  private void writeStaged() {
+    if (!staged.isEmpty()) {
+      write(new Packet(Kind.FRAMES, staged));
+      staged.clear();
+      stagedBytes = 0;
+    }
+  }
+
+  private ChannelFuture write(Packet packet) {
+    ByteBuf bytes = packet.encode(channel.alloc());
+    int size = bytes.readableBytes();
+    unsentBytes += size;
+    wroteThisTick = true;
+    return channel.write(bytes).addListener(_ -> unsentBytes -= size);
+  }
+}

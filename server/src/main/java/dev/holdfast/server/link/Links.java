@@ -1,0 +1,242 @@
+package dev.holdfast.server.link;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Transport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's links to all its peers. Use it on the loop, and {@link #flush} after each burst. */
+public final class Links implements Network {
+  /** Is told, on the loop, what the links bring. */
+  public interface Receiver {
+    /** Throwing {@link MalformedException} closes the connection; anything else halts the node. */
+    void onFrame(Peer from, byte[] frame);
+
+    /** The live link has closed or fallen silent, or could not be opened. Frames may be lost. */
+    void onLinkClosed(NodeId node);
+  }
+
+  private static final Logger log = LoggerFactory.getLogger(Links.class);
+  private static final int CONNECTIONS_MAX = 8192;
+
+  /** A lost SYN is next sent after a second, and then ever more rarely; a new dial is sooner. */
+  private static final int CONNECT_MILLIS = 1000;
+
+  private final Loop loop;
+  private final String cluster;
+  private final Peer self;
+  private final Function<NodeId, @Nullable InetSocketAddress> directory;
+  private final Receiver receiver;
+  private final Map<NodeId, Link> live = new HashMap<>();
+  private final Map<NodeId, Link> repair = new HashMap<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Queue<Connection> unflushed = new ArrayDeque<>();
+  private final LongAdder framesDropped = new LongAdder();
+  private final LongAdder connectionsRejected = new LongAdder();
+  private boolean warnedThisTick;
+
+  /**
+   * @param directory the address that a node advertises, if known. It must not block, and may leave
+   *     the address unresolved.
+   */
+  public Links(
+      Loop loop,
+      String cluster,
+      Peer self,
+      Function<NodeId, @Nullable InetSocketAddress> directory,
+      Receiver receiver,
+      LinkTimings timings) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.self = self;
+    this.directory = directory;
+    this.receiver = receiver;
+    loop.every(timings.tick().toNanos(), () -> tick(timings));
+  }
+
+  /** Starts to accept peers, until the loop closes. It blocks, so call it on another thread. */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    var bootstrap = new ServerBootstrap().group(loop.eventLoop()).childHandler(initializer(null));
+    return (InetSocketAddress) Transport.listen(bootstrap, address).localAddress();
+  }
+
+  @Override
+  public void send(NodeId to, Lane lane, byte[] frame) {
+    Invariant.check(frame.length > 0 && frame.length <= FRAME_BYTES_MAX, "frame size out of range");
+    if (to.equals(self.node())) {
+      loop.execute(() -> receiver.onFrame(self, frame));
+    } else if (!link(to, lane).send(frame)) {
+      framesDropped.increment();
+    }
+  }
+
+  @Override
+  public boolean hasRoom(NodeId to) {
+    Link link = live.get(to);
+    return link == null || link.hasRoom();
+  }
+
+  /** Writes all that was sent since the last flush, with one system call for each connection. */
+  public void flush() {
+    for (Connection next = unflushed.poll(); next != null; next = unflushed.poll()) {
+      next.flush();
+    }
+  }
+
+  /** How many frames met a full link. Any thread may ask. */
+  public long framesDropped() {
+    return framesDropped.sum();
+  }
+
+  /** How many connections were closed for what they sent. Any thread may ask. */
+  public long connectionsRejected() {
+    return connectionsRejected.sum();
+  }
+
+  void flushLater(Connection connection) {
+    unflushed.add(connection);
+  }
+
+  void deliver(Peer from, byte[] frame) {
+    receiver.onFrame(from, frame);
+  }
+
+  Hello helloTo(Link link) {
+    return new Hello(cluster, self, link.node(), link.lane());
+  }
+
+  /** Checks a handshake, and returns the link that its connection serves. */
+  Link admit(Hello hello, @Nullable Link dialledFor) {
+    NodeId from = hello.from().node();
+    if (!hello.cluster().equals(cluster)) {
+      throw new MalformedException("it belongs to another cluster");
+    }
+    if (!hello.to().equals(self.node()) || from.equals(self.node())) {
+      throw new MalformedException(from + " meant to reach " + hello.to());
+    }
+    Link link = link(from, hello.lane());
+    if (dialledFor != null && dialledFor != link) {
+      throw new MalformedException(from + " answered in place of " + dialledFor.node());
+    }
+    return link;
+  }
+
+  void rejected(@Nullable SocketAddress remote, String reason) {
+    connectionsRejected.increment();
+    if (!warnedThisTick) {
+      warnedThisTick = true;
+      log.warn("Closed the peer connection with {}: {}", remote, reason);
+    }
+  }
+
+  void reportClosed(Link link) {
+    if (link.lane() == Lane.LIVE) {
+      receiver.onLinkClosed(link.node());
+    }
+  }
+
+  /**
+   * Ends, always later, in the link's {@code onOpened}, {@code onClosed} or {@code onDialFailed}.
+   */
+  void dial(Link link, long delayNanos) {
+    loop.after(
+        delayNanos,
+        () -> {
+          InetSocketAddress address = directory.apply(link.node());
+          if (address == null) {
+            link.onDialFailed();
+          } else if (address.isUnresolved()) {
+            Thread.startVirtualThread(() -> resolveAndConnect(link, address));
+          } else {
+            connect(link, address);
+          }
+        });
+  }
+
+  /** Looks the name up afresh for each dial, since a replaced host keeps its name. It blocks. */
+  private void resolveAndConnect(Link link, InetSocketAddress name) {
+    var address = new InetSocketAddress(name.getHostString(), name.getPort());
+    loop.execute(address.isUnresolved() ? link::onDialFailed : () -> connect(link, address));
+  }
+
+  private void connect(Link link, InetSocketAddress address) {
+    ChannelFuture registered =
+        new Bootstrap()
+            .group(loop.eventLoop())
+            .channel(Transport.client())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(initializer(link))
+            .register();
+    if (registered.isSuccess()) {
+      registered.channel().connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    } else {
+      // Registering on the loop's own thread ends at once. It fails when descriptors have run out.
+      link.onDialFailed();
+    }
+  }
+
+  private ChannelInitializer<Channel> initializer(@Nullable Link dialledFor) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (dialledFor == null && connections.size() >= CONNECTIONS_MAX) {
+          channel.close();
+          return;
+        }
+        var connection = new Connection(Links.this, channel, dialledFor);
+        connections.add(connection);
+        channel.pipeline().addLast(new PacketDecoder(), connection);
+        // Posted, because a write can close the channel, and no port calls back from inside a call.
+        channel.closeFuture().addListener(_ -> loop.execute(() -> forget(connection)));
+      }
+    };
+  }
+
+  private void forget(Connection connection) {
+    connections.remove(connection);
+    connection.onClosed();
+  }
+
+  private Link link(NodeId node, Lane lane) {
+    Map<NodeId, Link> links = lane == Lane.LIVE ? live : repair;
+    Link link = links.get(node);
+    if (link == null) {
+      link = new Link(this, self.node(), node, lane);
+      links.put(node, link);
+    }
+    return link;
+  }
+
+  private void tick(LinkTimings timings) {
+    warnedThisTick = false;
+    for (Connection connection : List.copyOf(connections)) {
+      connection.tick(timings);
+    }
+  }
+}

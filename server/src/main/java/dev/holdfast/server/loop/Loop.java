@@ -1,0 +1,114 @@
+package dev.holdfast.server.loop;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * One thread that never blocks. It works in bursts: it reads the sockets that are ready, runs what
+ * was posted, and then flushes. Whatever arrives during one burst shares the next one's flush, so
+ * batches grow with the load and no timer is involved.
+ *
+ * <p>An exception that escapes from a task or a flush {@linkplain Halt halts} the process.
+ */
+public final class Loop implements Executor, AutoCloseable {
+  /** Posted tasks get this long before the sockets and the flush have their turn. */
+  private static final int TASK_QUANTUM_MILLIS = 1;
+
+  private static final int CLOSE_SECONDS = 2;
+
+  private final String name;
+  private final List<Runnable> flushes = new ArrayList<>();
+  private final SingleThreadIoEventLoop thread;
+
+  public Loop(String name) {
+    this.name = name;
+    RejectedExecutionHandler never = (_, _) -> {};
+    thread =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(name, true),
+            Transport.io(),
+            Integer.MAX_VALUE,
+            never,
+            TASK_QUANTUM_MILLIS) {
+          @Override
+          protected void afterRunningAllTasks() {
+            super.afterRunningAllTasks();
+            for (int i = 0; i < flushes.size(); i++) {
+              guard(flushes.get(i));
+            }
+          }
+        };
+  }
+
+  /**
+   * Posts a task from any thread; once the loop is closed, it is dropped. The queue is bounded by
+   * those who post: each has a limit on what it keeps in flight.
+   */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> guard(task));
+    } catch (RejectedExecutionException closed) {
+      // Disks and outside calls may still report while the node stops. Nobody waits for them.
+    }
+  }
+
+  /** Computes something on the loop, for a caller on another thread. */
+  public <T> CompletableFuture<T> ask(Supplier<T> question) {
+    var answer = new CompletableFuture<T>();
+    execute(() -> answer.complete(question.get()));
+    return answer;
+  }
+
+  /** Runs {@code flush} at the end of every burst, after those that were added earlier. */
+  public void afterEachBurst(Runnable flush) {
+    if (thread.inEventLoop()) {
+      flushes.add(flush);
+    } else {
+      execute(() -> flushes.add(flush));
+    }
+  }
+
+  /** Runs {@code tick} again and again. Ticks that a pause swallowed are not made up for. */
+  public void every(long periodNanos, Runnable tick) {
+    thread.scheduleWithFixedDelay(
+        () -> guard(tick), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs {@code task} once, later. Call it on the loop. */
+  public void after(long delayNanos, Runnable task) {
+    thread.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs {@code task} here and now. For Netty's callbacks, whose exceptions it would only log. */
+  public void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable unexpected) {
+      Halt.because("an unexpected exception on the thread '" + name + "'", unexpected);
+    }
+  }
+
+  /** The same thread, for registering channels. */
+  public EventLoop eventLoop() {
+    return thread;
+  }
+
+  /** Runs what has been posted, closes the loop's channels, and ends its thread. */
+  @Override
+  public void close() {
+    thread
+        .shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.cluster.NodeId;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * All that an operator says about one node.
+ *
+ * @param zone replicas of a shard are spread over zones
+ * @param data the folder that holds everything the node stores
+ * @param runFolder a folder that a reboot empties, outside {@code data} (D2)
+ * @param coordinator ZooKeeper's connect string
+ * @param http where clients are served
+ * @param admin where operators are served
+ * @param peer where other nodes are served
+ * @param advertisedPeer where other nodes are told to find {@code peer}; it may be unresolved
+ * @param application the application's jar
+ * @param settings for the application
+ */
+public record NodeConfig(
+    NodeId name,
+    String zone,
+    Path data,
+    Path runFolder,
+    String coordinator,
+    InetSocketAddress http,
+    InetSocketAddress admin,
+    InetSocketAddress peer,
+    InetSocketAddress advertisedPeer,
+    Path application,
+    Map<String, String> settings) {}
