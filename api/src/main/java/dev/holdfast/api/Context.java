@@ -1,16 +1,18 @@
 package dev.holdfast.api;
 
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * An object's view of itself, handed to its constructor.
  *
- * <p>State and handlers are declared in the constructor, each under a name that must never change: a
- * timer set by one version of the code may fire in the next. The context and all that it returns may
- * be used only by that constructor and by the object's own turns, on their thread.
+ * <p>State and handlers are declared in the constructor, each under a name that must never change:
+ * a timer set by one version of the code may fire in the next. The context and all that it returns
+ * may be used only by that constructor and by the object's own turns, on their thread.
  *
  * <h2>Stored values</h2>
  *
@@ -19,9 +21,9 @@ import java.util.function.Function;
  * byte[]}, {@code int[]}, {@code long[]}, or a record of those. A record's components may also be
  * null, or a {@code List}, {@code Map} or {@code Optional} of stored values.
  *
- * <p>Components are stored by position. A later version may rename them, and may add more <em>at the
- * end</em>: an older value gives those as null, zero, false or empty, and older code skips them.
- * Enum constants are stored by name. Treat every value as immutable, arrays included.
+ * <p>Components are stored by position. A later version may rename them, and may add more <em>at
+ * the end</em>: an older value gives those as null, zero, false or empty, and older code skips
+ * them. Enum constants are stored by name. Treat every value as immutable, arrays included.
  */
 public interface Context {
   /** Returns the object's id. */
@@ -82,4 +84,12 @@ public interface Context {
    * @param handler is given what was asked and the answer, exactly once, in a later turn
    */
   <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler);
+
+  /**
+   * Declares that this object publishes a feed.
+   *
+   * @param view runs as a turn that only reads, when a relay needs the whole view. While it gives
+   *     nothing there is nothing to watch, and watchers get 404.
+   */
+  <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view);
 }

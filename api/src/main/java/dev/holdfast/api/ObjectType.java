@@ -7,8 +7,8 @@ import java.util.function.BiFunction;
  * can reach the handler of a timer, a message or a call.
  *
  * <p>A path is made of literal segments and {@code {parameters}}. Its first parameter is the id of
- * the object, as in {@code /shows/{show}/holds/{hold}}. Any node takes any request and carries it to
- * the object's owner, through a change of owner if need be.
+ * the object, as in {@code /shows/{show}/holds/{hold}}. Any node takes any request and carries it
+ * to the object's owner, through a change of owner if need be.
  *
  * <p>A request that changes its object takes effect at most once. If it has an {@code
  * Idempotency-Key} header, a repeat of it gets the first reply and runs nothing, on any node, after
@@ -31,6 +31,12 @@ public interface ObjectType<T> {
 
   /** Declares a {@code DELETE} route. */
   ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler);
+
+  /**
+   * Declares a {@code GET} route that upgrades to a WebSocket, on which the client watches a feed
+   * that this type {@linkplain Context#publisher publishes}.
+   */
+  ObjectType<T> watch(String path, Feed<?, ?> feed);
 
   /** Declares a {@code POST} route whose handler needs only the {@linkplain Request#body body}. */
   default <B> ObjectType<T> post(String path, Class<B> body, BiFunction<T, B, Reply> handler) {

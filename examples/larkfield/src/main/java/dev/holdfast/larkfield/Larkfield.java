@@ -1,0 +1,24 @@
+package dev.holdfast.larkfield;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Definition;
+
+/** Larkfield Seats: every show is an object, and so is every account. */
+public final class Larkfield implements Application {
+  @Override
+  public void define(Definition app) {
+    Payments.Provider provider = Payments.provider(app);
+
+    app.type("show", self -> new Show(self, provider))
+        .put("/shows/{show}", Requests.NewShow.class, Show::create)
+        .get("/shows/{show}", Show::summary)
+        .post("/shows/{show}/holds", Requests.NewHold.class, Show::hold)
+        .get("/shows/{show}/holds", Show::listHolds)
+        .get("/shows/{show}/holds/{hold}", Show::readHold)
+        .delete("/shows/{show}/holds/{hold}", Show::release)
+        .get("/shows/{show}/seats/{seat}", Show::readSeat)
+        .watch("/shows/{show}/watch", SeatFeed.FEED);
+
+    app.type("account", Account::new).get("/accounts/{account}", Account::tickets);
+  }
+}

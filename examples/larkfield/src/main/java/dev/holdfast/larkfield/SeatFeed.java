@@ -1,0 +1,111 @@
+package dev.holdfast.larkfield;
+
+import dev.holdfast.api.Feed;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The live seat map, as each node with watchers keeps and encodes it. Numbers are LEB128 varints.
+ *
+ * <pre>
+ * 0 version entries        the whole map; seats not listed are free
+ * 1 version packed-bytes   the whole map, as a SeatMap packs it
+ * 2 from version entries   every seat touched after from, even if it changed back
+ * </pre>
+ *
+ * <p>Entries go by ascending seat. Each is {@code (gap << 2) | state}, where the gap is the number
+ * of seats skipped since the entry before.
+ */
+final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
+  static final Feed<byte[], Change> FEED =
+      Feed.binary("seats", byte[].class, Change.class, SeatFeed::new);
+
+  private static final int LISTED = 0;
+  private static final int PACKED = 1;
+  private static final int TOUCHED = 2;
+
+  /** Some seats have a new state. */
+  record Change(int[] seats, int stateBits) {
+    static Change of(int[] seats, SeatState state) {
+      return new Change(seats, state.bits());
+    }
+  }
+
+  private final SeatMap map;
+  private final BitSet touched = new BitSet(); // sorts and merges; empty between messages
+
+  SeatFeed(byte[] packed) {
+    map = new SeatMap(packed);
+  }
+
+  @Override
+  public void apply(Change change) {
+    for (int seat : change.seats()) {
+      map.set(seat, SeatState.ofBits(change.stateBits()));
+    }
+  }
+
+  @Override
+  public byte[] encodeWhole(long version) {
+    // A listed seat takes one or two bytes, and a packed one a quarter.
+    boolean fewAreTaken = map.held() + map.sold() < map.sizeInBytes() / 2;
+    return fewAreTaken
+        ? withEntries(new Message(LISTED).number(version), map::nextTaken)
+        : new Message(PACKED).number(version).followedBy(map.bytes());
+  }
+
+  @Override
+  public byte[] encodeChanges(long from, long version, List<Change> changes) {
+    for (Change change : changes) {
+      for (int seat : change.seats()) {
+        touched.set(seat);
+      }
+    }
+    var head = new Message(TOUCHED).number(from).number(version);
+    byte[] message = withEntries(head, touched::nextSetBit);
+    touched.clear();
+    return message;
+  }
+
+  /** {@code next} gives the first seat to list from some seat on, or -1. */
+  private byte[] withEntries(Message message, IntUnaryOperator next) {
+    int previous = -1;
+    for (int seat = next.applyAsInt(0); seat >= 0; seat = next.applyAsInt(seat + 1)) {
+      long gap = seat - previous - 1;
+      message.number((gap << 2) | map.get(seat).bits());
+      previous = seat;
+    }
+    return message.followedBy();
+  }
+
+  private static final class Message {
+    private static final int NUMBER_BYTES_MAX = 10;
+
+    private byte[] bytes = new byte[256];
+    private int size;
+
+    Message(int kind) {
+      bytes[size++] = (byte) kind;
+    }
+
+    Message number(long value) {
+      if (size + NUMBER_BYTES_MAX > bytes.length) {
+        bytes = Arrays.copyOf(bytes, bytes.length * 4);
+      }
+      long rest = value;
+      for (; rest >= 0x80; rest >>>= 7) {
+        bytes[size++] = (byte) (rest | 0x80);
+      }
+      bytes[size++] = (byte) rest;
+      return this;
+    }
+
+    byte[] followedBy(byte... tail) {
+      byte[] whole = Arrays.copyOf(bytes, size + tail.length);
+      System.arraycopy(tail, 0, whole, size, tail.length);
+      return whole;
+    }
+  }
+}

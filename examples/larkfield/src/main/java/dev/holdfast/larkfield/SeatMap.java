@@ -1,0 +1,82 @@
+package dev.holdfast.larkfield;
+
+import java.util.Arrays;
+
+/** The states of a show's seats, in memory: two bits a seat, four seats a byte, lowest first. */
+final class SeatMap {
+  static final int SEATS_PER_BYTE = 4;
+
+  private final byte[] packed;
+  private int held;
+  private int sold;
+
+  /** Takes over {@code packed}. */
+  SeatMap(byte[] packed) {
+    this.packed = packed;
+    for (byte four : packed) {
+      held += Integer.bitCount(four & 0b01010101);
+      sold += Integer.bitCount(four & 0b10101010);
+    }
+  }
+
+  SeatState get(int seat) {
+    return SeatState.ofBits((packed[seat / SEATS_PER_BYTE] >> shift(seat)) & 0b11);
+  }
+
+  void set(int seat, SeatState state) {
+    tally(get(seat), -1);
+    tally(state, 1);
+    int others = packed[seat / SEATS_PER_BYTE] & ~(0b11 << shift(seat));
+    packed[seat / SEATS_PER_BYTE] = (byte) (others | (state.bits() << shift(seat)));
+  }
+
+  int held() {
+    return held;
+  }
+
+  int sold() {
+    return sold;
+  }
+
+  /** Returns the first seat from {@code seat} on that is not free, or -1. */
+  int nextTaken(int seat) {
+    int next = seat;
+    while (next / SEATS_PER_BYTE < packed.length) {
+      if (packed[next / SEATS_PER_BYTE] == 0) {
+        next += SEATS_PER_BYTE - next % SEATS_PER_BYTE;
+      } else if (get(next) == SeatState.FREE) {
+        next++;
+      } else {
+        return next;
+      }
+    }
+    return -1;
+  }
+
+  int sizeInBytes() {
+    return packed.length;
+  }
+
+  /**
+   * Returns a copy of the packed bytes from {@code offset}: {@code limit}, or all that there are.
+   */
+  byte[] bytes(int offset, int limit) {
+    return Arrays.copyOfRange(packed, offset, Math.min(offset + limit, packed.length));
+  }
+
+  byte[] bytes() {
+    return packed.clone();
+  }
+
+  private void tally(SeatState state, int difference) {
+    switch (state) {
+      case HELD -> held += difference;
+      case SOLD -> sold += difference;
+      case FREE -> {}
+    }
+  }
+
+  private static int shift(int seat) {
+    return seat % SEATS_PER_BYTE * 2;
+  }
+}
