@@ -7,9 +7,9 @@ import java.util.function.Function;
  * Collects what an {@link Application} declares. It may be used only during {@link
  * Application#define}.
  *
- * <p>Every name in this API, and every object's id, matches {@code [A-Za-z0-9._-]{1,128}}. Names are
- * stored with the data, so they must stay the same from one version of an application to the next;
- * classes and methods may be renamed freely.
+ * <p>Every name in this API, and every object's id, matches {@code [A-Za-z0-9._-]{1,128}}. Names
+ * are stored with the data, so they must stay the same from one version of an application to the
+ * next; classes and methods may be renamed freely.
  */
 public interface Definition {
   /** Returns the value that the operator gave this node for a setting. */
@@ -30,7 +30,8 @@ public interface Definition {
    * Serves a file of the application's jar at {@code GET path}, with the content type that its
    * extension implies.
    *
-   * @param path may hold parameters, as in {@code /shows/{show}/map}; they do not affect the content
+   * @param path may hold parameters, as in {@code /shows/{show}/map}; they do not affect the
+   *     content
    * @param resource is looked up as by {@link Class#getResource} on the application's class
    */
   void asset(String path, String resource);

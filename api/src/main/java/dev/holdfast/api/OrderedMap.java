@@ -6,8 +6,8 @@ import java.util.Optional;
 
 /**
  * A map of {@linkplain Context stored values}, in the order of its keys. Only the entries that a
- * turn touches are read or logged, so it may be larger than memory. A turn sees its own changes, and
- * those of every turn before it.
+ * turn touches are read or logged, so it may be larger than memory. A turn sees its own changes,
+ * and those of every turn before it.
  *
  * <p>A read may wait for the disk. That delays this object, and no other.
  *

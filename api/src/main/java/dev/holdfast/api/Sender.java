@@ -6,9 +6,9 @@ package dev.holdfast.api;
  * <p>A message is saved with its turn and sent only after that. It is handled exactly once, and all
  * that one object sends to another is handled in the order of sending.
  *
- * <p>A message whose handler keeps throwing is <em>parked</em> at its receiver until an operator has
- * it tried again. It is never dropped. Later messages from the same sender wait behind it, to keep
- * their order; nothing else does.
+ * <p>A message whose handler keeps throwing is <em>parked</em> at its receiver until an operator
+ * has it tried again. It is never dropped. Later messages from the same sender wait behind it, to
+ * keep their order; nothing else does.
  *
  * @param <M> what is sent
  */

@@ -1,0 +1,134 @@
+package dev.holdfast.replication.placement;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Places a new cluster's shards on a small number of replica sets that span zones.
+ *
+ * <p>Few sets bound each node's links and heartbeats, and make it unlikely that a handful of dead
+ * nodes is some shard's majority. More than one set for each node spreads the repair of a lost one.
+ */
+public final class Copysets {
+  /** How many others a node shares shards with, where the cluster has that many. */
+  private static final int NEIGHBOURS = 16;
+
+  private final List<Host> hosts = new ArrayList<>();
+  private final int replicas;
+  private final int seatsPerZoneMax;
+
+  private static final class Host {
+    final int index;
+    final Member member;
+    final BitSet neighbours = new BitSet();
+    int shards;
+    int owned;
+
+    Host(int index, Member member) {
+      this.index = index;
+      this.member = member;
+    }
+  }
+
+  private Copysets(Collection<Member> members, int replicas) {
+    this.replicas = replicas;
+    members.stream()
+        .sorted(Comparator.comparing(Member::node))
+        .forEachOrdered(member -> hosts.add(new Host(hosts.size(), member)));
+    seatsPerZoneMax = leastSeatsPerZone(members, replicas);
+  }
+
+  /** Every shard's first record, in order. Its first voter is the preferred owner. */
+  public static List<ShardRecord> place(Collection<Member> members, int shardCount, int replicas) {
+    if (members.size() < replicas) {
+      throw new IllegalArgumentException(
+          replicas + " replicas need as many nodes, but there are " + members.size());
+    }
+    return new Copysets(members, replicas).place(shardCount);
+  }
+
+  private List<ShardRecord> place(int shardCount) {
+    int setsPerHost = NEIGHBOURS / (replicas - 1);
+    int setCount = Math.min(shardCount, Math.ceilDiv(hosts.size() * setsPerHost, replicas));
+    var records = new ArrayList<ShardRecord>(shardCount);
+    // Neighbouring shards share a set, which is what lets a page of the map compress.
+    for (int set = 1; set <= setCount; set++) {
+      int end = (int) ((long) set * shardCount / setCount);
+      List<Host> copyset = nextCopyset(end - records.size());
+      while (records.size() < end) {
+        records.add(ShardRecord.initial(records.size(), votersOfNextShard(copyset)));
+      }
+    }
+    return records;
+  }
+
+  private List<Host> nextCopyset(int shards) {
+    var chosen = new ArrayList<Host>();
+    Comparator<Host> best =
+        Comparator.<Host>comparingInt(host -> host.shards)
+            .thenComparingInt(host -> inZoneOf(host, chosen))
+            .thenComparingInt(host -> neighboursAmong(host, chosen))
+            .thenComparingInt(host -> host.owned);
+    while (chosen.size() < replicas) {
+      chosen.add(
+          hosts.stream()
+              .filter(host -> !chosen.contains(host) && inZoneOf(host, chosen) < seatsPerZoneMax)
+              .min(best)
+              .orElseThrow());
+    }
+    for (Host host : chosen) {
+      host.shards += shards;
+      chosen.forEach(other -> host.neighbours.set(other.index));
+    }
+    return chosen;
+  }
+
+  private static List<ReplicaId> votersOfNextShard(List<Host> copyset) {
+    Host owner = Collections.min(copyset, Comparator.comparingInt(host -> host.owned));
+    owner.owned++;
+    var voters = new ArrayList<>(copyset);
+    // Rotating varies the second choice too, so a dead owner's shards do not all go to one node.
+    Collections.rotate(voters, -voters.indexOf(owner));
+    Collections.rotate(voters.subList(1, voters.size()), owner.owned);
+    return voters.stream().map(host -> host.member.replica()).toList();
+  }
+
+  private static int inZoneOf(Host host, List<Host> others) {
+    int count = 0;
+    for (Host other : others) {
+      count += other.member.zone().equals(host.member.zone()) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static int neighboursAmong(Host host, List<Host> others) {
+    int count = 0;
+    for (Host other : others) {
+      count += host.neighbours.get(other.index) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** The widest spread that these zones allow. It outranks an even load. */
+  private static int leastSeatsPerZone(Collection<Member> members, int replicas) {
+    var seated = new ArrayList<String>();
+    int seatsPerZone = 0;
+    while (seated.size() < replicas) {
+      seatsPerZone++;
+      seated.clear();
+      for (Member member : members) {
+        if (Collections.frequency(seated, member.zone()) < seatsPerZone) {
+          seated.add(member.zone());
+        }
+      }
+    }
+    return seatsPerZone;
+  }
+}

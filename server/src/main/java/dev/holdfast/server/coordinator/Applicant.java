@@ -1,0 +1,35 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * What a starting node says of itself.
+ *
+ * @param lastRun the latest run that its disk shows, or 0
+ * @param shardsHeld the shards that its store holds
+ */
+public record Applicant(
+    NodeId node,
+    String zone,
+    long disk,
+    long lastRun,
+    Addresses addresses,
+    Set<Integer> shardsHeld) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  public Applicant {
+    checkName(node.name());
+    checkName(zone);
+  }
+
+  /** Refuses what cannot be the name of a node or of a zone. */
+  public static void checkName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' is not a valid name: use up to 63 letters, digits, dots, dashes and underscores"
+              .formatted(name));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * What is fixed when a cluster is made.
+ *
+ * @param id keeps the data folders and the records of different clusters apart
+ * @param firstNodes the shards are placed once this many nodes have registered
+ */
+public record ClusterSettings(String id, int shards, int replicas, int firstNodes) {
+  public static final int SHARDS_PER_NODE = 16;
+  private static final int SHARDS_MAX = 65_536;
+
+  public ClusterSettings {
+    if (replicas != 3 && replicas != 5) {
+      throw new IllegalArgumentException("a shard has 3 or 5 replicas, not " + replicas);
+    }
+    if (firstNodes < replicas) {
+      throw new IllegalArgumentException(
+          "%d replicas need at least %d nodes, not %d".formatted(replicas, replicas, firstNodes));
+    }
+    if (shards < 1 || shards > SHARDS_MAX) {
+      throw new IllegalArgumentException(
+          "a cluster has 1 to %d shards, not %d".formatted(SHARDS_MAX, shards));
+    }
+  }
+
+  /** Settings with an id of their own. */
+  public static ClusterSettings ofNewCluster(int shards, int replicas, int firstNodes) {
+    String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    return new ClusterSettings(id, shards, replicas, firstNodes);
+  }
+
+  /** Whether the two differ in nothing but their ids. */
+  public boolean hasShapeOf(ClusterSettings other) {
+    return shards == other.shards && replicas == other.replicas && firstNodes == other.firstNodes;
+  }
+
+  /** The settings in words, without the id. */
+  public String shape() {
+    return "%d first nodes, %d shards and %d replicas".formatted(firstNodes, shards, replicas);
+  }
+
+  static ClusterSettings read(Decoder in) {
+    return new ClusterSettings(in.text(), in.count(), in.count(), in.count());
+  }
+
+  void write(Encoder out) {
+    out.text(id).number(shards).number(replicas).number(firstNodes);
+  }
+}

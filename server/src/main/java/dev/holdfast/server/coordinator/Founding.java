@@ -1,0 +1,77 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.placement.Copysets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a cluster: first its settings, and its shards once enough nodes have registered. Either
+ * step may be cut short anywhere, or run by two processes at once, and then be run again.
+ */
+public final class Founding {
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+  private static final int SHARDS_PER_BATCH = 200;
+
+  private Founding() {}
+
+  /**
+   * Writes a new cluster's settings, waiting for the ensemble if need be.
+   *
+   * @return the settings in force: {@code wanted}, unless there was a cluster already
+   */
+  public static ClusterSettings initialise(String servers, ClusterSettings wanted)
+      throws InterruptedException {
+    var writes = new ArrayList<Op>();
+    writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
+    new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
+    try (var connection = new Connection(servers)) {
+      return connection.retry(znodes -> {
+        znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
+        znodes.commit(writes);
+        return znodes.read(Layout.SETTINGS, ClusterSettings::read);
+      });
+    }
+  }
+
+  /** Returns once every shard has a record. */
+  static void placeShards(Znodes znodes, Watch watch, Layout layout)
+      throws KeeperException, InterruptedException {
+    ClusterSettings settings = layout.settings();
+    if (znodes.exists(layout.shard(settings.shards() - 1), null)) {
+      return;
+    }
+    List<Member> founders = founders(znodes, watch, layout);
+    List<ShardRecord> records = Copysets.place(founders, settings.shards(), settings.replicas());
+    var shardRecords = new ShardRecords(layout);
+    for (List<ShardRecord> batch :
+        records.stream().gather(Gatherers.windowFixed(SHARDS_PER_BATCH)).toList()) {
+      shardRecords.create(znodes, batch);
+    }
+    LOG.info("Placed {} shards on {} nodes", records.size(), founders.size());
+  }
+
+  /** The list is written down first, so that whoever finishes the placing makes the same one. */
+  private static List<Member> founders(Znodes znodes, Watch watch, Layout layout)
+      throws KeeperException, InterruptedException {
+    List<String> names = znodes.children(layout.nodes(), watch);
+    while (names.size() < layout.settings().firstNodes()) {
+      watch.await();
+      names = znodes.children(layout.nodes(), watch);
+    }
+    List<Registrant> present =
+        new Registry(layout).readAll(znodes, names.stream().map(NodeId::new).toList());
+    znodes.commit(
+        List.of(Znodes.create(layout.founders(), out -> out.list(present, Registrant::write))));
+    return znodes.read(layout.founders(), in -> in.list(Registrant::read)).stream()
+        .map(Registrant::member)
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a running node news of records and of other nodes, by two ways: the publisher's bulletins
+ * for the whole cluster, and watches of its own for the shards that it has a part in.
+ */
+final class Hints {
+  private final Layout layout;
+  private final Directory directory;
+  private final Executor loop;
+  private final Consumer<ShardRecord> onRecord;
+  private final Consumer<Roster> onRoster;
+
+  // Only the thread that follows the bulletins uses these two.
+  private @Nullable Long edition;
+  private @Nullable Roster roster;
+
+  Hints(
+      Layout layout,
+      Directory directory,
+      Executor loop,
+      Consumer<ShardRecord> onRecord,
+      Consumer<Roster> onRoster) {
+    this.layout = layout;
+    this.directory = directory;
+    this.loop = loop;
+    this.onRecord = onRecord;
+    this.onRoster = onRoster;
+  }
+
+  void followBulletins(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
+    while (true) {
+      Bulletin news = znodes.read(layout.news(), Bulletin::read, watch);
+      if (edition == null || edition != news.edition()) {
+        for (int page = 0; page < layout.pageCount(); page++) {
+          take(znodes.read(layout.page(page), Bulletin::read));
+        }
+        edition = news.edition();
+      }
+      take(news);
+      Roster latest = directory.roster();
+      if (!latest.equals(roster)) {
+        roster = latest;
+        loop.execute(() -> onRoster.accept(latest));
+      }
+      watch.await();
+    }
+  }
+
+  void followShardsOf(NodeId node, Znodes znodes, Watch watch)
+      throws KeeperException, InterruptedException {
+    var shardRecords = new ShardRecords(layout);
+    var watched = new HashSet<Integer>();
+    for (Set<String> changed = Set.of(layout.index(node)); ; changed = watch.await()) {
+      // A shard that the node has just left is read one last time, so that it learns of that.
+      var due = new HashSet<Integer>();
+      for (String path : changed) {
+        if (Layout.isChild(path, layout.shards())) {
+          due.add(Integer.valueOf(Layout.lastPart(path)));
+        }
+      }
+      watched.removeAll(due);
+      Set<Integer> own = shardRecords.shardsOf(znodes, node, watch);
+      own.stream().filter(watched::add).forEach(due::add);
+      var records = new ArrayList<ShardRecord>();
+      for (int shard : due) {
+        Watch next = own.contains(shard) ? watch : null;
+        records.add(znodes.read(layout.shard(shard), ShardRecord::read, next));
+      }
+      offer(records);
+    }
+  }
+
+  private void take(Bulletin bulletin) {
+    bulletin.nodes().forEach(directory::learn);
+    offer(bulletin.shards());
+  }
+
+  private void offer(List<ShardRecord> records) {
+    if (!records.isEmpty()) {
+      loop.execute(() -> records.forEach(onRecord));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import java.util.List;
+
+/**
+ * Where things are in ZooKeeper.
+ *
+ * <pre>
+ * /holdfast/settings         written once
+ * /holdfast/ID/barrier       written only to make the next read fresh
+ *             /nodes/NAME    each node's registration
+ *             /founders      the nodes that the shards were first placed on
+ *             /shards/N      each shard's record; the znode's version is the record's
+ *             /index/NAME/N  empty; changes in one step with the record (D1)
+ *             /sessions/NAME ephemeral
+ *             /publisher     ephemeral; the node that writes the two below
+ *             /pages/N       the whole map and roster, as of some edition
+ *             /news          that edition's number, and what has changed since
+ * </pre>
+ *
+ * The cluster's id is in the paths so that a node which outlives its coordinator's data can never
+ * write to the records of a new cluster.
+ */
+record Layout(ClusterSettings settings) {
+  static final String ROOT = "/holdfast";
+  static final String SETTINGS = ROOT + "/settings";
+  private static final int SHARDS_PER_PAGE = 1_000;
+
+  /** What must exist before any node registers, parents first. */
+  List<String> skeleton() {
+    return List.of(base(), barrier(), nodes(), shards(), index(), sessions(), pages());
+  }
+
+  String barrier() {
+    return base() + "/barrier";
+  }
+
+  String nodes() {
+    return base() + "/nodes";
+  }
+
+  String node(NodeId node) {
+    return nodes() + "/" + node;
+  }
+
+  String founders() {
+    return base() + "/founders";
+  }
+
+  String shards() {
+    return base() + "/shards";
+  }
+
+  String shard(int shard) {
+    return shards() + "/" + shard;
+  }
+
+  String index(NodeId node) {
+    return index() + "/" + node;
+  }
+
+  String index(NodeId node, int shard) {
+    return index(node) + "/" + shard;
+  }
+
+  String sessions() {
+    return base() + "/sessions";
+  }
+
+  String session(NodeId node) {
+    return sessions() + "/" + node;
+  }
+
+  String publisher() {
+    return base() + "/publisher";
+  }
+
+  String page(int page) {
+    return pages() + "/" + page;
+  }
+
+  String news() {
+    return base() + "/news";
+  }
+
+  int pageCount() {
+    return Math.ceilDiv(settings.shards(), SHARDS_PER_PAGE);
+  }
+
+  int pageOf(int shard) {
+    return shard / SHARDS_PER_PAGE;
+  }
+
+  int pageOf(NodeId node) {
+    return Math.floorMod(node.name().hashCode(), pageCount());
+  }
+
+  static boolean isChild(String path, String parent) {
+    return path.startsWith(parent + "/");
+  }
+
+  static String lastPart(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  private String index() {
+    return base() + "/index";
+  }
+
+  private String pages() {
+    return base() + "/pages";
+  }
+
+  private String base() {
+    return ROOT + "/" + settings.id();
+  }
+}

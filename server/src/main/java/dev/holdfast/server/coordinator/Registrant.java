@@ -1,0 +1,36 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+
+/**
+ * All that the coordinator knows of a node.
+ *
+ * @param version 0 at first, and one higher with each change
+ * @param token drawn by the run that registered, so that it can recognise its own write
+ */
+public record Registrant(Member member, Addresses addresses, long run, int version, long token) {
+  public NodeId node() {
+    return member.node();
+  }
+
+  Registrant in(Member.State state) {
+    var changed = new Member(member.replica(), member.zone(), state);
+    return new Registrant(changed, addresses, run, version + 1, token);
+  }
+
+  static Registrant read(Decoder in) {
+    var member = new Member(ReplicaId.read(in), in.text(), in.choice(Member.State.values()));
+    return new Registrant(member, Addresses.read(in), in.number(), in.count(), in.number());
+  }
+
+  void write(Encoder out) {
+    member.replica().write(out);
+    out.text(member.zone()).tag(member.state().ordinal());
+    addresses.write(out);
+    out.number(run).number(version).number(token);
+  }
+}

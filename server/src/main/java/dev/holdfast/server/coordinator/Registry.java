@@ -1,0 +1,87 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+
+/** The nodes' registrations. Every method is safe to repeat. */
+record Registry(Layout layout) {
+  /** What became of an application. */
+  sealed interface Verdict {}
+
+  record Admitted(Registrant self) implements Verdict {}
+
+  record Refused(String reason) implements Verdict {}
+
+  /**
+   * Counts one more run of the applicant's name.
+   *
+   * @param token the same in every attempt of one run, so that a lost reply cannot count it twice
+   */
+  Verdict register(Znodes znodes, Applicant applicant, long token)
+      throws KeeperException, InterruptedException {
+    while (true) {
+      znodes.barrier(layout);
+      Optional<Registrant> found = znodes.find(layout.node(applicant.node()), Registrant::read);
+      Member.State state = found.map(known -> known.member().state()).orElse(Member.State.ACTIVE);
+      long lastRun = found.map(Registrant::run).orElse(0L);
+      if (state == Member.State.BARRED) {
+        return new Refused(
+            "node %s was declared lost and may never return; give the machine a new name and an empty data folder"
+                .formatted(applicant.node()));
+      }
+      if (found.isPresent() && found.get().token() == token) {
+        return new Admitted(found.get());
+      }
+      if (lastRun < applicant.lastRun()) {
+        return new Refused(
+            "the coordinator has counted %d runs of node %s, but its disk has seen run %d: the coordinator's data is out of date"
+                .formatted(lastRun, applicant.node(), applicant.lastRun()));
+      }
+      var member =
+          new Member(new ReplicaId(applicant.node(), applicant.disk()), applicant.zone(), state);
+      int version = found.map(known -> known.version() + 1).orElse(0);
+      var self = new Registrant(member, applicant.addresses(), lastRun + 1, version, token);
+      if (znodes.commit(writesOf(self))) {
+        return new Admitted(self);
+      }
+    }
+  }
+
+  /** Sets a node's state, unless it is barred. Returns its registration afterwards, if any. */
+  Optional<Registrant> setState(Znodes znodes, NodeId node, Member.State state)
+      throws KeeperException, InterruptedException {
+    while (true) {
+      znodes.barrier(layout);
+      Optional<Registrant> found = znodes.find(layout.node(node), Registrant::read);
+      if (found.isEmpty()
+          || found.get().member().state() == state
+          || found.get().member().state() == Member.State.BARRED) {
+        return found;
+      }
+      Registrant changed = found.get().in(state);
+      if (znodes.commit(writesOf(changed))) {
+        return Optional.of(changed);
+      }
+    }
+  }
+
+  List<Registrant> readAll(Znodes znodes, Collection<NodeId> nodes)
+      throws KeeperException, InterruptedException {
+    return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);
+  }
+
+  private List<Op> writesOf(Registrant registrant) {
+    String path = layout.node(registrant.node());
+    return registrant.version() == 0
+        ? List.of(
+            Znodes.create(path, registrant::write),
+            Znodes.createEmpty(layout.index(registrant.node())))
+        : List.of(Znodes.replace(path, registrant.version() - 1, registrant::write));
+  }
+}

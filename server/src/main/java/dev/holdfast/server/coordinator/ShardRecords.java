@@ -1,0 +1,105 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
+import org.jspecify.annotations.Nullable;
+
+/** The shards' records, and their index by node. Every method is safe to repeat. */
+record ShardRecords(Layout layout) {
+  /** The coordinator has gone back in time, so a write could hand out an epoch twice (D6). */
+  static final class RolledBackException extends KeeperException {
+    private final String message;
+
+    RolledBackException(ShardRecord found, long versionSeen) {
+      super(Code.DATAINCONSISTENCY);
+      message =
+          "it has version %d of shard %d, but version %d has been seen; refusing to write"
+              .formatted(found.version(), found.shard(), versionSeen);
+    }
+
+    @Override
+    public String getMessage() {
+      return message;
+    }
+  }
+
+  /**
+   * Writes {@code proposed} if the record is one version behind it.
+   *
+   * <p>An earlier attempt may have succeeded unseen, or may still be on its way. Either is
+   * harmless: all attempts name the same version, so none can succeed once one has, or once the
+   * record has moved on, and this returns only then.
+   */
+  ShardRecord compareAndSet(Znodes znodes, ShardRecord proposed)
+      throws KeeperException, InterruptedException {
+    long expected = proposed.version() - 1;
+    ShardRecord current = znodes.read(layout.shard(proposed.shard()), ShardRecord::read);
+    while (true) {
+      if (current.version() == expected && znodes.commit(replace(current, proposed))) {
+        return proposed;
+      }
+      current = readFresh(znodes, proposed.shard());
+      if (current.version() > expected) {
+        return current;
+      }
+      if (current.version() < expected) {
+        throw new RolledBackException(current, expected);
+      }
+    }
+  }
+
+  ShardRecord readFresh(Znodes znodes, int shard) throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    return znodes.read(layout.shard(shard), ShardRecord::read);
+  }
+
+  List<ShardRecord> readAll(Znodes znodes, Collection<Integer> shards)
+      throws KeeperException, InterruptedException {
+    return znodes.readAll(shards.stream().map(layout::shard).toList(), ShardRecord::read);
+  }
+
+  /** The shards that have {@code node} among their members. */
+  SortedSet<Integer> shardsOf(Znodes znodes, NodeId node, @Nullable Watcher watcher)
+      throws KeeperException, InterruptedException {
+    var shards = new TreeSet<Integer>();
+    znodes.children(layout.index(node), watcher).forEach(name -> shards.add(Integer.valueOf(name)));
+    return shards;
+  }
+
+  /** Makes all of these records, unless an earlier attempt has. */
+  void create(Znodes znodes, List<ShardRecord> records)
+      throws KeeperException, InterruptedException {
+    var writes = new ArrayList<Op>();
+    for (ShardRecord record : records) {
+      writes.add(Znodes.create(layout.shard(record.shard()), record::write));
+      for (NodeId member : record.members()) {
+        writes.add(Znodes.createEmpty(layout.index(member, record.shard())));
+      }
+    }
+    znodes.commit(writes);
+  }
+
+  private List<Op> replace(ShardRecord current, ShardRecord proposed) {
+    int shard = proposed.shard();
+    List<NodeId> before = current.members();
+    List<NodeId> after = proposed.members();
+    var writes = new ArrayList<Op>();
+    writes.add(
+        Znodes.replace(layout.shard(shard), Math.toIntExact(current.version()), proposed::write));
+    after.stream()
+        .filter(node -> !before.contains(node))
+        .forEach(node -> writes.add(Znodes.createEmpty(layout.index(node, shard))));
+    before.stream()
+        .filter(node -> !after.contains(node))
+        .forEach(node -> writes.add(Op.delete(layout.index(node, shard), Znodes.ANY_VERSION)));
+    return writes;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Coordinator;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's side of the coordinator: {@link #connect}, {@link #join}, and then {@link #follow}. The
+ * first two block for as long as the ensemble is away. After them, an absent ensemble or an expired
+ * session only delays answers and hints.
+ */
+public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
+
+  private final Connection connection;
+  private final Executor loop;
+  private final Layout layout;
+  private final ShardRecords shardRecords;
+  private final Registry registry;
+  private final Directory directory = new Directory();
+  private volatile @Nullable NodeId joined;
+
+  private ZooKeeperCoordinator(Connection connection, ClusterSettings settings, Executor loop) {
+    this.connection = connection;
+    this.loop = loop;
+    layout = new Layout(settings);
+    shardRecords = new ShardRecords(layout);
+    registry = new Registry(layout);
+  }
+
+  /**
+   * Waits until the ensemble answers and holds a cluster.
+   *
+   * @param servers a ZooKeeper connect string
+   * @param loop runs every callback
+   */
+  public static ZooKeeperCoordinator connect(String servers, Executor loop)
+      throws InterruptedException {
+    LOG.info("Waiting for the coordinator at {} to hold a cluster (see holdfast init)", servers);
+    var connection = new Connection(servers);
+    try {
+      connection.await(Layout.SETTINGS);
+      var settings = connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read));
+      return new ZooKeeperCoordinator(connection, settings, loop);
+    } catch (InterruptedException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  public ClusterSettings settings() {
+    return layout.settings();
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
+  public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
+    long token = new SecureRandom().nextLong();
+    long run =
+        switch (connection.retry(znodes -> registry.register(znodes, applicant, token))) {
+          case Registry.Admitted(Registrant admitted) -> admitted.run();
+          case Registry.Refused(String reason) -> throw new JoinRefusedException(reason);
+        };
+    var self = new Peer(applicant.node(), applicant.disk(), run);
+    LOG.info(
+        "Registered run {} of {} in cluster {}, which has {}",
+        run,
+        self.node(),
+        settings().id(),
+        settings().shape());
+    connection.keep(new Presence(layout, self));
+    // The first news follows the placing of the last shard.
+    connection.await(layout.news());
+    List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
+    joined = self.node();
+    return new Registration(self, run - 1, settings().shards(), directory.roster(), records);
+  }
+
+  /** Starts the hints: the whole map and roster at once, and changes from then on. */
+  public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
+    var hints = new Hints(layout, directory, loop, onRecord, onRoster);
+    connection.keep(hints::followBulletins);
+    NodeId node = joined;
+    if (node != null) {
+      connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
+    }
+  }
+
+  @Override
+  public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
+    connection.spawn(() -> {
+      ShardRecord outcome = connection.retry(z -> shardRecords.compareAndSet(z, proposed));
+      loop.execute(() -> settled.accept(outcome));
+    });
+  }
+
+  /** A record at least as new as this call. It fails, within seconds, if the ensemble is away. */
+  public CompletableFuture<ShardRecord> read(int shard) {
+    var result = new CompletableFuture<ShardRecord>();
+    connection.spawn(() -> {
+      try {
+        result.complete(connection.once(znodes -> shardRecords.readFresh(znodes, shard)));
+      } catch (KeeperException e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  /**
+   * Records what the operator wants of a node, unless it is barred. This blocks.
+   *
+   * @return the node as it now stands, or empty if no such node has registered
+   */
+  public Optional<Member> setState(NodeId node, Member.State state) throws InterruptedException {
+    return connection.retry(z -> registry.setState(z, node, state)).map(Registrant::member);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  /** Rule D1. The roster is a hint, but neighbours are read fresh: reaching them must not wait. */
+  private List<ShardRecord> readAtStart(Znodes znodes, Applicant applicant)
+      throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    Set<Integer> shards = shardRecords.shardsOf(znodes, applicant.node(), null);
+    shards.addAll(applicant.shardsHeld());
+    List<ShardRecord> records = shardRecords.readAll(znodes, shards);
+    for (int page = 0; page < layout.pageCount(); page++) {
+      znodes.read(layout.page(page), Bulletin::read).nodes().forEach(directory::learn);
+    }
+    znodes.read(layout.news(), Bulletin::read).nodes().forEach(directory::learn);
+    var neighbours = new TreeSet<>(Set.of(applicant.node()));
+    records.forEach(record -> neighbours.addAll(record.members()));
+    registry.readAll(znodes, neighbours).forEach(directory::learn);
+    return records;
+  }
+}
