@@ -73,7 +73,7 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   private byte[] withEntries(Message message, IntUnaryOperator next) {
     int previous = -1;
     for (int seat = next.applyAsInt(0); seat >= 0; seat = next.applyAsInt(seat + 1)) {
-      long gap = seat - previous - 1;
+      int gap = seat - previous - 1;
       message.number((gap << 2) | map.get(seat).bits());
       previous = seat;
     }
