@@ -18,4 +18,10 @@ public interface Coordinator {
    *     record as it stands afterwards, whose version is at least {@code proposed}'s
    */
   void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled);
+
+  /**
+   * Reads a record that is at least as new as any written before this call (so the read follows a
+   * write of one's own), however long that takes.
+   */
+  void readFresh(int shard, Consumer<ShardRecord> done);
 }
