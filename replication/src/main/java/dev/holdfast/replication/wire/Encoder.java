@@ -29,6 +29,12 @@ public final class Encoder {
     return tag(value ? 1 : 0);
   }
 
+  /** The constant's ordinal, so constants that are written may be added to but not reordered. */
+  @SuppressWarnings("EnumOrdinal")
+  public Encoder choice(Enum<?> value) {
+    return tag(value.ordinal());
+  }
+
   /** An unsigned LEB128 varint: one byte below 128, ten for a negative number. */
   public Encoder number(long value) {
     reserve(10);

@@ -1,0 +1,248 @@
+package dev.holdfast.replication;
+
+import dev.holdfast.replication.cluster.Liveness;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.replication.port.Coordinator;
+import dev.holdfast.replication.port.Ports;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Recovery;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.replication.shard.Heartbeats;
+import dev.holdfast.replication.shard.Host;
+import dev.holdfast.replication.shard.Replica;
+import dev.holdfast.replication.wire.MalformedException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * One node's side of the protocol, for all its shards. It has no thread, socket, file or clock of
+ * its own: the node's loop feeds it frames and ticks, and it acts through {@link Ports}.
+ */
+public final class Replicator {
+  /** The first byte of the frames that belong here. */
+  public static final byte PROTOCOL = MessageCodec.PROTOCOL;
+
+  private final Peer self;
+  private final Host host;
+  private final ShardMap map;
+  private final Coordinator coordinator;
+  private final Heartbeats heartbeats;
+  private final SortedMap<Integer, Replica> replicas = new TreeMap<>();
+  private final Set<Integer> beingRead = new HashSet<>();
+  private boolean ready;
+
+  public Replicator(
+      Registration registration,
+      FoundDisk disk,
+      Ports ports,
+      Settings settings,
+      Tenant.Factory tenants,
+      LongSupplier nanoClock) {
+    self = registration.self();
+    host = new Host(registration, ports, settings, tenants, nanoClock);
+    map = host.map();
+    coordinator = ports.coordinator();
+    heartbeats = new Heartbeats(host, replicas.values());
+    var recovery = new Recovery(registration, disk, ports.mark().read());
+    for (ShardRecord record : registration.records()) {
+      map.learn(record);
+      replicas.put(record.shard(), new Replica(host, record, recovery.recover(record)));
+    }
+    map.onChange(this::onRecord);
+  }
+
+  /** Saves the verdict on the disk (D3). Until that is done, the node answers no peer. */
+  public void start(Runnable started) {
+    for (Replica replica : List.copyOf(replicas.values())) {
+      if (isMember(replica.record())) {
+        replica.reportStart();
+      } else {
+        drop(replica);
+      }
+    }
+    host.checkpoint(() -> {
+      ready = true;
+      heartbeats.send();
+      started.run();
+    });
+    host.flush();
+  }
+
+  public Peer self() {
+    return self;
+  }
+
+  public ShardMap map() {
+    return map;
+  }
+
+  /** Adds an observer, which is called on the loop. */
+  public void observe(Consumer<Event> observer) {
+    host.observe(observer);
+  }
+
+  /** Throws {@link MalformedException}, and changes nothing, if the frame makes no sense. */
+  public void onFrame(Peer from, byte[] frame) {
+    Message message = MessageCodec.decode(frame);
+    if (!ready || !admit(from)) {
+      return;
+    }
+    switch (message) {
+      case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
+      case Message.AboutShard about -> onMessage(from, about);
+    }
+  }
+
+  /** The live link to a node has closed, or could not be opened. */
+  public void onLinkClosed(NodeId node) {
+    if (ready) {
+      host.liveness().onLinkClosed(node);
+      replicas.values().forEach(replica -> replica.onLinkClosed(node));
+    }
+  }
+
+  public void onRoster(Roster roster) {
+    host.onRoster(roster);
+  }
+
+  /** To be called about every {@link Settings#TICK_NANOS}. */
+  public void tick() {
+    if (ready) {
+      host.tick();
+      heartbeats.tick();
+      replicas.values().forEach(Replica::tick);
+    }
+  }
+
+  /** To be called after each burst of events: all that it brought goes out as one batch. */
+  public void flush() {
+    host.flush();
+  }
+
+  public List<ShardStatus> status() {
+    return replicas.values().stream().map(Replica::status).toList();
+  }
+
+  /** Whether a node that shares a shard with this one is being heard from. */
+  public boolean isUp(NodeId node) {
+    return host.liveness().isUp(node);
+  }
+
+  /** Begins to move a shard that this node serves to other voters. False if it cannot, now. */
+  public boolean move(int shard, List<ReplicaId> voters) {
+    Replica replica = replicas.get(shard);
+    return replica != null && replica.move(voters);
+  }
+
+  /** Begins to give a shard that this node serves to another voter. False if it cannot, now. */
+  public boolean handOver(int shard, NodeId successor) {
+    Replica replica = replicas.get(shard);
+    return replica != null && replica.handOver(successor);
+  }
+
+  /** Gives away every shard that another voter is fit to take, now and from now on. */
+  public void handOverAll() {
+    host.leave();
+  }
+
+  /** Whether each shard's newest record names some other owner. */
+  public boolean ownsNothing() {
+    return replicas.values().stream().noneMatch(r -> self.equals(r.record().owner()));
+  }
+
+  private boolean admit(Peer from) {
+    Liveness.Run run = host.liveness().meet(from);
+    if (run == Liveness.Run.NEW) {
+      replicas.values().forEach(replica -> replica.onNewRun(from));
+    }
+    return run != Liveness.Run.SUPERSEDED;
+  }
+
+  private void onHeartbeat(Peer from, Message.Heartbeat heartbeat) {
+    host.liveness().onHeartbeat(from.node());
+    for (Message.Serving serving : heartbeat.serving()) {
+      Replica replica = replicas.get(serving.shard());
+      if (replica != null) {
+        replica.onServing(from, serving);
+      }
+    }
+  }
+
+  private void onMessage(Peer from, Message.AboutShard message) {
+    if (message.shard() >= map.shardCount()) {
+      throw new MalformedException("no such shard: " + message.shard());
+    }
+    if (message instanceof Message.WithRecord carrier) {
+      map.learn(carrier.record());
+      if (message instanceof Message.News) {
+        return;
+      }
+    }
+    Replica replica = replicas.get(message.shard());
+    ShardRecord record = map.record(message.shard());
+    if (replica != null) {
+      replica.onMessage(from, message);
+    } else if (record != null) {
+      host.send(from.node(), new Message.News(record));
+    }
+  }
+
+  private void onRecord(ShardRecord record) {
+    Replica replica = replicas.get(record.shard());
+    if (replica == null) {
+      if (isMember(record)) {
+        takeUp(record.shard());
+      }
+    } else if (isMember(record)) {
+      replica.onRecord(record);
+    } else {
+      drop(replica);
+    }
+  }
+
+  /**
+   * Starts an empty copy, but only on the word of a fresh record. A deposed owner may be showing an
+   * old one, from before this node was removed and, in an earlier run, promised a higher epoch.
+   */
+  private void takeUp(int shard) {
+    if (!beingRead.add(shard)) {
+      return;
+    }
+    coordinator.readFresh(
+        shard,
+        fresh -> {
+          map.learn(fresh);
+          beingRead.remove(shard);
+          ShardRecord record = Objects.requireNonNull(map.record(shard));
+          if (isMember(record)) {
+            var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.LOST);
+            replicas.put(shard, new Replica(host, record, empty));
+          }
+        });
+  }
+
+  private void drop(Replica replica) {
+    replicas.remove(replica.record().shard());
+    replica.drop();
+  }
+
+  private boolean isMember(ShardRecord record) {
+    return record.seats().anyMatch(seat -> seat.node().equals(self.node()));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.holdfast.replication.copy;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.recovery.Recovery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the node's disk and memory bounded under endless writes: folds durable entries into the
+ * store, lets go of them in memory, and takes the checkpoints that free the write-ahead log.
+ */
+public final class Copies {
+  /** The whole node may hold this many times what one shard may, unfolded. */
+  private static final int FULL_SHARDS_MAX = 4;
+
+  private final Ledger ledger;
+  private final Store store;
+  private final Settings settings;
+  private final LongSupplier clock;
+  private final List<Copy> copies = new ArrayList<>();
+
+  private boolean folding;
+  private boolean foldWanted;
+  private long foldBeganAt;
+  private boolean checkpointing;
+  private long checkpointEnd;
+  private long unfoldedBytes;
+
+  public Copies(Ledger ledger, Store store, Settings settings, LongSupplier clock) {
+    this.ledger = ledger;
+    this.store = store;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /** Opens a copy, which calls {@code onProgress} whenever more of it is synced or folded. */
+  public Copy open(int shard, Recovery.Recovered recovered, Runnable onProgress) {
+    var copy = new Copy(shard, recovered, ledger, store, settings.batchBytes(), onProgress);
+    copies.add(copy);
+    return copy;
+  }
+
+  public void drop(Copy copy) {
+    copies.remove(copy);
+    copy.drop();
+  }
+
+  public boolean hasRoom(Copy copy) {
+    return copy.unfoldedBytes() < settings.unfoldedBytesMax()
+        && unfoldedBytes < FULL_SHARDS_MAX * settings.unfoldedBytesMax();
+  }
+
+  /** How long the fold that is under way has taken so far. */
+  public long stallNanos() {
+    return folding ? clock.getAsLong() - foldBeganAt : 0;
+  }
+
+  public void tick() {
+    if (!folding && clock.getAsLong() - foldBeganAt >= settings.foldNanos()) {
+      foldSoon();
+    }
+    trim();
+    if (!checkpointing && ledger.here().offset() - checkpointEnd >= settings.checkpointBytes()) {
+      checkpoint(() -> {});
+    }
+  }
+
+  /** Folds now, or as soon as the store has finished the fold before. */
+  public void foldSoon() {
+    foldWanted = folding;
+    if (!folding) {
+      fold();
+    }
+  }
+
+  /**
+   * Makes all that is in the write-ahead log so far unnecessary. No shard can pin it: entries that
+   * are still undecided are copied forward.
+   */
+  public void checkpoint(Runnable done) {
+    checkpointing = true;
+    Store.Checkpoint checkpoint = ledger.here();
+    copies.forEach(Copy::copyForward);
+    checkpointEnd = ledger.here().offset();
+    Runnable release =
+        () -> {
+          checkpointing = false;
+          ledger.release(checkpoint);
+          done.run();
+        };
+    ledger.afterSync(() -> store.checkpoint(checkpoint, release));
+  }
+
+  private void fold() {
+    var folds = new ArrayList<Store.Fold>();
+    var endings = new ArrayList<Runnable>();
+    for (Copy copy : copies) {
+      Store.Fold fold = copy.beginFold(settings.windowBytes());
+      if (fold != null) {
+        folds.add(fold);
+        endings.add(() -> copy.endFold(fold.through().position()));
+      }
+    }
+    if (folds.isEmpty()) {
+      return;
+    }
+    folding = true;
+    foldBeganAt = clock.getAsLong();
+    store.fold(
+        folds,
+        () -> {
+          endings.forEach(Runnable::run);
+          folding = false;
+          if (foldWanted) {
+            foldSoon();
+          }
+        });
+  }
+
+  private void trim() {
+    long retainedBytes = 0;
+    unfoldedBytes = 0;
+    for (Copy copy : copies) {
+      copy.trim();
+      retainedBytes += copy.retainedBytes();
+      unfoldedBytes += copy.unfoldedBytes();
+    }
+    if (retainedBytes > settings.retainedBytesMax()) {
+      // Whoever needed these will get a snapshot.
+      Collections.max(copies, Comparator.comparingLong(Copy::retainedBytes)).shed();
+    }
+  }
+}

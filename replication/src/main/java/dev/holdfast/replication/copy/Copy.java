@@ -1,0 +1,258 @@
+package dev.holdfast.replication.copy;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.recovery.LogRecord;
+import dev.holdfast.replication.recovery.Recovery;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one shard, whatever its role: the log, how far that has got on its way to
+ * disk and into the store, and whether it is trusted.
+ *
+ * <pre>base ≤ folded ≤ folding ≤ min(durable, synced);  synced ≤ written ≤ end</pre>
+ */
+public final class Copy {
+  private final int shard;
+  private final ShardLog log;
+  private final Ledger ledger;
+  private final Store store;
+  private final int batchBytes;
+  private final Runnable onProgress;
+
+  private Trust trust;
+  private long written;
+  private long synced;
+  private long durable;
+  private long folding;
+  private long folded;
+  private long retainAfter;
+  private long truncations;
+  private boolean installing;
+  private boolean dropped;
+
+  Copy(
+      int shard,
+      Recovery.Recovered recovered,
+      Ledger ledger,
+      Store store,
+      int batchBytes,
+      Runnable onProgress) {
+    this.shard = shard;
+    this.log = recovered.log();
+    this.trust = recovered.trust();
+    this.ledger = ledger;
+    this.store = store;
+    this.batchBytes = batchBytes;
+    this.onProgress = onProgress;
+    written = log.end();
+    synced = written;
+    folded = log.base().position();
+    folding = folded;
+    durable = folded;
+    retainAfter = folded;
+  }
+
+  /** For reading only: changes go through the copy, so that they reach the disk too. */
+  public ShardLog log() {
+    return log;
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  public long synced() {
+    return synced;
+  }
+
+  public long durable() {
+    return durable;
+  }
+
+  /** The position that the store will be at when it gets to an operation asked of it now. */
+  public long folding() {
+    return folding;
+  }
+
+  public long folded() {
+    return folded;
+  }
+
+  public long retainAfter() {
+    return retainAfter;
+  }
+
+  public long unfoldedBytes() {
+    return log.weight(folded, log.end());
+  }
+
+  /** While a snapshot is being installed, the log must be neither changed nor reported. */
+  public boolean isInstalling() {
+    return installing;
+  }
+
+  public void append(Entry entry) {
+    Invariant.check(!installing, "append during an install");
+    log.append(entry);
+  }
+
+  public void truncateAfter(long position) {
+    Invariant.check(position >= durable, "a durable entry would be cut off");
+    log.truncateAfter(position);
+    if (written > position) {
+      ledger.append(new LogRecord.Truncated(shard, position));
+      written = position;
+      synced = Math.min(synced, position);
+      truncations++;
+    }
+  }
+
+  public void advanceDurable(long position) {
+    Invariant.check(position <= log.end(), "durable beyond the log's end");
+    durable = Math.max(durable, position);
+  }
+
+  /** Asks that folded entries after {@code position} stay in memory, for a replica that lags. */
+  public void retainAfter(long position) {
+    retainAfter = position;
+  }
+
+  /** D3: the copy has caught up with a current owner, and that much of it is synced. */
+  public void markTrusted() {
+    trust = Trust.TRUSTED;
+    ledger.append(new LogRecord.TrustChanged(shard, trust));
+    // Synced now, or an idle shard would forget its trust at the next crash.
+    afterSync(onProgress);
+  }
+
+  /** Hands new entries to the write-ahead log. */
+  public void write() {
+    if (written < log.end()) {
+      writeAfter(written);
+      awaitSync(onProgress);
+    }
+  }
+
+  /** Runs {@code action} once all that the copy holds now is on disk. */
+  public void afterSync(Runnable action) {
+    writeAfter(written);
+    awaitSync(action);
+  }
+
+  /** Whether a snapshot that ends at {@code point} is ahead of this copy's log. */
+  public boolean lacks(LogPoint point) {
+    return point.position() > durable && !log.contains(point);
+  }
+
+  /** Replaces the copy with the snapshot in the store's staging area. */
+  public void install(LogPoint point, Runnable done) {
+    Invariant.check(!installing && lacks(point), "snapshot is not ahead of the log");
+    installing = true;
+    // Entries from here on conflict with a durable one, so they never can be durable themselves.
+    // Cut them first, or a crash would leave them looking like the snapshot's continuation.
+    truncateAfter(Math.min(log.end(), point.position() - 1));
+    afterSync(() -> store.install(shard, point, unlessDropped(() -> installed(point, done))));
+  }
+
+  private void installed(LogPoint point, Runnable done) {
+    log.restartAt(point);
+    written = point.position();
+    synced = written;
+    durable = written;
+    folding = written;
+    folded = written;
+    ledger.append(new LogRecord.Installed(shard, written));
+    afterSync(() -> {
+      installing = false;
+      done.run();
+    });
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  /**
+   * The next entries for the store, if any. They must be synced here as well as durable, so that
+   * the store never runs ahead of a truncation that the write-ahead log might lose.
+   */
+  Store.@Nullable Fold beginFold(long bytesMax) {
+    long limit = Math.min(durable, synced);
+    if (installing || limit <= folding) {
+      return null;
+    }
+    List<Entry> entries = log.slice(folding, limit, bytesMax);
+    folding += entries.size();
+    return new Store.Fold(
+        shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
+  }
+
+  void endFold(long position) {
+    folded = position;
+    unlessDropped(onProgress).run();
+  }
+
+  long retainedBytes() {
+    return log.weight(0, folded);
+  }
+
+  /** Lets go of the folded entries that no replica needs. */
+  void trim() {
+    log.dropThrough(Math.min(folded, retainAfter));
+  }
+
+  /** Lets go of the older half of the folded entries, needed or not. */
+  void shed() {
+    log.dropThrough(folded - (folded - log.base().position()) / 2);
+  }
+
+  /** Writes again all that the store will not have, so that no older record is needed. */
+  void copyForward() {
+    write();
+    ledger.append(new LogRecord.TrustChanged(shard, trust));
+    writeAfter(folding);
+  }
+
+  void drop() {
+    dropped = true;
+    ledger.append(new LogRecord.Dropped(shard));
+    // In this order, a crash cannot leave a trusted copy with nothing in it.
+    ledger.afterSync(() -> store.drop(shard));
+  }
+
+  private void writeAfter(long position) {
+    for (long after = position; after < log.end(); ) {
+      List<Entry> entries = log.slice(after, log.end(), batchBytes);
+      ledger.append(new LogRecord.Appended(shard, after, entries));
+      after += entries.size();
+    }
+    written = log.end();
+  }
+
+  private void awaitSync(Runnable action) {
+    long position = written;
+    long truncationsThen = truncations;
+    ledger.afterSync(
+        unlessDropped(() -> {
+          // After a truncation, that position holds another entry, which this sync missed.
+          if (truncations == truncationsThen) {
+            synced = Math.max(synced, position);
+          }
+          action.run();
+        }));
+  }
+
+  private Runnable unlessDropped(Runnable action) {
+    return () -> {
+      if (!dropped) {
+        action.run();
+      }
+    };
+  }
+}

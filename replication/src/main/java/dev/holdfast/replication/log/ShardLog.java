@@ -1,0 +1,175 @@
+package dev.holdfast.replication.log;
+
+import dev.holdfast.replication.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's log that is in memory: the entries after its {@link #base}. Epochs never
+ * fall along a log, and two logs that share a {@link LogPoint} are the same up to it.
+ */
+public final class ShardLog {
+  private static final int CAPACITY_MIN = 16;
+
+  private LogPoint base;
+  private long end;
+
+  // Rings, indexed by position. A running total makes the weight of any span one subtraction.
+  private @Nullable Entry[] entries = new Entry[CAPACITY_MIN];
+  private long[] totals = new long[CAPACITY_MIN];
+  private long totalAtBase;
+
+  public ShardLog(LogPoint base) {
+    this.base = base;
+    this.end = base.position();
+  }
+
+  public LogPoint base() {
+    return base;
+  }
+
+  public long end() {
+    return end;
+  }
+
+  public LogPoint endPoint() {
+    return pointAt(end);
+  }
+
+  public LogPoint pointAt(long position) {
+    return position == base.position() ? base : new LogPoint(entry(position).epoch(), position);
+  }
+
+  public boolean contains(LogPoint point) {
+    return point.position() >= base.position()
+        && point.position() <= end
+        && pointAt(point.position()).equals(point);
+  }
+
+  public void append(Entry entry) {
+    long lastEpoch = end == base.position() ? base.epoch() : entry(end).epoch();
+    Invariant.check(entry.epoch() >= lastEpoch, "epoch falls along a log");
+    if (end - base.position() == entries.length) {
+      resize(entries.length * 2);
+    }
+    long total = totalAt(end) + entry.weight();
+    end++;
+    entries[slot(end)] = entry;
+    totals[slot(end)] = total;
+  }
+
+  public void truncateAfter(long position) {
+    Invariant.check(position >= base.position(), "truncation below the log's base");
+    for (; end > position; end--) {
+      entries[slot(end)] = null;
+    }
+  }
+
+  /** Lets go of the entries up to {@code position}, which becomes the base. */
+  public void dropThrough(long position) {
+    long oldBase = base.position();
+    if (position <= oldBase) {
+      return;
+    }
+    totalAtBase = totalAt(position);
+    base = pointAt(position);
+    for (long dropped = oldBase + 1; dropped <= position; dropped++) {
+      entries[slot(dropped)] = null;
+    }
+    if (entries.length > CAPACITY_MIN && (end - position) * 64 < entries.length) {
+      resize(entries.length / 2);
+    }
+  }
+
+  /** Empties the log, which goes on from a snapshot that ends at {@code point}. */
+  public void restartAt(LogPoint point) {
+    truncateAfter(base.position());
+    base = point;
+    end = point.position();
+  }
+
+  /** The entries after {@code after}, up to {@code through} or until they weigh {@code bytes}. */
+  public List<Entry> slice(long after, long through, long bytes) {
+    var slice = new ArrayList<Entry>();
+    long weight = 0;
+    for (long position = after + 1; position <= through && weight < bytes; position++) {
+      Entry entry = entry(position);
+      slice.add(entry);
+      weight += entry.weight();
+    }
+    return slice;
+  }
+
+  /** The weight of those entries after {@code after}, up to {@code through}, that are in memory. */
+  public long weight(long after, long through) {
+    long from = Math.max(after, base.position());
+    return through <= from ? 0 : totalAt(through) - totalAt(from);
+  }
+
+  /** The last point of each epoch from the base on, newest first. */
+  public List<LogPoint> history() {
+    var history = new ArrayList<LogPoint>();
+    for (long position = end; position >= base.position(); ) {
+      LogPoint last = pointAt(position);
+      history.add(last);
+      position = lastPositionUpTo(last.epoch() - 1);
+    }
+    return history;
+  }
+
+  /**
+   * How far this log agrees with one that has the given {@link #history}. A result below the base
+   * means that the two part before anything in memory.
+   */
+  public long agreesThrough(List<LogPoint> history) {
+    for (LogPoint theirs : history) {
+      long mine = lastPositionUpTo(theirs.epoch());
+      if (mine >= base.position() && pointAt(mine).epoch() == theirs.epoch()) {
+        // Both hold a prefix of what that epoch's one owner wrote.
+        return Math.min(mine, theirs.position());
+      }
+    }
+    return -1;
+  }
+
+  /** The last position whose epoch is at most {@code epoch}, or the one before the base. */
+  private long lastPositionUpTo(long epoch) {
+    long low = base.position() - 1;
+    long high = end;
+    while (low < high) {
+      long middle = low + (high - low + 1) / 2;
+      if (pointAt(middle).epoch() <= epoch) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private Entry entry(long position) {
+    Invariant.check(position > base.position() && position <= end, "position is not in the log");
+    return Objects.requireNonNull(entries[slot(position)]);
+  }
+
+  private long totalAt(long position) {
+    return position == base.position() ? totalAtBase : totals[slot(position)];
+  }
+
+  private int slot(long position) {
+    return (int) position & (entries.length - 1);
+  }
+
+  private void resize(int capacity) {
+    @Nullable Entry[] newEntries = new Entry[capacity];
+    long[] newTotals = new long[capacity];
+    for (long position = base.position() + 1; position <= end; position++) {
+      newEntries[(int) position & (capacity - 1)] = entries[slot(position)];
+      newTotals[(int) position & (capacity - 1)] = totals[slot(position)];
+    }
+    entries = newEntries;
+    totals = newTotals;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.holdfast.replication.message;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that replicas say to each other. Any of it may be lost, late or repeated. */
+public sealed interface Message {
+  /** A message about one shard, sent by a replica that knows of no epoch above {@code epoch}. */
+  sealed interface AboutShard extends Message {
+    int shard();
+
+    long epoch();
+  }
+
+  /** A message that carries its sender's record, which the receiver learns before all else. */
+  sealed interface WithRecord extends AboutShard {
+    ShardRecord record();
+
+    @Override
+    default int shard() {
+      return record().shard();
+    }
+
+    @Override
+    default long epoch() {
+      return record().epoch();
+    }
+  }
+
+  /** The sender is alive and well, and really serves these of the receiver's shards. */
+  record Heartbeat(List<Serving> serving) implements Message {}
+
+  /** One line of a heartbeat. */
+  record Serving(int shard, long epoch) {}
+
+  /** The record has changed. This is also how a message from an old epoch is rejected. */
+  record News(ShardRecord record) implements WithRecord {}
+
+  /** The sender has lost the owner, and would report this in a takeover. */
+  record Doubt(ShardRecord record, LogPoint end, Trust trust) implements WithRecord {}
+
+  /** The epoch's owner has stepped down, and asks the receiver to claim the next. */
+  record Invite(ShardRecord record) implements WithRecord {}
+
+  /** T2. An owner also sends it whenever it does not know where a follower's log stands. */
+  record Fence(ShardRecord record) implements WithRecord {}
+
+  /**
+   * Answers a fence.
+   *
+   * @param incarnation tells this copy from any that the sender's run held and dropped before
+   * @param history of a log that is synced to its end
+   */
+  record Promise(int shard, long epoch, long incarnation, List<LogPoint> history, Trust trust)
+      implements AboutShard {}
+
+  /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */
+  record Addressee(long run, long incarnation) {}
+
+  /**
+   * The entries that follow {@code previous}. With none, it asks for an acknowledgment.
+   *
+   * @param retainAfter some replica may still need the entries after this
+   * @param round to be echoed (G3)
+   * @param trustAt where the owner's log ended when it first heard from the addressee (D3)
+   */
+  record Append(
+      int shard,
+      long epoch,
+      Addressee to,
+      LogPoint previous,
+      List<Entry> entries,
+      long durable,
+      long retainAfter,
+      long round,
+      long trustAt)
+      implements AboutShard {}
+
+  /** The owner's log is synced here through {@code position}, and {@code round} has arrived. */
+  record Ack(int shard, long epoch, long incarnation, long position, long round, Trust trust)
+      implements AboutShard {}
+
+  /** An append did not fit: something before it went missing. */
+  record Gap(int shard, long epoch) implements AboutShard {}
+
+  /**
+   * Changes to stage, in order.
+   *
+   * @param last on the final part, the point that the staged state has reached
+   */
+  record SnapshotPart(
+      int shard,
+      long epoch,
+      Addressee to,
+      long transfer,
+      long sequence,
+      List<byte[]> changes,
+      @Nullable LogPoint last)
+      implements AboutShard {}
+
+  /** The part is staged (and if it was the final one, installed), and the next may come. */
+  record SnapshotReceipt(int shard, long epoch, long transfer, long sequence)
+      implements AboutShard {}
+}

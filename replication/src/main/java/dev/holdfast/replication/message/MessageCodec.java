@@ -1,0 +1,153 @@
+package dev.holdfast.replication.message;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.message.Message.Ack;
+import dev.holdfast.replication.message.Message.Addressee;
+import dev.holdfast.replication.message.Message.Append;
+import dev.holdfast.replication.message.Message.Doubt;
+import dev.holdfast.replication.message.Message.Fence;
+import dev.holdfast.replication.message.Message.Gap;
+import dev.holdfast.replication.message.Message.Heartbeat;
+import dev.holdfast.replication.message.Message.Invite;
+import dev.holdfast.replication.message.Message.News;
+import dev.holdfast.replication.message.Message.Promise;
+import dev.holdfast.replication.message.Message.Serving;
+import dev.holdfast.replication.message.Message.SnapshotPart;
+import dev.holdfast.replication.message.Message.SnapshotReceipt;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import java.util.List;
+
+/** Turns a {@link Message} into a frame and back. */
+public final class MessageCodec {
+  /** The first byte of each frame of this protocol. */
+  public static final byte PROTOCOL = 0;
+
+  private static final int HEARTBEAT = 0;
+  private static final int NEWS = 1;
+  private static final int DOUBT = 2;
+  private static final int INVITE = 3;
+  private static final int FENCE = 4;
+  private static final int PROMISE = 5;
+  private static final int APPEND = 6;
+  private static final int ACK = 7;
+  private static final int GAP = 8;
+  private static final int SNAPSHOT_PART = 9;
+  private static final int SNAPSHOT_RECEIPT = 10;
+
+  private static final Trust[] TRUSTS = Trust.values();
+
+  private MessageCodec() {}
+
+  public static byte[] encode(Message message) {
+    var out = new Encoder().tag(PROTOCOL);
+    switch (message) {
+      case Heartbeat m ->
+          out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));
+      case News m -> m.record().write(out.tag(NEWS));
+      case Invite m -> m.record().write(out.tag(INVITE));
+      case Fence m -> m.record().write(out.tag(FENCE));
+      case Doubt m -> {
+        m.record().write(out.tag(DOUBT));
+        m.end().write(out);
+        out.choice(m.trust());
+      }
+      case Promise m ->
+          writeSubject(m, out.tag(PROMISE))
+              .number(m.incarnation())
+              .list(m.history(), LogPoint::write)
+              .choice(m.trust());
+      case Append m -> {
+        writeSubject(m, out.tag(APPEND)).number(m.to().run()).number(m.to().incarnation());
+        m.previous().write(out);
+        out.list(m.entries(), Entry::write);
+        out.number(m.durable()).number(m.retainAfter()).number(m.round()).number(m.trustAt());
+      }
+      case Ack m ->
+          writeSubject(m, out.tag(ACK))
+              .number(m.incarnation())
+              .number(m.position())
+              .number(m.round())
+              .choice(m.trust());
+      case Gap m -> writeSubject(m, out.tag(GAP));
+      case SnapshotPart m -> {
+        writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
+        out.number(m.transfer()).number(m.sequence()).list(m.changes(), (c, o) -> o.bytes(c));
+        LogPoint last = m.last();
+        out.flag(last != null);
+        if (last != null) {
+          last.write(out);
+        }
+      }
+      case SnapshotReceipt m ->
+          writeSubject(m, out.tag(SNAPSHOT_RECEIPT)).number(m.transfer()).number(m.sequence());
+    }
+    return out.toBytes();
+  }
+
+  /** Throws {@link MalformedException} at anything that {@link #encode} could not have made. */
+  public static Message decode(byte[] frame) {
+    var in = new Decoder(frame);
+    if (in.tag() != PROTOCOL) {
+      throw new MalformedException("not a replication frame");
+    }
+    Message message = read(in);
+    in.expectEnd();
+    return message;
+  }
+
+  private static Message read(Decoder in) {
+    return switch (in.tag()) {
+      case HEARTBEAT -> new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())));
+      case NEWS -> new News(ShardRecord.read(in));
+      case DOUBT -> new Doubt(ShardRecord.read(in), LogPoint.read(in), in.choice(TRUSTS));
+      case INVITE -> new Invite(ShardRecord.read(in));
+      case FENCE -> new Fence(ShardRecord.read(in));
+      case PROMISE ->
+          new Promise(in.count(), in.number(), in.number(), readHistory(in), in.choice(TRUSTS));
+      case APPEND ->
+          new Append(
+              in.count(),
+              in.number(),
+              new Addressee(in.number(), in.number()),
+              LogPoint.read(in),
+              in.list(Entry::read),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number());
+      case ACK ->
+          new Ack(
+              in.count(), in.number(), in.number(), in.number(), in.number(), in.choice(TRUSTS));
+      case GAP -> new Gap(in.count(), in.number());
+      case SNAPSHOT_PART ->
+          new SnapshotPart(
+              in.count(),
+              in.number(),
+              new Addressee(in.number(), in.number()),
+              in.number(),
+              in.number(),
+              in.list(Decoder::bytes),
+              in.flag() ? LogPoint.read(in) : null);
+      case SNAPSHOT_RECEIPT ->
+          new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());
+      default -> throw new MalformedException("unknown kind of replication message");
+    };
+  }
+
+  private static List<LogPoint> readHistory(Decoder in) {
+    List<LogPoint> history = in.list(LogPoint::read);
+    if (history.isEmpty()) {
+      throw new MalformedException("a log's history has at least its end");
+    }
+    return history;
+  }
+
+  private static Encoder writeSubject(Message.AboutShard message, Encoder out) {
+    return out.number(message.shard()).number(message.epoch());
+  }
+}

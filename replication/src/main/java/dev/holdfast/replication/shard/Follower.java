@@ -1,0 +1,150 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a copy of the owner's log, and acknowledges what is synced. Learners do the same. */
+final class Follower implements Role {
+  private final Replica replica;
+  private final Host host;
+  private final Copy copy;
+  private final OwnerWatch watch;
+  private final SnapshotReceiver snapshots;
+
+  /** The log is known to be the same as this epoch's owner's up to here. */
+  private long matched;
+
+  private long round;
+  private long trustAt = Long.MAX_VALUE;
+  private @Nullable NodeId owner;
+  private Message.@Nullable Ack lastAck;
+
+  Follower(Replica replica) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.copy = replica.copy;
+    watch = new OwnerWatch(replica);
+    snapshots = new SnapshotReceiver(replica);
+  }
+
+  @Override
+  public void onMessage(Peer from, Message.AboutShard message) {
+    switch (message) {
+      case Message.Append append -> onAppend(from.node(), append);
+      case Message.Fence _ -> onFence(from.node());
+      case Message.SnapshotPart part -> snapshots.onPart(from.node(), part);
+      case Message.Doubt doubt -> watch.onDoubt(from, doubt);
+      case Message.Invite _ -> watch.claim();
+      default -> {}
+    }
+  }
+
+  /** T2. The promise was made on learning the record; what is left is to report the log. */
+  private void onFence(NodeId claimant) {
+    if (copy.isInstalling()) {
+      return;
+    }
+    var promise =
+        new Message.Promise(
+            replica.shard(),
+            replica.epoch(),
+            replica.incarnation,
+            copy.log().history(),
+            copy.trust());
+    // Sync first: the claimant counts what is reported as a copy on this disk.
+    copy.afterSync(() -> host.send(claimant, promise));
+  }
+
+  private void onAppend(NodeId from, Message.Append append) {
+    if (!replica.isAddressee(append.to()) || copy.isInstalling()) {
+      return;
+    }
+    ShardLog log = copy.log();
+    LogPoint previous = append.previous();
+    // What lies before the base is durable, so every owner has the same there.
+    if (previous.position() >= log.base().position() && !log.contains(previous)) {
+      host.send(from, new Message.Gap(replica.shard(), replica.epoch()));
+      return;
+    }
+    if (log.weight(copy.folded(), copy.durable()) > host.settings.unfoldedBytesMax()) {
+      return; // The store has fallen behind. The owner will offer these again.
+    }
+    accept(previous.position(), append.entries());
+    copy.advanceDurable(Math.min(append.durable(), matched));
+    copy.retainAfter(append.retainAfter());
+    owner = from;
+    round = Math.max(round, append.round());
+    trustAt = append.trustAt();
+    if (append.entries().isEmpty()) {
+      lastAck = null;
+    }
+    replica.flushSoon();
+  }
+
+  private void accept(long after, List<Entry> entries) {
+    ShardLog log = copy.log();
+    long position = after;
+    for (Entry entry : entries) {
+      position++;
+      if (position <= log.end()) {
+        if (position <= log.base().position() || log.pointAt(position).epoch() == entry.epoch()) {
+          continue;
+        }
+        // T4: an earlier owner wrote this, and it never became durable.
+        copy.truncateAfter(position - 1);
+        replica.report(Event.Kind.TAIL_CUT);
+      }
+      copy.append(entry);
+    }
+    matched = Math.max(matched, position);
+  }
+
+  @Override
+  public void onProgress() {
+    replica.flushSoon();
+  }
+
+  @Override
+  public void flush() {
+    if (owner == null) {
+      return;
+    }
+    long position = Math.min(matched, copy.synced());
+    replica.trustIf(position >= trustAt);
+    var ack =
+        new Message.Ack(
+            replica.shard(), replica.epoch(), replica.incarnation, position, round, copy.trust());
+    if (!ack.equals(lastAck)) {
+      lastAck = ack;
+      host.send(owner, ack);
+    }
+  }
+
+  @Override
+  public void onOwnerHeard() {
+    watch.onOwnerHeard();
+  }
+
+  @Override
+  public void onLinkClosed(NodeId node) {
+    watch.onLinkClosed(node);
+  }
+
+  @Override
+  public void tick() {
+    watch.tick();
+  }
+
+  @Override
+  public void end() {
+    snapshots.abandon();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.cluster.AwakeClock;
+import dev.holdfast.replication.cluster.Liveness;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.copy.Copies;
+import dev.holdfast.replication.copy.Ledger;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.port.Ports;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** What the replicas on one node share. */
+public final class Host {
+  /** A store is allowed this many times longer than the log before it counts as stalled. */
+  private static final int STORE_PATIENCE = 10;
+
+  final Peer self;
+  final Settings settings;
+  final Ports ports;
+  final ShardMap map;
+  final Liveness liveness;
+  final Copies copies;
+  final Tenant.Factory tenants;
+
+  private final AwakeClock clock;
+  private final Ledger ledger;
+  private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
+  private Consumer<Event> observer = _ -> {};
+  private Roster roster;
+  private boolean leaving;
+  private long serial;
+
+  public Host(
+      Registration registration,
+      Ports ports,
+      Settings settings,
+      Tenant.Factory tenants,
+      LongSupplier nanoClock) {
+    this.self = registration.self();
+    this.roster = registration.roster();
+    this.ports = ports;
+    this.settings = settings;
+    this.tenants = tenants;
+    map = new ShardMap(registration.shardCount());
+    clock = new AwakeClock(nanoClock, settings.heartbeatNanos());
+    liveness = new Liveness(self.node(), clock, settings.silenceNanos());
+    ledger = new Ledger(ports.log(), ports.mark(), self.run(), clock);
+    copies = new Copies(ledger, ports.store(), settings, clock);
+  }
+
+  public ShardMap map() {
+    return map;
+  }
+
+  public Liveness liveness() {
+    return liveness;
+  }
+
+  public long now() {
+    return clock.getAsLong();
+  }
+
+  public void observe(Consumer<Event> another) {
+    observer = observer.andThen(another);
+  }
+
+  public void onRoster(Roster newest) {
+    roster = newest;
+  }
+
+  /** From now on, this node hands its shards over, and claims one only as a last resort. */
+  public void leave() {
+    leaving = true;
+  }
+
+  /** A node whose disk has stalled keeps silent, so that others take its place. */
+  public boolean isStalled() {
+    return ledger.stallNanos() > settings.silenceNanos()
+        || copies.stallNanos() > STORE_PATIENCE * settings.silenceNanos();
+  }
+
+  public void checkpoint(Runnable done) {
+    copies.checkpoint(done);
+  }
+
+  public void tick() {
+    clock.tick();
+    copies.tick();
+  }
+
+  /** Sends to the followers and to this node's own disk, side by side. */
+  public void flush() {
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+    ledger.flush();
+  }
+
+  public void send(NodeId to, Message message) {
+    boolean bulk = message instanceof Message.SnapshotPart;
+    Network.Lane lane = bulk ? Network.Lane.REPAIR : Network.Lane.LIVE;
+    ports.network().send(to, lane, MessageCodec.encode(message));
+  }
+
+  void sendToOthers(Collection<NodeId> nodes, Message message) {
+    for (NodeId node : nodes) {
+      if (!isSelf(node)) {
+        send(node, message);
+      }
+    }
+  }
+
+  boolean isSelf(NodeId node) {
+    return node.equals(self.node());
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  boolean hasPassed(long nanos, long since) {
+    return now() - since >= nanos;
+  }
+
+  /** A number that this run has not used before. */
+  long nextSerial() {
+    return ++serial;
+  }
+
+  void enqueueFlush(Replica replica) {
+    unflushed.add(replica);
+  }
+
+  void report(Event event) {
+    observer.accept(event);
+  }
+}

@@ -1,0 +1,263 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the shard's log for one epoch, ships it, and works out from the acknowledgments how far it
+ * is durable and which round is confirmed. Those two numbers are all that the gates go by.
+ */
+final class Owner implements Role, Tenure {
+  private final Replica replica;
+  private final Host host;
+  private final Copy copy;
+  private final long epoch;
+  private final long barrier;
+  private final long beganAt;
+  private final Shippers shippers;
+  private final ReplicaChange change;
+
+  private long round;
+  private boolean roundWanted;
+  private long confirmedRound;
+  private @Nullable Tenant tenant;
+  private @Nullable Handover handover;
+
+  private record Handover(NodeId successor, long beganAt) {}
+
+  Owner(Replica replica) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.copy = replica.copy;
+    epoch = replica.epoch();
+    barrier = copy.log().end() + 1;
+    beganAt = host.now();
+    shippers = new Shippers(replica);
+    change = new ReplicaChange(replica, shippers, barrier);
+  }
+
+  /** T4. */
+  @Override
+  public void begin() {
+    copy.append(new Entry(epoch, new byte[0]));
+    shippers.followRecord();
+    replica.flushSoon();
+  }
+
+  @Override
+  public int shard() {
+    return replica.shard();
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public long append(byte[] changes) {
+    Invariant.check(replica.hasRole(this) && handover == null, "append by a fenced owner");
+    Invariant.check(changes.length <= ENTRY_BYTES_MAX, "entry is too large");
+    copy.append(new Entry(epoch, changes));
+    replica.flushSoon();
+    return copy.log().end();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return host.copies.hasRoom(copy);
+  }
+
+  @Override
+  public long durable() {
+    return copy.durable();
+  }
+
+  @Override
+  public long folded() {
+    return copy.folded();
+  }
+
+  @Override
+  public long nextRound() {
+    roundWanted = true;
+    replica.flushSoon();
+    return round + 1;
+  }
+
+  @Override
+  public long confirmedRound() {
+    return confirmedRound;
+  }
+
+  @Override
+  public void flush() {
+    boolean newRound = roundWanted;
+    if (newRound) {
+      roundWanted = false;
+      round++;
+    }
+    shippers.ship(round);
+    if (newRound) {
+      count(); // A lone voter has no one to wait for.
+    }
+  }
+
+  @Override
+  public void onMessage(Peer from, Message.AboutShard message) {
+    shippers.onMessage(from, message);
+    count();
+    continueHandover();
+  }
+
+  @Override
+  public void onProgress() {
+    replica.trustIf(copy.synced() >= barrier);
+    count();
+    if (tenant != null) {
+      tenant.advanced();
+    }
+  }
+
+  @Override
+  public void onRecord() {
+    shippers.followRecord();
+    change.onRecord();
+    count();
+  }
+
+  @Override
+  public void onNewRun(Peer peer) {
+    shippers.onNewRun(peer);
+  }
+
+  @Override
+  public void tick() {
+    shippers.tick();
+    if (handover == null) {
+      change.advance(isEstablished());
+      if (host.isLeaving() || change.awaitsAnotherOwner()) {
+        handOverToAnyone();
+      }
+    }
+    continueHandover();
+  }
+
+  /**
+   * An owner that hears from no majority says nothing for the shard, so that followers which can
+   * still hear it replace it. It does not step down: it may be the only one left with the data.
+   */
+  @Override
+  public boolean isInCharge() {
+    return !host.hasPassed(host.settings.silenceNanos(), beganAt)
+        || shippers.hearsFromMajority(change.electorates());
+  }
+
+  @Override
+  public void end() {
+    shippers.stop();
+    fenceTenant();
+  }
+
+  boolean isServing() {
+    return tenant != null;
+  }
+
+  List<NodeId> inSync() {
+    return replica.record().voters().stream()
+        .filter(shippers::isInSync)
+        .map(ReplicaId::node)
+        .toList();
+  }
+
+  boolean move(List<ReplicaId> voters) {
+    return isServing() && change.plan(voters);
+  }
+
+  /** Stops writing, so that the successor can catch up to the very end and win its takeover. */
+  boolean handOver(NodeId successor) {
+    boolean fit =
+        change.electorates().stream()
+            .flatMap(List::stream)
+            .anyMatch(voter -> voter.node().equals(successor) && shippers.isInSync(voter));
+    if (!isServing() || !change.isIdle() || !fit || host.isSelf(successor)) {
+      return false;
+    }
+    handover = new Handover(successor, host.now());
+    replica.report(Event.Kind.HANDING_OVER);
+    fenceTenant();
+    return true;
+  }
+
+  private void handOverToAnyone() {
+    List<ReplicaId> heirs = change.electorates().getLast();
+    // Each shard starts with another voter, so that a leaving node's shards spread out.
+    for (int i = 0; i < heirs.size() && handover == null; i++) {
+      handOver(heirs.get((shard() + i) % heirs.size()).node());
+    }
+  }
+
+  private void continueHandover() {
+    if (handover == null) {
+      return;
+    }
+    if (shippers.hasWholeLog(handover.successor())) {
+      replica.stepDown(handover.successor());
+    } else if (host.hasPassed(host.settings.silenceNanos(), handover.beganAt())) {
+      replica.stepDown(null);
+    }
+  }
+
+  /** Only a majority at the barrier makes it so: copies of an inherited entry prove nothing. */
+  private boolean isEstablished() {
+    return copy.durable() >= barrier;
+  }
+
+  private void count() {
+    List<List<ReplicaId>> electorates = change.electorates();
+    long position = shippers.majority(electorates, copy.synced(), Shipper::acknowledged);
+    long echoed = shippers.majority(electorates, round, Shipper::echoedRound);
+    boolean moreDurable = position >= barrier && position > copy.durable();
+    boolean advanced = moreDurable || echoed > confirmedRound;
+    if (moreDurable) {
+      copy.advanceDurable(position);
+    }
+    confirmedRound = Math.max(confirmedRound, echoed);
+    if (tenant == null) {
+      openWhenReady();
+    } else if (advanced) {
+      tenant.advanced();
+    }
+  }
+
+  private void openWhenReady() {
+    if (!isEstablished() || handover != null || replica.record().lossAccepted()) {
+      return;
+    }
+    if (copy.folded() < barrier) {
+      host.copies.foldSoon();
+      return;
+    }
+    replica.report(Event.Kind.SERVING);
+    tenant = host.tenants.open(this);
+  }
+
+  private void fenceTenant() {
+    Tenant fenced = tenant;
+    tenant = null;
+    if (fenced != null) {
+      replica.report(Event.Kind.FENCED);
+      fenced.fenced();
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Recovery;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in one shard. The newest record that it has seen is also its promise: it takes
+ * messages from that record's epoch and rejects all from before (T2).
+ */
+public final class Replica {
+  final Host host;
+  final Copy copy;
+  final long incarnation;
+
+  private ShardRecord record;
+  private Role role;
+  private boolean flushWanted;
+  private boolean dropped;
+
+  public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
+    this.host = host;
+    this.record = record;
+    incarnation = host.nextSerial();
+    copy = host.copies.open(record.shard(), recovered, this::onProgress);
+    role = new Follower(this);
+  }
+
+  public ShardRecord record() {
+    return record;
+  }
+
+  public boolean isInCharge() {
+    return role.isInCharge();
+  }
+
+  public ShardStatus status() {
+    boolean serving = role instanceof Owner owner && owner.isServing();
+    List<NodeId> inSync = serving && role instanceof Owner owner ? owner.inSync() : List.of();
+    return new ShardStatus(
+        record, copy.trust(), copy.log().endPoint(), copy.durable(), serving, inSync);
+  }
+
+  /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */
+  public boolean move(List<ReplicaId> voters) {
+    return role instanceof Owner owner && owner.move(voters);
+  }
+
+  /** Begins to give the shard to another voter. False if this node cannot do that now. */
+  public boolean handOver(NodeId successor) {
+    return role instanceof Owner owner && owner.handOver(successor);
+  }
+
+  /** Says, for the operator's sake, what the node made of its disk. */
+  public void reportStart() {
+    switch (copy.trust()) {
+      case TRUSTED -> {}
+      case UNPROVEN -> report(Event.Kind.STARTED_UNPROVEN);
+      case LOST -> report(Event.Kind.STARTED_LOST);
+    }
+  }
+
+  public void onRecord(ShardRecord newer) {
+    boolean newEpoch = newer.epoch() > record.epoch();
+    record = newer;
+    if (newEpoch) {
+      become(host.self.equals(newer.owner()) ? new Claimant(this) : new Follower(this));
+    } else {
+      role.onRecord();
+    }
+  }
+
+  public void onMessage(Peer from, Message.AboutShard message) {
+    if (message.epoch() < epoch()) {
+      host.send(from.node(), new Message.News(record));
+    } else if (message.epoch() == epoch()) {
+      role.onMessage(from, message);
+    }
+  }
+
+  public void onServing(Peer from, Message.Serving serving) {
+    if (serving.epoch() < epoch()) {
+      host.send(from.node(), new Message.News(record));
+    } else if (serving.epoch() == epoch()) {
+      role.onOwnerHeard();
+    }
+  }
+
+  public void onLinkClosed(NodeId node) {
+    role.onLinkClosed(node);
+  }
+
+  public void onNewRun(Peer peer) {
+    role.onNewRun(peer);
+  }
+
+  public void tick() {
+    role.tick();
+  }
+
+  /** Deletes the copy, because a newer record leaves this node out. */
+  public void drop() {
+    dropped = true;
+    role.end();
+    host.copies.drop(copy);
+    report(Event.Kind.COPY_DROPPED);
+  }
+
+  int shard() {
+    return record.shard();
+  }
+
+  long epoch() {
+    return record.epoch();
+  }
+
+  boolean isAddressee(Message.Addressee to) {
+    return to.run() == host.self.run() && to.incarnation() == incarnation;
+  }
+
+  /** Whether a callback that {@code asker} left behind may still act. */
+  boolean hasRole(Role asker) {
+    return role == asker && !dropped;
+  }
+
+  void become(Role next) {
+    Role previous = role;
+    role = next;
+    previous.end();
+    next.begin();
+  }
+
+  /** Gives up this epoch for good, and asks {@code successor}, if any, to claim the next. */
+  void stepDown(@Nullable NodeId successor) {
+    become(new Follower(this));
+    if (successor != null) {
+      host.send(successor, new Message.Invite(record));
+    }
+  }
+
+  /** Asks the coordinator for a change, and runs {@code settled} once the outcome is learned. */
+  void propose(ShardRecord proposed, Runnable settled) {
+    host.ports
+        .coordinator()
+        .compareAndSet(
+            proposed,
+            current -> {
+              host.map.learn(current);
+              settled.run();
+            });
+  }
+
+  /** D3: trusts the copy, if it is synced as far as a current owner requires. */
+  void trustIf(boolean caughtUp) {
+    if (caughtUp && copy.trust() != Trust.TRUSTED) {
+      copy.markTrusted();
+      report(Event.Kind.TRUSTED);
+    }
+  }
+
+  void flushSoon() {
+    if (!flushWanted) {
+      flushWanted = true;
+      host.enqueueFlush(this);
+    }
+  }
+
+  void flush() {
+    flushWanted = false;
+    if (!dropped) {
+      role.flush();
+      copy.write();
+    }
+  }
+
+  void report(Event.Kind kind) {
+    host.report(new Event(kind, shard(), epoch()));
+  }
+
+  private void onProgress() {
+    role.onProgress();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's changes to its shard's record, one compare-and-set at a time. Each step is in the
+ * record, so whoever owns the shard next carries on from wherever this one is interrupted.
+ */
+final class ReplicaChange {
+  private final Replica replica;
+  private final Shippers shippers;
+
+  private List<List<ReplicaId>> electorates;
+  private @Nullable ShardRecord proposed;
+
+  /** Entries up to here may have been made durable by the old voters alone. */
+  private long jointFrom;
+
+  ReplicaChange(Replica replica, Shippers shippers, long barrier) {
+    this.replica = replica;
+    this.shippers = shippers;
+    electorates = replica.record().electorates();
+    jointFrom = barrier;
+  }
+
+  /** The sets of which the owner needs a majority, for writes and for rounds. */
+  List<List<ReplicaId>> electorates() {
+    return electorates;
+  }
+
+  boolean isIdle() {
+    return proposed == null;
+  }
+
+  /** The change removes this node, and an owner must be a voter: one of the next must finish it. */
+  boolean awaitsAnotherOwner() {
+    List<ReplicaId> next = replica.record().next();
+    return !next.isEmpty() && next.stream().noneMatch(v -> replica.host.isSelf(v.node()));
+  }
+
+  /** C1. Naming the present voters calls off a change that has not reached C2. */
+  boolean plan(List<ReplicaId> voters) {
+    ShardRecord record = replica.record();
+    long nodes = voters.stream().map(ReplicaId::node).distinct().count();
+    Invariant.check(nodes > 0 && nodes == voters.size(), "voters must be on distinct nodes");
+    if (!isIdle() || !record.next().isEmpty()) {
+      return false;
+    }
+    List<ReplicaId> plan = voters.equals(record.voters()) ? List.of() : voters;
+    if (!plan.equals(record.planned())) {
+      propose(record.planning(plan));
+    }
+    return true;
+  }
+
+  void onRecord() {
+    // An older change may be heard of again after C2 was asked for, and must not undo its rule.
+    if (proposed == null || replica.record().version() >= proposed.version()) {
+      electorates = replica.record().electorates();
+    }
+  }
+
+  void advance(boolean established) {
+    if (!isIdle() || reseat() || !established) {
+      return;
+    }
+    ShardRecord record = replica.record();
+    if (record.lossAccepted()) {
+      propose(record.recovered());
+    } else if (!record.planned().isEmpty() && newcomersHaveCaughtUp(record)) {
+      // C2. From before asking: the record may change long before this owner hears that it has.
+      ShardRecord joint = record.joint();
+      electorates = joint.electorates();
+      jointFrom = replica.copy.log().end();
+      propose(joint);
+    } else if (!record.next().isEmpty() && !awaitsAnotherOwner() && isDurableInBoth()) {
+      // C3. The old voters are needed until the new record is seen.
+      replica.report(Event.Kind.REPLICAS_CHANGED);
+      propose(record.settled());
+    }
+  }
+
+  /**
+   * Gives a seat to its node's new disk, once that is trusted. This needs no joint step: the owner
+   * has counted nothing from the old disk since it met the new one, which holds all from before.
+   */
+  private boolean reseat() {
+    ShardRecord record = replica.record();
+    for (ReplicaId seat : record.seats().toList()) {
+      ReplicaId disk = shippers.trustedDisk(seat.node());
+      if (disk != null && !disk.equals(seat)) {
+        propose(record.reseated(disk));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean newcomersHaveCaughtUp(ShardRecord record) {
+    List<ReplicaId> planned = record.planned();
+    // Without a working majority of the new set, the joint step would stop the shard.
+    return planned.stream().allMatch(v -> record.voters().contains(v) || shippers.isInSync(v))
+        && planned.stream().filter(shippers::isInSync).count() > planned.size() / 2;
+  }
+
+  private boolean isDurableInBoth() {
+    return shippers.majority(electorates, replica.copy.synced(), Shipper::acknowledged)
+        >= jointFrom;
+  }
+
+  private void propose(ShardRecord record) {
+    proposed = record;
+    replica.propose(record, () -> proposed = null);
+  }
+}

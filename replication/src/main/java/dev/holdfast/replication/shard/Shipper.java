@@ -1,0 +1,232 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ships an owner's log to one other member. It first asks where that member's log stands, sends a
+ * snapshot if the entries that it lacks are gone, and then streams, with many batches in flight.
+ */
+final class Shipper {
+  private final Replica replica;
+  private final Host host;
+  private final ShardLog log;
+  private final NodeId node;
+
+  private @Nullable Contact contact;
+  private boolean streaming;
+  private @Nullable SnapshotSender snapshot;
+
+  private long needsAfter;
+  private long sent;
+  private long sentRound;
+  private long sentDurable;
+  private boolean ackWanted;
+  private long activeAt;
+
+  /** What is known of one copy in one run of the member. None of it carries over to the next. */
+  private static final class Contact {
+    final ReplicaId disk;
+    final Message.Addressee addressee;
+    final long trustAt;
+    long acknowledged;
+    long echoedRound;
+    boolean trusted;
+
+    Contact(Peer peer, long incarnation, long trustAt) {
+      this.disk = peer.replica();
+      this.addressee = new Message.Addressee(peer.run(), incarnation);
+      this.trustAt = trustAt;
+    }
+  }
+
+  Shipper(Replica replica, NodeId node) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.log = replica.copy.log();
+    this.node = node;
+    needsAfter = replica.copy.retainAfter();
+    ask();
+  }
+
+  long acknowledged() {
+    return contact == null ? 0 : contact.acknowledged;
+  }
+
+  long echoedRound() {
+    return contact == null ? 0 : contact.echoedRound;
+  }
+
+  @Nullable ReplicaId trustedDisk() {
+    return contact != null && contact.trusted ? contact.disk : null;
+  }
+
+  /** The member can do without a snapshot as long as the entries after this stay in memory. */
+  long needsAfter() {
+    return snapshot == null ? needsAfter : snapshot.position();
+  }
+
+  boolean isCloseBehind() {
+    return streaming
+        && host.liveness.isUp(node)
+        && log.weight(acknowledged(), replica.copy.durable()) <= host.settings.windowBytes();
+  }
+
+  /** The member has restarted, and may have come back with less than it acknowledged. */
+  void forget() {
+    contact = null;
+    ask();
+  }
+
+  void onMessage(Peer from, Message.AboutShard message) {
+    switch (message) {
+      case Message.Ack ack -> onAck(ack);
+      case Message.Promise promise -> onPromise(from, promise);
+      case Message.SnapshotReceipt receipt when snapshot != null -> snapshot.onReceipt(receipt);
+      case Message.Gap _ when streaming -> ask();
+      default -> {}
+    }
+  }
+
+  void tick() {
+    if (snapshot != null) {
+      snapshot.tick();
+      return;
+    }
+    if (!host.liveness.isUp(node)) {
+      return;
+    }
+    boolean overdue = host.hasPassed(host.settings.retryNanos(), activeAt);
+    if (!streaming) {
+      if (overdue) {
+        ask();
+      }
+      return;
+    }
+    // An owner that falls idle still says how far the log is durable, so that followers can fold.
+    ackWanted |= (overdue && awaitsAck()) || (sent == log.end() && sentDurable < durable());
+    if (ackWanted || sent < log.end()) {
+      replica.flushSoon();
+    }
+  }
+
+  void ship(long round) {
+    if (!streaming || contact == null) {
+      return;
+    }
+    if (sent < log.base().position()) {
+      ask();
+      return;
+    }
+    while (sent < log.end() && hasWindow()) {
+      send(contact, log.slice(sent, log.end(), host.settings.batchBytes()), round);
+    }
+    if (ackWanted || sentRound < round) {
+      send(contact, List.of(), round);
+    }
+  }
+
+  private void onPromise(Peer from, Message.Promise promise) {
+    if (contact == null || promise.incarnation() > contact.addressee.incarnation()) {
+      contact = new Contact(from, promise.incarnation(), log.end());
+    } else if (streaming
+        || snapshot != null
+        || promise.incarnation() < contact.addressee.incarnation()) {
+      return;
+    }
+    contact.trusted |= promise.trust() == Trust.TRUSTED;
+    long agreed = Math.max(log.agreesThrough(promise.history()), contact.acknowledged);
+    streaming = agreed >= log.base().position();
+    stopSnapshot();
+    if (streaming) {
+      contact.acknowledged = agreed;
+      needsAfter = agreed;
+      sent = agreed;
+      ackWanted = true;
+      replica.flushSoon();
+    } else {
+      snapshot = new SnapshotSender(replica, node, contact.addressee, this::ask);
+      snapshot.start();
+    }
+  }
+
+  private void onAck(Message.Ack ack) {
+    if (contact == null || ack.incarnation() != contact.addressee.incarnation()) {
+      return;
+    }
+    Invariant.check(ack.position() <= log.end(), "acknowledgment of an entry never sent");
+    contact.trusted |= ack.trust() == Trust.TRUSTED;
+    contact.echoedRound = Math.max(contact.echoedRound, ack.round());
+    if (ack.position() > contact.acknowledged) {
+      contact.acknowledged = ack.position();
+      needsAfter = ack.position();
+      activeAt = host.now();
+      if (sent < log.end()) {
+        replica.flushSoon();
+      }
+    }
+  }
+
+  /** Stops whatever is under way, and asks the member where its log stands. */
+  private void ask() {
+    if (snapshot != null) {
+      needsAfter = snapshot.position();
+    }
+    stopSnapshot();
+    streaming = false;
+    activeAt = host.now();
+    host.send(node, new Message.Fence(replica.record()));
+  }
+
+  void stopSnapshot() {
+    if (snapshot != null) {
+      snapshot.stop();
+      snapshot = null;
+    }
+  }
+
+  private boolean awaitsAck() {
+    return acknowledged() < sent || echoedRound() < sentRound || trustedDisk() == null;
+  }
+
+  /** A member that is catching up yields to whatever else fills the link; a live one does not. */
+  private boolean hasWindow() {
+    long inFlight = log.weight(acknowledged(), sent);
+    return inFlight < host.settings.windowBytes()
+        && (inFlight < host.settings.batchBytes() || host.ports.network().hasRoom(node));
+  }
+
+  private long durable() {
+    return replica.copy.durable();
+  }
+
+  private void send(Contact to, List<Entry> entries, long round) {
+    if (ackWanted || !awaitsAck()) {
+      activeAt = host.now();
+    }
+    host.send(
+        node,
+        new Message.Append(
+            replica.shard(),
+            replica.epoch(),
+            to.addressee,
+            log.pointAt(sent),
+            entries,
+            durable(),
+            replica.copy.retainAfter(),
+            round,
+            to.trustAt));
+    sent += entries.size();
+    sentRound = round;
+    sentDurable = durable();
+    ackWanted = false;
+  }
+}

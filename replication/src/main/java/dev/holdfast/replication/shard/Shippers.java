@@ -1,0 +1,129 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An owner's {@link Shipper} for each other member, and the majorities that they add up to. */
+final class Shippers {
+  private final Replica replica;
+  private final Host host;
+  private final Map<NodeId, Shipper> byNode = new LinkedHashMap<>();
+
+  Shippers(Replica replica) {
+    this.replica = replica;
+    this.host = replica.host;
+  }
+
+  /** Ships to the record's members from now on, and tells those who were or are among them. */
+  void followRecord() {
+    ShardRecord record = replica.record();
+    host.sendToOthers(byNode.keySet(), new Message.News(record));
+    List<NodeId> members = record.members();
+    for (NodeId node : List.copyOf(byNode.keySet())) {
+      if (!members.contains(node)) {
+        Objects.requireNonNull(byNode.remove(node)).stopSnapshot();
+      }
+    }
+    for (NodeId member : members) {
+      if (!host.isSelf(member)) {
+        byNode.computeIfAbsent(member, _ -> new Shipper(replica, member));
+      }
+    }
+  }
+
+  void onMessage(Peer from, Message.AboutShard message) {
+    Shipper shipper = byNode.get(from.node());
+    if (shipper != null) {
+      shipper.onMessage(from, message);
+    } else {
+      host.send(from.node(), new Message.News(replica.record()));
+    }
+  }
+
+  void onNewRun(Peer peer) {
+    Shipper shipper = byNode.get(peer.node());
+    if (shipper != null) {
+      shipper.forget();
+    }
+  }
+
+  void stop() {
+    byNode.values().forEach(Shipper::stopSnapshot);
+  }
+
+  void ship(long round) {
+    for (Shipper shipper : byNode.values()) {
+      shipper.ship(round);
+    }
+  }
+
+  void tick() {
+    Copy copy = replica.copy;
+    long retainAfter = copy.durable();
+    for (Shipper shipper : byNode.values()) {
+      shipper.tick();
+      // Once part of what a follower needs is gone, the rest is of no use to it.
+      if (shipper.needsAfter() >= copy.log().base().position()) {
+        retainAfter = Math.min(retainAfter, shipper.needsAfter());
+      }
+    }
+    copy.retainAfter(retainAfter);
+  }
+
+  /** The highest value that a majority of each electorate has reached, given this node's own. */
+  long majority(List<List<ReplicaId>> electorates, long own, ToLongFunction<Shipper> theirs) {
+    long reached = Long.MAX_VALUE;
+    for (List<ReplicaId> voters : electorates) {
+      long[] values = new long[voters.size()];
+      for (int i = 0; i < values.length; i++) {
+        ReplicaId voter = voters.get(i);
+        if (voter.equals(trustedDisk(voter.node()))) {
+          Shipper shipper = byNode.get(voter.node());
+          values[i] = shipper == null ? own : theirs.applyAsLong(shipper);
+        }
+      }
+      Arrays.sort(values);
+      reached = Math.min(reached, values[(values.length - 1) / 2]);
+    }
+    return reached;
+  }
+
+  boolean hearsFromMajority(List<List<ReplicaId>> electorates) {
+    return electorates.stream()
+        .allMatch(voters ->
+            voters.stream().filter(voter -> host.liveness.isUp(voter.node())).count()
+                > voters.size() / 2);
+  }
+
+  /** The disk that a member now has, if it is known to be trusted. No other counts (D3). */
+  @Nullable ReplicaId trustedDisk(NodeId member) {
+    if (host.isSelf(member)) {
+      return replica.copy.trust() == Trust.TRUSTED ? host.self.replica() : null;
+    }
+    Shipper shipper = byNode.get(member);
+    return shipper == null ? null : shipper.trustedDisk();
+  }
+
+  /** Whether that very disk is up, trusted and close behind. */
+  boolean isInSync(ReplicaId seat) {
+    Shipper shipper = byNode.get(seat.node());
+    return seat.equals(trustedDisk(seat.node())) && (shipper == null || shipper.isCloseBehind());
+  }
+
+  boolean hasWholeLog(NodeId member) {
+    Shipper shipper = byNode.get(member);
+    return shipper != null && shipper.acknowledged() == replica.copy.log().end();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a shard's whole state to a member, while the shard goes on taking writes.
+ *
+ * <p>Nothing is frozen. Each part holds the entries folded since the part before, and then the next
+ * range of keys as it stands after them. No change depends on what it replaces, so the keys sent so
+ * far are always exact at the receiver, and after the last range all are. The entries held back for
+ * it are one part's worth, however large or hot the shard is.
+ */
+final class SnapshotSender {
+  /** A part takes longer than other messages, so it is given this many times their patience. */
+  private static final int PATIENCE = 5;
+
+  private final Replica replica;
+  private final Host host;
+  private final NodeId node;
+  private final Message.Addressee to;
+  private final Runnable onEnd;
+  private final long transfer;
+
+  private long position;
+  private byte[] nextKey = new byte[0];
+  private long sequence;
+  private Message.@Nullable SnapshotPart unconfirmed;
+  private long sentAt;
+  private boolean stopped;
+
+  /** {@code onEnd} runs when the snapshot is installed, or when it cannot go on. */
+  SnapshotSender(Replica replica, NodeId node, Message.Addressee to, Runnable onEnd) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.node = node;
+    this.to = to;
+    this.onEnd = onEnd;
+    transfer = host.nextSerial();
+    position = replica.copy.folding();
+  }
+
+  /** The last entry whose changes have been put in a part. */
+  long position() {
+    return position;
+  }
+
+  void start() {
+    replica.report(Event.Kind.SNAPSHOT_STARTED);
+    prepareNext();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void onReceipt(Message.SnapshotReceipt receipt) {
+    Message.SnapshotPart part = unconfirmed;
+    if (part == null || receipt.transfer() != transfer || receipt.sequence() != part.sequence()) {
+      return;
+    }
+    unconfirmed = null;
+    if (part.last() != null || position < replica.copy.log().base().position()) {
+      onEnd.run();
+    } else {
+      prepareNext();
+    }
+  }
+
+  void tick() {
+    if (unconfirmed == null || !host.hasPassed(PATIENCE * host.settings.retryNanos(), sentAt)) {
+      return;
+    }
+    if (host.liveness.isUp(node)) {
+      send(unconfirmed);
+    } else {
+      onEnd.run();
+    }
+  }
+
+  private void prepareNext() {
+    ShardLog log = replica.copy.log();
+    int batchBytes = host.settings.batchBytes();
+    long folding = replica.copy.folding();
+    var changes = new ArrayList<byte[]>();
+    log.slice(position, folding, batchBytes).forEach(entry -> changes.add(entry.changes()));
+    position += changes.size();
+    if (position < folding) {
+      sendNext(changes, null);
+      return;
+    }
+    // The store works in order, so it reads these keys exactly as of this point.
+    LogPoint point = log.pointAt(position);
+    host.ports
+        .store()
+        .readChunk(
+            replica.shard(),
+            nextKey,
+            batchBytes,
+            chunk -> {
+              changes.add(chunk.changes());
+              byte[] next = chunk.next();
+              if (next != null) {
+                nextKey = next;
+              }
+              sendNext(changes, next == null ? point : null);
+            });
+  }
+
+  private void sendNext(List<byte[]> changes, @Nullable LogPoint last) {
+    if (!stopped) {
+      send(
+          new Message.SnapshotPart(
+              replica.shard(), replica.epoch(), to, transfer, sequence++, changes, last));
+    }
+  }
+
+  private void send(Message.SnapshotPart part) {
+    unconfirmed = part;
+    sentAt = host.now();
+    host.send(node, part);
+  }
+}
