@@ -1,0 +1,113 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.Destination;
+import dev.holdfast.api.ObjectType;
+import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Collects and checks what an application declares, on the way to a {@link Blueprint}. */
+final class Declarations implements Definition {
+  final Map<String, Function<Context, ?>> constructors = new HashMap<>();
+  final Map<String, Destination> destinations = new HashMap<>();
+  final List<Router.Binding> bindings = new ArrayList<>();
+
+  private final Class<?> application;
+  private final Map<String, String> settings;
+
+  Declarations(Class<?> application, Map<String, String> settings) {
+    this.application = application;
+    this.settings = settings;
+  }
+
+  @Override
+  public Optional<String> setting(String name) {
+    return Optional.ofNullable(settings.get(name));
+  }
+
+  @Override
+  public <T> ObjectType<T> type(String name, Function<Context, T> constructor) {
+    declareOnce(constructors, "type", name, constructor);
+    return new Routes<>(name);
+  }
+
+  @Override
+  public void destination(Destination destination) {
+    declareOnce(destinations, "destination", destination.name(), destination);
+  }
+
+  @Override
+  public void asset(String path, String resource) {
+    bind("GET", new PathPattern(path), new Endpoint.File(Assets.load(application, resource)));
+  }
+
+  private static <V> void declareOnce(Map<String, V> declared, String kind, String name, V value) {
+    if (declared.putIfAbsent(ObjectAddress.requireName(name), value) != null) {
+      throw new IllegalArgumentException("the " + kind + " " + name + " is declared twice");
+    }
+  }
+
+  private void bind(String method, PathPattern path, Endpoint endpoint) {
+    if (bindings.stream().anyMatch(b -> b.method().equals(method) && b.path().sameShapeAs(path))) {
+      throw new IllegalArgumentException(method + " " + path + " is declared twice");
+    }
+    bindings.add(new Router.Binding(method, path, endpoint));
+  }
+
+  private static PathPattern objectPath(String path) {
+    var pattern = new PathPattern(path);
+    if (!pattern.hasParameter()) {
+      throw new IllegalArgumentException("the path " + path + " needs an {id} for its object");
+    }
+    return pattern;
+  }
+
+  private final class Routes<T> implements ObjectType<T> {
+    private final String type;
+
+    Routes(String type) {
+      this.type = type;
+    }
+
+    @Override
+    public ObjectType<T> get(String path, BiFunction<T, Request, Reply> handler) {
+      return route("GET", path, handler);
+    }
+
+    @Override
+    public ObjectType<T> post(String path, BiFunction<T, Request, Reply> handler) {
+      return route("POST", path, handler);
+    }
+
+    @Override
+    public ObjectType<T> put(String path, BiFunction<T, Request, Reply> handler) {
+      return route("PUT", path, handler);
+    }
+
+    @Override
+    public ObjectType<T> patch(String path, BiFunction<T, Request, Reply> handler) {
+      return route("PATCH", path, handler);
+    }
+
+    @Override
+    public ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler) {
+      return route("DELETE", path, handler);
+    }
+
+    @SuppressWarnings("unchecked") // The router gives a route only instances of the route's type.
+    private ObjectType<T> route(String method, String path, BiFunction<T, Request, Reply> handler) {
+      var untyped = (BiFunction<Object, Request, Reply>) handler;
+      bind(method, objectPath(path), new Endpoint.Route(type, untyped));
+      return this;
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
+import java.util.function.BiFunction;
+
+/** What answers at a method and a path. */
+sealed interface Endpoint {
+  /** A route to an object of a type. The handler is given an instance of that type's class. */
+  record Route(String type, BiFunction<Object, Request, Reply> handler) implements Endpoint {}
+
+  /** A file of the application's. */
+  record File(Routed.Asset asset) implements Endpoint {}
+}

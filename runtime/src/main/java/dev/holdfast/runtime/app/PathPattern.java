@@ -1,0 +1,80 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.List;
+
+/** A path of literal segments and {@code {parameters}}. */
+public final class PathPattern {
+  private final String text;
+  private final List<Segment> segments;
+
+  private record Segment(String text, boolean parameter) {
+    static Segment parse(String text) {
+      return text.startsWith("{") && text.endsWith("}")
+          ? new Segment(ObjectAddress.requireName(text.substring(1, text.length() - 1)), true)
+          : new Segment(text.isEmpty() ? text : ObjectAddress.requireName(text), false);
+    }
+  }
+
+  PathPattern(String text) {
+    if (!text.startsWith("/")) {
+      throw new IllegalArgumentException("the path " + text + " must start with a slash");
+    }
+    this.text = text;
+    segments = List.of(text.substring(1).split("/", -1)).stream().map(Segment::parse).toList();
+  }
+
+  boolean matches(Target target) {
+    if (target.segmentCount() != segments.size()) {
+      return false;
+    }
+    for (int i = 0; i < segments.size(); i++) {
+      Segment segment = segments.get(i);
+      String actual = target.rawSegment(i);
+      if (segment.parameter ? actual.isEmpty() : !segment.text.equals(actual)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether some path could be read by both patterns, with neither the more specific. */
+  boolean sameShapeAs(PathPattern other) {
+    return shape().equals(other.shape());
+  }
+
+  /** Returns text that sorts a literal before a parameter in the same place. */
+  String shape() {
+    return text.replaceAll("\\{[^}]*}", "{}");
+  }
+
+  boolean hasParameter() {
+    return segments.stream().anyMatch(Segment::parameter);
+  }
+
+  /** Returns the object that a matching target names with its first parameter. */
+  ObjectAddress object(String type, Target target) {
+    int index = 0;
+    while (!segments.get(index).parameter) {
+      index++;
+    }
+    String id = target.segment(index);
+    if (!ObjectAddress.isName(id)) {
+      throw new BadRequest("An id must be " + ObjectAddress.NAME_RULE);
+    }
+    return new ObjectAddress(type, id);
+  }
+
+  String parameter(String name, Target target) {
+    int index = segments.indexOf(new Segment(name, true));
+    if (index < 0) {
+      throw new IllegalArgumentException("the path " + text + " has no parameter " + name);
+    }
+    return target.segment(index);
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.runtime.port.Response;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Error responses, in the form of RFC 9457 with a {@code code} field. */
+public final class Problems {
+  /** The request was not run. */
+  public static final Response OVERLOADED =
+      of(429, "overloaded", "The request was not run. Try again shortly.");
+
+  /** The request may or may not take effect. */
+  public static final Response UNAVAILABLE =
+      of(503, "unavailable", "The request may or may not take effect. Repeat it with its key.");
+
+  /** The idempotency key belongs to another request. */
+  public static final Response KEY_REUSED =
+      of(422, "key_reused", "This Idempotency-Key was used with another method, path or body.");
+
+  /** A handler threw. The reason is for the node's log, and not for clients. */
+  public static final Response HANDLER_FAILED =
+      of(500, "internal_error", "The request failed, and changed nothing.");
+
+  /** No route has this path. */
+  public static final Response NO_ROUTE = of(404, "not_found", "No route has this path.");
+
+  private Problems() {}
+
+  /** Returns 400 {@code bad_request}. */
+  public static Response badRequest(String detail) {
+    return of(400, "bad_request", detail);
+  }
+
+  /** Returns any problem. */
+  public static Response of(int status, String code, String detail) {
+    return of(status, code, detail, Map.of());
+  }
+
+  static Response of(int status, String code, String detail, Map<String, Object> fields) {
+    var body = new LinkedHashMap<String, Object>();
+    body.put("status", status);
+    body.put("code", code);
+    body.put("detail", detail);
+    fields.forEach(body::putIfAbsent);
+    return new Response(status, Json.write(body));
+  }
+}

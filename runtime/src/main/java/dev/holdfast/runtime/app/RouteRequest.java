@@ -1,0 +1,58 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.api.Request;
+import java.util.Optional;
+
+/** A request as the handler of its route sees it. */
+final class RouteRequest implements Request {
+  private final PathPattern pattern;
+  private final Target target;
+  private final byte[] body;
+
+  RouteRequest(PathPattern pattern, Target target, byte[] body) {
+    this.pattern = pattern;
+    this.target = target;
+    this.body = body;
+  }
+
+  @Override
+  public String path(String name) {
+    return pattern.parameter(name, target);
+  }
+
+  @Override
+  public Optional<String> query(String name) {
+    return target.query(name);
+  }
+
+  @Override
+  public long query(String name, long fallback, long min, long max) {
+    Optional<String> text = query(name);
+    if (text.isEmpty()) {
+      return fallback;
+    }
+    long value;
+    try {
+      value = Long.parseLong(text.get());
+    } catch (NumberFormatException e) {
+      throw outOfRange(name, min, max);
+    }
+    if (value < min || value > max) {
+      throw outOfRange(name, min, max);
+    }
+    return value;
+  }
+
+  @Override
+  public <B> B body(Class<B> type) {
+    try {
+      return Json.read(body, type);
+    } catch (IllegalArgumentException e) {
+      throw new BadRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static BadRequest outOfRange(String name, long min, long max) {
+    return new BadRequest(name + " must be a whole number from " + min + " to " + max + ".");
+  }
+}

@@ -1,0 +1,106 @@
+package dev.holdfast.runtime.app;
+
+import dev.holdfast.api.Reply;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Matches HTTP requests to what the application declared. Immutable, so any thread may use it. */
+public final class Router {
+  private static final int KEY_LENGTH_MAX = 256;
+  private static final byte[] NO_BODY = {};
+  private static final Response WRONG_METHOD =
+      Problems.of(405, "method_not_allowed", "This path does not take this method.");
+
+  private final List<Binding> bindings;
+
+  record Binding(String method, PathPattern path, Endpoint endpoint) {}
+
+  Router(List<Binding> bindings) {
+    this.bindings = bindings.stream().sorted(Comparator.comparing(b -> b.path.shape())).toList();
+  }
+
+  /**
+   * Decides what to do with a request. It never throws, whatever the client sent.
+   *
+   * @param target the path and query, not yet decoded
+   * @param idempotencyKey the {@code Idempotency-Key} header
+   * @param attempt the {@code Attempt} header
+   */
+  public Routed route(
+      String method,
+      String target,
+      byte[] body,
+      @Nullable String idempotencyKey,
+      @Nullable String attempt) {
+    try {
+      var parsed = new Target(target);
+      Binding binding = find(method, parsed);
+      if (binding == null) {
+        boolean known = bindings.stream().anyMatch(other -> other.path.matches(parsed));
+        return new Routed.Refused(known ? WRONG_METHOD : Problems.NO_ROUTE);
+      }
+      return switch (binding.endpoint) {
+        case Endpoint.File file -> file.asset();
+        case Endpoint.Route route -> {
+          ObjectAddress object = binding.path.object(route.type(), parsed);
+          String key = method.equals("GET") ? null : checkKey(idempotencyKey);
+          boolean repeat = key != null && isRepeat(attempt);
+          yield new Routed.ToObject(new ObjectRequest(object, method, target, body, key, repeat));
+        }
+      };
+    } catch (BadRequest e) {
+      return new Routed.Refused(Problems.badRequest(e.detail()));
+    }
+  }
+
+  /**
+   * Runs the handler of a request's route on the instance of its object, within a turn.
+   *
+   * @throws BadRequest if the handler found the request malformed
+   */
+  public Response invoke(Object instance, ObjectRequest request) {
+    var target = new Target(request.target());
+    Binding binding = find(request.method(), target);
+    // In a rolling upgrade, the node that matched the request may know other routes than this one.
+    if (binding == null
+        || !(binding.endpoint instanceof Endpoint.Route route)
+        || !route.type().equals(request.object().type())) {
+      return Problems.NO_ROUTE;
+    }
+    var parts = new RouteRequest(binding.path, target, request.body());
+    return switch (route.handler().apply(instance, parts)) {
+      case Reply.Success(int status, Object body) ->
+          new Response(status, body == null ? NO_BODY : Json.write(body));
+      case Reply.Problem problem ->
+          Problems.of(problem.status(), problem.code(), problem.detail(), problem.fields());
+    };
+  }
+
+  private @Nullable Binding find(String method, Target target) {
+    for (Binding binding : bindings) {
+      if (binding.method.equals(method) && binding.path.matches(target)) {
+        return binding;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String checkKey(@Nullable String key) {
+    if (key != null && (key.isEmpty() || key.length() > KEY_LENGTH_MAX)) {
+      throw new BadRequest("Idempotency-Key must have 1 to " + KEY_LENGTH_MAX + " characters.");
+    }
+    return key;
+  }
+
+  private static boolean isRepeat(@Nullable String attempt) {
+    try {
+      return attempt != null && Long.parseLong(attempt) >= 2;
+    } catch (NumberFormatException e) {
+      throw new BadRequest("Attempt must be a whole number.");
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.holdfast.runtime.port;
+
+import dev.holdfast.api.Destination;
+import java.util.function.Consumer;
+
+/**
+ * Makes single attempts at calls to outside services. The runtime does the retrying, and keeps to
+ * each destination's concurrency and rate; the transport keeps to its time-out.
+ */
+public interface CallTransport {
+  /**
+   * Starts an attempt. Called on the loop, so it must not block.
+   *
+   * @param done must be called exactly once, on any thread
+   */
+  void send(Attempt attempt, Consumer<Outcome> done);
+
+  /** Called on the loop after each burst of attempts, which may wait for this to be sent. */
+  default void flush() {}
+
+  /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */
+  record Attempt(Destination destination, String path, String idempotencyKey, byte[] body) {}
+
+  /** How an attempt ended. */
+  sealed interface Outcome {}
+
+  /** The service sent a whole response, of any status. */
+  record Answered(int status, byte[] body) implements Outcome {}
+
+  /** No whole response came. The service may or may not have acted. */
+  record Failed(String reason) implements Outcome {}
+}

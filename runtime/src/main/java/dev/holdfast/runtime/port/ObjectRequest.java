@@ -1,0 +1,29 @@
+package dev.holdfast.runtime.port;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request that has been matched to an object, and can be sent to its owner.
+ *
+ * @param target the path and query, as the client sent them
+ * @param idempotencyKey the client's key, if it sent one with a request that may write
+ * @param repeat whether the client marked this as a second or later attempt under that key
+ */
+public record ObjectRequest(
+    ObjectAddress object,
+    String method,
+    String target,
+    byte[] body,
+    @Nullable String idempotencyKey,
+    boolean repeat) {
+
+  /** Returns whether the request can change nothing, so that running it twice does no harm. */
+  public boolean readOnly() {
+    return method.equals("GET");
+  }
+
+  /** Returns roughly how much memory the request takes while it waits. */
+  public int weightBytes() {
+    return 256 + target.length() + body.length;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.holdfast.runtime.port;
+
+/**
+ * Hears what the runtime does. Every method is called on the loop, some for each turn, so they must
+ * be cheap.
+ */
+public interface RuntimeMetrics {
+  /** Hears nothing. */
+  RuntimeMetrics NONE = new RuntimeMetrics() {};
+
+  /** What is counted. */
+  enum Count {
+    /** A turn that made a log entry. */
+    WRITE_TURNS,
+    /** A turn that made none. */
+    READ_TURNS,
+    /** A turn whose handler threw. */
+    FAILED_TURNS,
+    /** A request answered from its idempotency key. */
+    REPLAYED_REQUESTS,
+    /** A request refused before its turn. */
+    OVERLOADED_REQUESTS,
+    /** A request that found no owner to answer it in time. */
+    UNAVAILABLE_REQUESTS,
+    /** A request sent to another node. */
+    FORWARDED_REQUESTS,
+    /** A request sent again, since its outcome was unknown. */
+    RESENT_REQUESTS,
+    /** An object brought into memory. */
+    LOADED_OBJECTS,
+    /** An attempt at an outside call. */
+    CALL_ATTEMPTS,
+    /** An attempt that will have to be made again. */
+    FAILED_CALL_ATTEMPTS,
+    /** A message sent towards its receiver, for the first time or again. */
+    SENT_MESSAGES,
+    /** A timer handed to its object. */
+    DUE_TIMERS
+  }
+
+  /** One more of something has happened. */
+  default void count(Count what) {}
+
+  /** A turn's outputs were released, this long after the turn ended. */
+  default void gateWait(long nanos) {}
+
+  /** A turn began, this long after its event entered the mailbox. */
+  default void queueWait(long nanos) {}
+}
