@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * The world as the runtime sees it, beyond what it shares with replication.
  *
  * @param loop runs a task on the loop, later and never inline, and then lets the node flush. Any
- *     thread may post to it, and one thread's tasks run in order. If a task throws, the node must
+ *     thread may post to it, and tasks run in the order of posting. If a task throws, the node must
  *     stop.
  * @param workers runs turns and reads of the store, never inline. A task may block or never end, so
  *     a real pool must not let that hold up other tasks. The runtime gives it at most one task for

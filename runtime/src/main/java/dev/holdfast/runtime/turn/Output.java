@@ -1,0 +1,19 @@
+package dev.holdfast.runtime.turn;
+
+/**
+ * An effect of a turn. G1: the only way for anything to leave an object is to be emitted as one of
+ * these. If the turn throws or the shard is fenced, it is never released.
+ */
+@FunctionalInterface
+public interface Output {
+  /** Called on the loop, in the object's order, once G2 and G3 allow. */
+  void release();
+
+  /** Called on the loop just before the turn's entry is appended. It must reveal nothing. */
+  default void appending() {}
+
+  /** Returns roughly how much memory this keeps alive while it waits. */
+  default int weightBytes() {
+    return 64;
+  }
+}
