@@ -20,6 +20,8 @@ import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.shard.Heartbeats;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
+import dev.holdfast.replication.upkeep.Balancer;
+import dev.holdfast.replication.upkeep.Repair;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +45,8 @@ public final class Replicator {
   private final ShardMap map;
   private final Coordinator coordinator;
   private final Heartbeats heartbeats;
+  private final Repair repair;
+  private final Balancer balancer;
   private final SortedMap<Integer, Replica> replicas = new TreeMap<>();
   private final Set<Integer> beingRead = new HashSet<>();
   private boolean ready;
@@ -59,6 +63,8 @@ public final class Replicator {
     map = host.map();
     coordinator = ports.coordinator();
     heartbeats = new Heartbeats(host, replicas.values());
+    repair = new Repair(host, replicas.values());
+    balancer = new Balancer(host, replicas.values());
     var recovery = new Recovery(registration, disk, ports.mark().read());
     for (ShardRecord record : registration.records()) {
       map.learn(record);
@@ -105,6 +111,7 @@ public final class Replicator {
     }
     switch (message) {
       case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
+      case Message.Load load -> balancer.onLoad(load);
       case Message.AboutShard about -> onMessage(from, about);
     }
   }
@@ -127,6 +134,8 @@ public final class Replicator {
       host.tick();
       heartbeats.tick();
       replicas.values().forEach(Replica::tick);
+      repair.tick();
+      balancer.tick();
     }
   }
 

@@ -9,6 +9,7 @@ package dev.holdfast.replication;
  * @param deferenceNanos how long a follower leaves a claim to an equally good, preferred one
  * @param foldNanos how often durable entries are folded into the store
  * @param repairGraceNanos how long a replica may be away before it is replaced
+ * @param repairBytesPerSecond what a node may spend on snapshots while it has nothing else to do
  * @param batchBytes the size of an append, or of a part of a snapshot
  * @param windowBytes what may be on its way to one follower of one shard
  * @param unfoldedBytesMax what one shard may hold that the store does not have yet
@@ -22,6 +23,7 @@ public record Settings(
     long deferenceNanos,
     long foldNanos,
     long repairGraceNanos,
+    long repairBytesPerSecond,
     int batchBytes,
     long windowBytes,
     long unfoldedBytesMax,
@@ -41,9 +43,26 @@ public record Settings(
           400 * MILLIS,
           20 * MILLIS,
           30_000 * MILLIS,
+          32 << 20,
           256 << 10,
           4 << 20,
           64 << 20,
           128 << 20,
           64 << 20);
+
+  public Settings withRepair(long graceNanos, long bytesPerSecond) {
+    return new Settings(
+        heartbeatNanos,
+        silenceNanos,
+        retryNanos,
+        deferenceNanos,
+        foldNanos,
+        graceNanos,
+        bytesPerSecond,
+        batchBytes,
+        windowBytes,
+        unfoldedBytesMax,
+        retainedBytesMax,
+        checkpointBytes);
+  }
 }

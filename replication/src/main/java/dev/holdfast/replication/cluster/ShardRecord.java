@@ -70,6 +70,11 @@ public record ShardRecord(
     return new ShardRecord(shard, version + 1, epoch, owner, voters, planned, next, false);
   }
 
+  /** The voters, with {@code newcomer} in the seat of {@code leaving}'s node. */
+  public List<ReplicaId> votersWith(ReplicaId newcomer, ReplicaId leaving) {
+    return voters.stream().map(v -> v.node().equals(leaving.node()) ? newcomer : v).toList();
+  }
+
   /** Each set of which a majority is needed. */
   public List<List<ReplicaId>> electorates() {
     return next.isEmpty() ? List.of(voters) : List.of(voters, next);

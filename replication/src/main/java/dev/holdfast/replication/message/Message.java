@@ -1,5 +1,7 @@
 package dev.holdfast.replication.message;
 
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
@@ -36,6 +38,18 @@ public sealed interface Message {
 
   /** One line of a heartbeat. */
   record Serving(int shard, long epoch) {}
+
+  /** The sender's busy shards, for the balancer. */
+  record Load(List<ShardLoad> shards) implements Message {}
+
+  /** One line of a report of load. */
+  record ShardLoad(int shard, long writesPerSecond) {}
+
+  /** The balancer proposes other voters to the owner. It lapses when the record changes. */
+  record Move(ShardRecord record, List<ReplicaId> voters) implements WithRecord {}
+
+  /** The balancer proposes a successor to the owner. It lapses when the record changes. */
+  record HandOver(ShardRecord record, NodeId successor) implements WithRecord {}
 
   /** The record has changed. This is also how a message from an old epoch is rejected. */
   record News(ShardRecord record) implements WithRecord {}
@@ -90,6 +104,8 @@ public sealed interface Message {
   /**
    * Changes to stage, in order.
    *
+   * @param chunkBytes how much of it is copied state, which costs repair credit, and not live
+   *     entries
    * @param last on the final part, the point that the staged state has reached
    */
   record SnapshotPart(
@@ -99,6 +115,7 @@ public sealed interface Message {
       long transfer,
       long sequence,
       List<byte[]> changes,
+      int chunkBytes,
       @Nullable LogPoint last)
       implements AboutShard {}
 

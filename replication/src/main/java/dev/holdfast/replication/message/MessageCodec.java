@@ -1,5 +1,7 @@
 package dev.holdfast.replication.message;
 
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
@@ -9,11 +11,15 @@ import dev.holdfast.replication.message.Message.Append;
 import dev.holdfast.replication.message.Message.Doubt;
 import dev.holdfast.replication.message.Message.Fence;
 import dev.holdfast.replication.message.Message.Gap;
+import dev.holdfast.replication.message.Message.HandOver;
 import dev.holdfast.replication.message.Message.Heartbeat;
 import dev.holdfast.replication.message.Message.Invite;
+import dev.holdfast.replication.message.Message.Load;
+import dev.holdfast.replication.message.Message.Move;
 import dev.holdfast.replication.message.Message.News;
 import dev.holdfast.replication.message.Message.Promise;
 import dev.holdfast.replication.message.Message.Serving;
+import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.message.Message.SnapshotPart;
 import dev.holdfast.replication.message.Message.SnapshotReceipt;
 import dev.holdfast.replication.recovery.Trust;
@@ -38,6 +44,9 @@ public final class MessageCodec {
   private static final int GAP = 8;
   private static final int SNAPSHOT_PART = 9;
   private static final int SNAPSHOT_RECEIPT = 10;
+  private static final int LOAD = 11;
+  private static final int MOVE = 12;
+  private static final int HAND_OVER = 13;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -48,6 +57,16 @@ public final class MessageCodec {
     switch (message) {
       case Heartbeat m ->
           out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));
+      case Load m ->
+          out.tag(LOAD).list(m.shards(), (s, o) -> o.number(s.shard()).number(s.writesPerSecond()));
+      case Move m -> {
+        m.record().write(out.tag(MOVE));
+        out.list(m.voters(), ReplicaId::write);
+      }
+      case HandOver m -> {
+        m.record().write(out.tag(HAND_OVER));
+        m.successor().write(out);
+      }
       case News m -> m.record().write(out.tag(NEWS));
       case Invite m -> m.record().write(out.tag(INVITE));
       case Fence m -> m.record().write(out.tag(FENCE));
@@ -78,7 +97,7 @@ public final class MessageCodec {
         writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
         out.number(m.transfer()).number(m.sequence()).list(m.changes(), (c, o) -> o.bytes(c));
         LogPoint last = m.last();
-        out.flag(last != null);
+        out.number(m.chunkBytes()).flag(last != null);
         if (last != null) {
           last.write(out);
         }
@@ -103,6 +122,9 @@ public final class MessageCodec {
   private static Message read(Decoder in) {
     return switch (in.tag()) {
       case HEARTBEAT -> new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())));
+      case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
+      case MOVE -> new Move(ShardRecord.read(in), in.list(ReplicaId::read));
+      case HAND_OVER -> new HandOver(ShardRecord.read(in), NodeId.read(in));
       case NEWS -> new News(ShardRecord.read(in));
       case DOUBT -> new Doubt(ShardRecord.read(in), LogPoint.read(in), in.choice(TRUSTS));
       case INVITE -> new Invite(ShardRecord.read(in));
@@ -132,6 +154,7 @@ public final class MessageCodec {
               in.number(),
               in.number(),
               in.list(Decoder::bytes),
+              in.count(),
               in.flag() ? LogPoint.read(in) : null);
       case SNAPSHOT_RECEIPT ->
           new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());

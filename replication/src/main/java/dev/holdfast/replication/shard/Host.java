@@ -32,6 +32,7 @@ public final class Host {
   final ShardMap map;
   final Liveness liveness;
   final Copies copies;
+  final RepairCredit repairCredit;
   final Tenant.Factory tenants;
 
   private final AwakeClock clock;
@@ -58,6 +59,15 @@ public final class Host {
     liveness = new Liveness(self.node(), clock, settings.silenceNanos());
     ledger = new Ledger(ports.log(), ports.mark(), self.run(), clock);
     copies = new Copies(ledger, ports.store(), settings, clock);
+    repairCredit = new RepairCredit(settings.repairBytesPerSecond());
+  }
+
+  public Peer self() {
+    return self;
+  }
+
+  public Settings settings() {
+    return settings;
   }
 
   public ShardMap map() {
@@ -98,6 +108,7 @@ public final class Host {
   public void tick() {
     clock.tick();
     copies.tick();
+    repairCredit.tick(now(), ports.log().end());
   }
 
   /** Sends to the followers and to this node's own disk, side by side. */
@@ -122,7 +133,7 @@ public final class Host {
     }
   }
 
-  boolean isSelf(NodeId node) {
+  public boolean isSelf(NodeId node) {
     return node.equals(self.node());
   }
 
@@ -130,11 +141,11 @@ public final class Host {
     return leaving;
   }
 
-  Roster roster() {
+  public Roster roster() {
     return roster;
   }
 
-  boolean hasPassed(long nanos, long since) {
+  public boolean hasPassed(long nanos, long since) {
     return now() - since >= nanos;
   }
 

@@ -115,7 +115,11 @@ final class Owner implements Role, Tenure {
 
   @Override
   public void onMessage(Peer from, Message.AboutShard message) {
-    shippers.onMessage(from, message);
+    switch (message) {
+      case Message.Move move -> heed(from, move, () -> move(move.voters()));
+      case Message.HandOver proposal -> heed(from, proposal, () -> handOver(proposal.successor()));
+      default -> shippers.onMessage(from, message);
+    }
     count();
     continueHandover();
   }
@@ -197,6 +201,14 @@ final class Owner implements Role, Tenure {
     replica.report(Event.Kind.HANDING_OVER);
     fenceTenant();
     return true;
+  }
+
+  private void heed(Peer balancer, Message.WithRecord proposal, Runnable action) {
+    if (proposal.record().version() == replica.record().version()) {
+      action.run();
+    } else {
+      host.sendToOthers(List.of(balancer.node()), new Message.News(replica.record()));
+    }
   }
 
   private void handOverToAnyone() {

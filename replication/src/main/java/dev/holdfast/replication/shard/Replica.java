@@ -43,8 +43,13 @@ public final class Replica {
     return role.isInCharge();
   }
 
+  /** Whether this node owns the shard, and takes requests for it. */
+  public boolean isServing() {
+    return role instanceof Owner owner && owner.isServing();
+  }
+
   public ShardStatus status() {
-    boolean serving = role instanceof Owner owner && owner.isServing();
+    boolean serving = isServing();
     List<NodeId> inSync = serving && role instanceof Owner owner ? owner.inSync() : List.of();
     return new ShardStatus(
         record, copy.trust(), copy.log().endPoint(), copy.durable(), serving, inSync);

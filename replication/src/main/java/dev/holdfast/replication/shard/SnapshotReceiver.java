@@ -59,8 +59,10 @@ final class SnapshotReceiver {
       return;
     }
     LogPoint last = part.last();
-    if (last == null) {
+    if (last == null && part.chunkBytes() == 0) {
       confirm(owner, part);
+    } else if (last == null) {
+      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(owner, part));
     } else if (replica.copy.lacks(last)) {
       staging = false;
       replica.copy.install(

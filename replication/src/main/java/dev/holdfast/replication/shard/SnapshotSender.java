@@ -92,7 +92,7 @@ final class SnapshotSender {
     log.slice(position, folding, batchBytes).forEach(entry -> changes.add(entry.changes()));
     position += changes.size();
     if (position < folding) {
-      sendNext(changes, null);
+      sendNext(changes, 0, null);
       return;
     }
     // The store works in order, so it reads these keys exactly as of this point.
@@ -109,15 +109,24 @@ final class SnapshotSender {
               if (next != null) {
                 nextKey = next;
               }
-              sendNext(changes, next == null ? point : null);
+              int bytes = chunk.changes().length;
+              host.repairCredit.spend(
+                  bytes, () -> sendNext(changes, bytes, next == null ? point : null));
             });
   }
 
-  private void sendNext(List<byte[]> changes, @Nullable LogPoint last) {
+  private void sendNext(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {
     if (!stopped) {
       send(
           new Message.SnapshotPart(
-              replica.shard(), replica.epoch(), to, transfer, sequence++, changes, last));
+              replica.shard(),
+              replica.epoch(),
+              to,
+              transfer,
+              sequence++,
+              changes,
+              chunkBytes,
+              last));
     }
   }
 

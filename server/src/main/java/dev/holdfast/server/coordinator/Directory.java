@@ -30,7 +30,8 @@ public final class Directory {
   }
 
   Roster roster() {
-    return Roster.of(all().stream().map(Registrant::member).toList());
+    return Roster.of(all().stream().map(Registrant::member).toList())
+        .withAbsent(listings.keySet().stream().filter(node -> !hasSession(node)).toList());
   }
 
   void learn(Listing heard) {

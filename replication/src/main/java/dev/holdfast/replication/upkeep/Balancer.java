@@ -1,0 +1,132 @@
+package dev.holdfast.replication.upkeep;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.Message.ShardLoad;
+import dev.holdfast.replication.shard.Host;
+import dev.holdfast.replication.shard.Replica;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Runs on every node. Each reports its busy shards to the first available node of the roster, and
+ * that one proposes moves to owners. Nothing waits for it, and two at once would do no harm, so the
+ * roster is all the election that it needs.
+ */
+public final class Balancer {
+  private static final int ROUNDS_PER_GRACE = 30;
+
+  /** Rounds for which the roster must have stood still: a restart in turn is not a new layout. */
+  private static final int CALM_ROUNDS = 10;
+
+  /** Rounds that a report of load is believed for. */
+  private static final int REPORT_ROUNDS = 5;
+
+  private final Host host;
+  private final Collection<Replica> replicas;
+  private final long roundNanos;
+  private final Map<Integer, Reported> reported = new HashMap<>();
+
+  private Map<Integer, Long> lastEnds = new HashMap<>();
+  private List<Member> available = List.of();
+  private long calmSince;
+  private long ranAt;
+  private boolean mapChanged = true;
+  private Map<Integer, Integer> lastWeights = Map.of();
+
+  private record Reported(long writesPerSecond, long at) {}
+
+  /** {@code replicas} is a live view of the node's replicas. */
+  public Balancer(Host host, Collection<Replica> replicas) {
+    this.host = host;
+    this.replicas = replicas;
+    roundNanos = host.settings().repairGraceNanos() / ROUNDS_PER_GRACE;
+    host.map().onChange(_ -> mapChanged = true);
+  }
+
+  public void onLoad(Message.Load load) {
+    for (ShardLoad shard : load.shards()) {
+      if (shard.shard() < host.map().shardCount()) {
+        reported.put(shard.shard(), new Reported(shard.writesPerSecond(), host.now()));
+      }
+    }
+  }
+
+  public void tick() {
+    long elapsed = host.now() - ranAt;
+    if (elapsed < roundNanos || elapsed == 0) {
+      return;
+    }
+    ranAt = host.now();
+    List<Member> nowAvailable = host.roster().available();
+    if (!nowAvailable.equals(available)) {
+      available = nowAvailable;
+      calmSince = host.now();
+      mapChanged = true;
+    }
+    var load = new Message.Load(measure(elapsed));
+    if (available.isEmpty()) {
+      return;
+    }
+    NodeId elected = available.getFirst().node();
+    if (host.isSelf(elected)) {
+      onLoad(load);
+      balance();
+    } else if (!load.shards().isEmpty()) {
+      host.send(elected, load);
+    }
+  }
+
+  private List<ShardLoad> measure(long elapsedNanos) {
+    var busy = new ArrayList<ShardLoad>();
+    var ends = new HashMap<Integer, Long>();
+    for (Replica replica : replicas) {
+      if (replica.isServing()) {
+        int shard = replica.record().shard();
+        long end = replica.status().end().position();
+        ends.put(shard, end);
+        long rate = (long) ((end - lastEnds.getOrDefault(shard, end)) * 1e9 / elapsedNanos);
+        if (OwnerMoves.weightOf(rate) > 1) {
+          busy.add(new ShardLoad(shard, rate));
+        }
+      }
+    }
+    lastEnds = ends;
+    return busy;
+  }
+
+  private void balance() {
+    reported.values().removeIf(report -> host.hasPassed(REPORT_ROUNDS * roundNanos, report.at()));
+    var weights = new HashMap<Integer, Integer>();
+    reported.forEach((shard, r) -> weights.put(shard, OwnerMoves.weightOf(r.writesPerSecond())));
+    boolean news = mapChanged || !weights.equals(lastWeights);
+    if (!news || !host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)) {
+      return;
+    }
+    var layout = new Layout(host.map(), available, weights);
+    var proposals = new ArrayList<Message.WithRecord>(new ReplicaMoves(layout).propose());
+    proposals.addAll(new OwnerMoves(layout).propose());
+    proposals.forEach(this::deliver);
+    lastWeights = weights;
+    // A proposal may be lost or declined, so only a round with none lets the balancer rest.
+    mapChanged = !proposals.isEmpty();
+  }
+
+  private void deliver(Message.WithRecord proposal) {
+    NodeId owner = Objects.requireNonNull(proposal.record().owner()).node();
+    if (!host.isSelf(owner)) {
+      host.send(owner, proposal);
+      return;
+    }
+    for (Replica replica : replicas) {
+      if (replica.record().shard() == proposal.shard()) {
+        replica.onMessage(host.self(), proposal);
+      }
+    }
+  }
+}

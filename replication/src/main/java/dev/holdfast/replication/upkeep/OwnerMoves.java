@@ -1,0 +1,65 @@
+package dev.holdfast.replication.upkeep;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.upkeep.Layout.Station;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Evens out the load that each node owns, by handovers, which copy no data. A busy shard weighs as
+ * much as many idle ones, and the lightest go first: so a hot shard stays where it is, and its
+ * neighbours move away.
+ */
+final class OwnerMoves {
+  /** A shard weighs one, and one more for each so many writes a second. */
+  private static final long WRITES_PER_WEIGHT = 1_000;
+
+  private static final int WEIGHT_MAX = 10_000;
+  private static final int MOVES_PER_NODE_MAX = 8;
+
+  private final Layout layout;
+  private final List<Message.HandOver> moves = new ArrayList<>();
+
+  OwnerMoves(Layout layout) {
+    this.layout = layout;
+  }
+
+  static int weightOf(long writesPerSecond) {
+    return 1 + Math.clamp(writesPerSecond / WRITES_PER_WEIGHT, 0, WEIGHT_MAX);
+  }
+
+  List<Message.HandOver> propose() {
+    layout.stations().stream()
+        .sorted(Comparator.comparingInt(station -> -station.load))
+        .forEachOrdered(this::relieve);
+    return moves;
+  }
+
+  private void relieve(Station from) {
+    int before = moves.size();
+    from.owned.sort(Comparator.comparingInt(layout::weight));
+    for (ShardRecord record : from.owned) {
+      if (moves.size() - before < MOVES_PER_NODE_MAX && layout.isMovable(record)) {
+        consider(record, from);
+      }
+    }
+  }
+
+  private void consider(ShardRecord record, Station from) {
+    Station to =
+        record.voters().stream()
+            .map(layout::stationOf)
+            .min(Comparator.comparingInt(station -> station.load))
+            .orElseThrow();
+    int weight = layout.weight(record);
+    // The margin keeps a rate that wavers from sending a shard back and forth.
+    if (from.load - to.load > 1.5 * weight + 0.5) {
+      moves.add(new Message.HandOver(record, to.member.node()));
+      layout.markMoving(record);
+      from.load -= weight;
+      to.load += weight;
+    }
+  }
+}

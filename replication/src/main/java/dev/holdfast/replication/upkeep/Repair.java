@@ -1,0 +1,119 @@
+package dev.holdfast.replication.upkeep;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.placement.Replacements;
+import dev.holdfast.replication.shard.Host;
+import dev.holdfast.replication.shard.Replica;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Each owner replaces its own shards' voters that are gone, barred or draining. */
+public final class Repair {
+  /** More at once would share the same credit, and only make each finish later. */
+  private static final int CHANGES_MAX = 4;
+
+  /** A newcomer has this many silences to be heard from, before another is tried. */
+  private static final int NEWCOMER_PATIENCE = 5;
+
+  private final Host host;
+  private final Settings settings;
+  private final Collection<Replica> replicas;
+
+  private Map<NodeId, Long> missingSince = new HashMap<>();
+  private final Map<NodeId, Long> shunnedSince = new HashMap<>();
+  private long ranAt;
+
+  /** {@code replicas} is a live view of the node's replicas. */
+  public Repair(Host host, Collection<Replica> replicas) {
+    this.host = host;
+    this.settings = host.settings();
+    this.replicas = replicas;
+  }
+
+  public void tick() {
+    if (!host.hasPassed(settings.retryNanos(), ranAt)) {
+      return;
+    }
+    ranAt = host.now();
+    noteMissing();
+    shunnedSince.values().removeIf(since -> host.hasPassed(settings.repairGraceNanos(), since));
+    List<Replica> served = replicas.stream().filter(Replica::isServing).toList();
+    served.forEach(this::callOffIfStuck);
+    long changing = served.stream().filter(replica -> replica.record().isChanging()).count();
+    List<Replica> needy =
+        served.stream()
+            .filter(replica -> !replica.record().isChanging() && toReplace(replica).isPresent())
+            .sorted(Comparator.comparingInt(replica -> replica.status().inSync().size()))
+            .toList();
+    if (!needy.isEmpty() && changing < CHANGES_MAX) {
+      replace(needy, CHANGES_MAX - changing);
+    }
+  }
+
+  private void replace(List<Replica> needy, long changesMax) {
+    var replacements = new Replacements(host.roster(), host.map());
+    long begun = 0;
+    for (Iterator<Replica> each = needy.iterator(); each.hasNext() && begun < changesMax; ) {
+      Replica replica = each.next();
+      ShardRecord record = replica.record();
+      ReplicaId leaving = toReplace(replica).orElseThrow();
+      Optional<ReplicaId> newcomer = replacements.choose(record, leaving.node(), this::mayJoin);
+      if (newcomer.isPresent() && replica.move(record.votersWith(newcomer.get(), leaving))) {
+        begun++;
+      }
+    }
+  }
+
+  /** A voter that is gone comes before one that is draining, which still holds a good copy. */
+  private Optional<ReplicaId> toReplace(Replica replica) {
+    Roster roster = host.roster();
+    List<ReplicaId> voters = replica.record().voters();
+    return voters.stream()
+        .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), settings.repairGraceNanos()))
+        .findFirst()
+        .or(() -> voters.stream().filter(v -> roster.isDraining(v.node())).findFirst());
+  }
+
+  private void callOffIfStuck(Replica replica) {
+    ShardRecord record = replica.record();
+    for (ReplicaId planned : record.planned()) {
+      if (!record.voters().contains(planned)
+          && isMissing(planned.node(), NEWCOMER_PATIENCE * settings.silenceNanos())) {
+        shunnedSince.put(planned.node(), host.now());
+        replica.move(record.voters());
+      }
+    }
+  }
+
+  private void noteMissing() {
+    var stillMissing = new HashMap<NodeId, Long>();
+    for (Replica replica : replicas) {
+      for (NodeId member : replica.record().members()) {
+        if (!host.liveness().isUp(member)) {
+          stillMissing.put(member, missingSince.getOrDefault(member, host.now()));
+        }
+      }
+    }
+    missingSince = stillMissing;
+  }
+
+  private boolean isMissing(NodeId node, long forNanos) {
+    Long since = missingSince.get(node);
+    return since != null && host.hasPassed(forNanos, since);
+  }
+
+  private boolean mayJoin(NodeId node) {
+    return !host.roster().absent().contains(node)
+        && !missingSince.containsKey(node)
+        && !shunnedSince.containsKey(node);
+  }
+}
