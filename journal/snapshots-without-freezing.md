@@ -1,0 +1,37 @@
+# Snapshots that freeze nothing
+
+## The problem
+
+A hot show has a million holds and takes 20,000 more a second. A new replica needs its state, which
+takes many seconds to copy, and the entries written meanwhile.
+
+## Options
+
+These were weighed, not measured.
+
+- **Freeze the state, send it, then send the log since.** Someone has to keep that log: the rate of
+  writes times the length of the copy. A throttled copy of a hot shard overflows any bound, starts
+  again, and never ends.
+- **The same, with the log streamed alongside.** Now the receiver keeps it, and the sum is the same.
+- **Copy the keys range by range, and apply the entries as they come.** Our log carries changes and
+  not commands, and no change depends on what it replaces. So an entry can be applied to a copy that
+  is only partly there.
+
+## The choice
+
+The third. Each part holds the entries folded since the last part, and then the next range of keys as
+it stands after them. The store does folds and reads in order, so that is exact, with no RocksDB
+snapshot held open. Neither side keeps more than about one part, however hot or large the shard.
+
+The receiver builds this beside its old copy, which goes on being a witness in takeovers until the
+last part replaces it in one step.
+
+A replica that is only a little behind needs none of this: nodes keep up to 128 MB of folded entries
+in memory while someone lags. We do not read old entries back from the write-ahead log. That would
+need an index and would let one slow follower pin the log of every shard on the node.
+
+## Pace
+
+Only the copied keys cost repair credit. Charging for the entries too would let a hot shard outrun
+its repair again. Both sides pay, the receiver by holding back its receipt, and live writes use the
+credit first, down to a floor of half.

@@ -1,0 +1,72 @@
+package dev.holdfast.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.replication.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ShardLogTest {
+  @Test
+  void logsAgreeUpToTheEndOfTheShorterInTheirLastCommonEpoch() {
+    ShardLog owner = log(1, 1, 2, 2, 4);
+
+    assertThat(owner.agreesThrough(log(1, 1, 2, 2, 2, 2).history())).isEqualTo(4);
+    assertThat(owner.agreesThrough(log(1, 1, 2).history())).isEqualTo(3);
+    assertThat(owner.agreesThrough(log(1, 1, 1, 3, 3).history())).isEqualTo(2);
+    assertThat(owner.agreesThrough(log(3).history())).isZero();
+    assertThat(owner.agreesThrough(log().history())).isZero();
+  }
+
+  @Test
+  void aLogThatPartsBeforeTheBaseAgreesOnNothingInMemory() {
+    ShardLog owner = log(1, 1, 2, 2, 4);
+    owner.dropThrough(4);
+
+    assertThat(owner.agreesThrough(log(1, 1, 2).history())).isLessThan(4);
+    assertThat(owner.agreesThrough(log(1, 1, 1, 1, 1).history())).isLessThan(4);
+    assertThat(owner.agreesThrough(log(1, 1, 2, 2, 3).history())).isEqualTo(4);
+  }
+
+  @Test
+  void behavesLikeAListThroughGrowingCuttingAndDropping() {
+    var random = new Random(1);
+    var log = new ShardLog(LogPoint.ORIGIN);
+    var model = new ArrayList<Entry>();
+    for (int step = 0; step < 20_000; step++) {
+      int base = (int) log.base().position();
+      int somewhere = random.nextInt(base, model.size() + 1);
+      switch (random.nextInt(step % 4_000 < 2_000 ? 2_000 : 10)) {
+        case 0 -> log.dropThrough(somewhere);
+        case 1 -> {
+          log.truncateAfter(somewhere);
+          model.subList(somewhere, model.size()).clear();
+        }
+        default -> {
+          model.add(new Entry(1, new byte[random.nextInt(9)]));
+          log.append(model.getLast());
+          List<Entry> tail = model.subList(somewhere, model.size());
+          assertThat(log.slice(somewhere, log.end(), Long.MAX_VALUE)).isEqualTo(tail);
+          assertThat(log.weight(somewhere, log.end()))
+              .isEqualTo(tail.stream().mapToLong(Entry::weight).sum());
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesAnEntryFromAnEarlierEpoch() {
+    assertThatThrownBy(() -> log(2, 1)).isInstanceOf(Invariant.Violation.class);
+  }
+
+  private static ShardLog log(long... epochs) {
+    var log = new ShardLog(LogPoint.ORIGIN);
+    for (long epoch : epochs) {
+      log.append(new Entry(epoch, new byte[0]));
+    }
+    return log;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.holdfast.replication.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.placement.Copysets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BalancingTest {
+  private static final int SHARDS = 256;
+
+  private final ShardMap map = new ShardMap(SHARDS);
+
+  @Test
+  void aGrownClusterSettlesEvenlyAndKeepsEachShardAcrossZones() {
+    found(members(12));
+
+    Layout layout = settle(members(18), Map.of());
+
+    for (Layout.Station station : layout.stations()) {
+      assertThat(station.seats).isBetween(38, 47);
+      assertThat(station.load).isBetween(11, 17);
+      for (ShardRecord record : station.held) {
+        assertThat(record.voters().stream().map(v -> layout.stationOf(v).member.zone()))
+            .doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
+  void aHotShardStaysAndItsNeighboursLeave() {
+    found(members(12));
+    Peer owner = map.record(7).owner();
+
+    settle(members(12), Map.of(7, OwnerMoves.weightOf(40_000)));
+
+    assertThat(IntStream.range(0, SHARDS).filter(s -> map.record(s).owner().equals(owner)))
+        .containsExactly(7);
+  }
+
+  @Test
+  void aNewClusterIsLeftAlone() {
+    found(members(12));
+    var layout = new Layout(map, members(12), Map.of());
+
+    assertThat(new ReplicaMoves(layout).propose()).isEmpty();
+    assertThat(new OwnerMoves(layout).propose()).isEmpty();
+  }
+
+  private void found(List<Member> members) {
+    Copysets.place(members, SHARDS, 3)
+        .forEach(record -> map.learn(ownedBy(record, record.voters().getFirst().node())));
+  }
+
+  private Layout settle(List<Member> members, Map<Integer, Integer> weights) {
+    for (int round = 0; round < 100; round++) {
+      var layout = new Layout(map, members, weights);
+      List<Message.Move> moves = new ReplicaMoves(layout).propose();
+      List<Message.HandOver> handovers = new OwnerMoves(layout).propose();
+      if (moves.isEmpty() && handovers.isEmpty()) {
+        return layout;
+      }
+      for (Message.Move move : moves) {
+        ShardRecord moved = move.record().planning(move.voters()).joint().settled();
+        boolean ownerStays = moved.members().contains(moved.owner().node());
+        map.learn(ownerStays ? moved : ownedBy(moved, moved.members().getFirst()));
+      }
+      handovers.forEach(h -> map.learn(ownedBy(h.record(), h.successor())));
+    }
+    throw new AssertionError("the balancer never settled");
+  }
+
+  private static ShardRecord ownedBy(ShardRecord record, NodeId node) {
+    return record.claimedBy(new Peer(node, 1, 1));
+  }
+
+  private static List<Member> members(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i ->
+            new Member(new ReplicaId(new NodeId("n" + i), 1), "z" + i % 3, Member.State.ACTIVE))
+        .toList();
+  }
+}
