@@ -8,12 +8,12 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -81,8 +81,7 @@ public final class Links implements Network {
 
   /** Starts to accept peers, until the loop closes. It blocks, so call it on another thread. */
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-    var bootstrap = new ServerBootstrap().group(loop.eventLoop()).childHandler(initializer(null));
-    return (InetSocketAddress) Transport.listen(bootstrap, address).localAddress();
+    return (InetSocketAddress) Transport.listen(loop, address, this::accept).localAddress();
   }
 
   @Override
@@ -201,14 +200,18 @@ public final class Links implements Network {
     }
   }
 
+  private void accept(SocketChannel channel) {
+    channel.pipeline().addLast(initializer(null));
+    loop.eventLoop().register(channel);
+    if (connections.size() > CONNECTIONS_MAX) {
+      channel.close();
+    }
+  }
+
   private ChannelInitializer<Channel> initializer(@Nullable Link dialledFor) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (dialledFor == null && connections.size() >= CONNECTIONS_MAX) {
-          channel.close();
-          return;
-        }
         var connection = new Connection(Links.this, channel, dialledFor);
         connections.add(connection);
         channel.pipeline().addLast(new PacketDecoder(), connection);

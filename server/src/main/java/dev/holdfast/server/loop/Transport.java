@@ -1,6 +1,6 @@
 package dev.holdfast.server.loop;
 
-import io.netty.bootstrap.ServerBootstrap;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 
 /** Netty's epoll transport where it loads, and NIO elsewhere. */
 public final class Transport {
@@ -40,15 +41,20 @@ public final class Transport {
     return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  /** Binds, and waits for the result. */
-  public static Channel listen(ServerBootstrap bootstrap, InetSocketAddress address)
-      throws IOException {
+  /**
+   * Binds, and waits for the result.
+   *
+   * @param acceptor gets each new connection on {@code loop}, and registers it where it likes
+   */
+  public static Channel listen(
+      Loop loop, InetSocketAddress address, Consumer<SocketChannel> acceptor) throws IOException {
     ChannelFuture bound =
-        bootstrap
+        new Bootstrap()
+            .group(loop.eventLoop())
             .channel(server())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .childOption(ChannelOption.TCP_NODELAY, true)
+            .handler(new Acceptor(loop, acceptor))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

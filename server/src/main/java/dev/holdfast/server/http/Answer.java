@@ -1,0 +1,55 @@
+package dev.holdfast.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.holdfast.runtime.port.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.stream.IntStream;
+
+/** An HTTP response. The body may be shared, and is never changed. */
+public record Answer(int status, String contentType, byte[] body) {
+  private static final int HEAD_BYTES_EXPECTED = 160;
+  private static final byte[][] STATUS_LINES =
+      IntStream.range(0, 600).mapToObj(Answer::statusLine).toArray(byte[][]::new);
+
+  public static Answer of(Response response) {
+    return new Answer(response.status(), response.contentType(), response.body());
+  }
+
+  /** What the head says about the connection. */
+  enum Persistence {
+    IMPLIED(""),
+    KEEP_ALIVE("connection: keep-alive\r\n"),
+    CLOSE("connection: close\r\n");
+
+    private final String header;
+
+    Persistence(String header) {
+      this.header = header;
+    }
+  }
+
+  /** Nothing in the head comes from the client, so there is nothing to escape or validate. */
+  ByteBuf encode(ByteBufAllocator allocator, Persistence persistence, boolean headOnly) {
+    ByteBuf out = allocator.ioBuffer(HEAD_BYTES_EXPECTED + body.length);
+    var headers = new StringBuilder(HEAD_BYTES_EXPECTED).append(persistence.header);
+    if (body.length > 0) {
+      headers.append("content-type: ").append(contentType).append("\r\n");
+    }
+    if (status != HttpResponseStatus.NO_CONTENT.code()) {
+      headers.append("content-length: ").append(body.length).append("\r\n");
+    }
+    if (status == 429 || status == 503) {
+      headers.append("retry-after: 1\r\n");
+    }
+    out.writeBytes(STATUS_LINES[status]);
+    out.writeBytes(headers.append("\r\n").toString().getBytes(US_ASCII));
+    return headOnly ? out : out.writeBytes(body);
+  }
+
+  private static byte[] statusLine(int status) {
+    return ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n").getBytes(US_ASCII);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.port.Response;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One whole request, and its place in its connection's line of answers. Answer it once, on the
+ * thread that served it. If the client has gone by then, the answer is dropped.
+ */
+public final class Exchange {
+  private final HttpConnection connection;
+  private final HttpRequest head;
+  private final byte[] body;
+  private @Nullable Answer answer;
+  private @Nullable Consumer<Channel> successor;
+
+  Exchange(HttpConnection connection, HttpRequest head, byte[] body) {
+    this.connection = connection;
+    this.head = head;
+    this.body = body;
+  }
+
+  /** A {@code HEAD} is served as a {@code GET}, and loses its body on the way out. */
+  public String method() {
+    return isHead() ? HttpMethod.GET.name() : head.method().name();
+  }
+
+  /** The path and query, as sent. */
+  public String target() {
+    return head.uri();
+  }
+
+  public @Nullable String header(CharSequence name) {
+    return head.headers().get(name);
+  }
+
+  /** The request line and all the headers. */
+  public HttpRequest head() {
+    return head;
+  }
+
+  public byte[] body() {
+    return body;
+  }
+
+  public void respond(Response response) {
+    respond(Answer.of(response));
+  }
+
+  public void respond(Answer given) {
+    answer = connection.onAnswered(given);
+  }
+
+  /**
+   * In place of an answer, gives the connection to another protocol. Once the earlier answers are
+   * written, {@code taker} gets the channel with an empty pipeline and with reading turned off. It
+   * sends the 101 itself, and may move the channel to another thread. If the client has gone, it is
+   * never called.
+   */
+  public void upgrade(Consumer<Channel> taker) {
+    successor = taker;
+    connection.flushLater();
+  }
+
+  boolean isHead() {
+    return head.method().equals(HttpMethod.HEAD);
+  }
+
+  @Nullable Answer answer() {
+    return answer;
+  }
+
+  @Nullable Consumer<Channel> successor() {
+    return successor;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.app.Router;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.loop.Courier;
+import dev.holdfast.server.loop.Loop;
+import io.netty.util.AsciiString;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The public port's service, for one HTTP thread. It matches requests to the application's routes
+ * there, and carries those for objects to the node's loop and their responses back, in batches.
+ */
+public final class Gateway implements Service {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString ATTEMPT = AsciiString.cached("attempt");
+
+  /** The node refuses sooner, by finer measures. This bounds the queue to a loop that is stuck. */
+  private static final int TRIPS_MAX = 65_536;
+
+  private final Router router;
+  private final Courier<Trip> outward;
+  private final Courier<Trip> homeward;
+  private int trips;
+
+  /**
+   * @param node takes a request on {@code nodeLoop}, and answers it there, once
+   */
+  public Gateway(
+      Loop httpLoop,
+      Loop nodeLoop,
+      Router router,
+      BiConsumer<ObjectRequest, Consumer<Response>> node) {
+    this.router = router;
+    outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
+    homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
+  }
+
+  @Override
+  public void serve(Exchange exchange) {
+    Routed routed =
+        router.route(
+            exchange.method(),
+            exchange.target(),
+            exchange.body(),
+            exchange.header(IDEMPOTENCY_KEY),
+            exchange.header(ATTEMPT));
+    switch (routed) {
+      case Routed.ToObject(ObjectRequest request) -> submit(exchange, request);
+      case Routed.Asset(String type, byte[] content) ->
+          exchange.respond(new Answer(200, type, content));
+      case Routed.Refused(Response problem) -> exchange.respond(problem);
+    }
+  }
+
+  private void submit(Exchange exchange, ObjectRequest request) {
+    if (trips >= TRIPS_MAX) {
+      exchange.respond(Problems.OVERLOADED);
+    } else {
+      trips++;
+      outward.send(new Trip(exchange, request));
+    }
+  }
+
+  /** A request's way to the node's loop and back. */
+  private final class Trip implements Consumer<Response> {
+    private final Exchange exchange;
+    private final ObjectRequest request;
+    private Response response = Problems.UNAVAILABLE;
+
+    Trip(Exchange exchange, ObjectRequest request) {
+      this.exchange = exchange;
+      this.request = request;
+    }
+
+    @Override
+    public void accept(Response given) {
+      response = given;
+      homeward.send(this);
+    }
+
+    void end() {
+      trips--;
+      exchange.respond(response);
+    }
+  }
+}

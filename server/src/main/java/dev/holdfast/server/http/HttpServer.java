@@ -1,0 +1,104 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** An HTTP/1.1 server with keep-alive and pipelining, whose every resource has a bound. */
+public final class HttpServer implements AutoCloseable {
+  /** So many connections beyond the limit are told why; any more are just closed. */
+  private static final int TURNED_AWAY_MAX = 64;
+
+  private static final Duration DRAIN_POLL = Duration.ofMillis(10);
+
+  private final List<HttpThread> threads = new ArrayList<>();
+  private final AtomicInteger connections = new AtomicInteger();
+  private final int connectionsMax;
+  private final Channel listener;
+  private int nextThread;
+
+  /**
+   * Starts to listen.
+   *
+   * @param services makes the service for each of the server's threads
+   */
+  public HttpServer(
+      String name,
+      InetSocketAddress address,
+      int threadCount,
+      HttpLimits limits,
+      Function<Loop, Service> services)
+      throws IOException {
+    connectionsMax = limits.connectionsMax();
+    for (int i = 0; i < threadCount; i++) {
+      var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
+      threads.add(new HttpThread(new Loop(name), limits, budget, services));
+    }
+    try {
+      listener = Transport.listen(threads.getFirst().loop(), address, this::accept);
+    } catch (IOException failure) {
+      threads.forEach(thread -> thread.loop().close());
+      throw failure;
+    }
+  }
+
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** How many connections are open, upgraded ones included. */
+  public int connections() {
+    return connections.get();
+  }
+
+  /** Stops accepting, and waits up to {@code patience} for the requests in hand to be answered. */
+  public void drain(Duration patience) throws InterruptedException {
+    listener.close().awaitUninterruptibly();
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!askAllToDrain() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(DRAIN_POLL);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(thread -> thread.loop().close());
+  }
+
+  private boolean askAllToDrain() {
+    boolean drained = true;
+    for (HttpThread thread : threads) {
+      drained &= thread.loop().ask(thread::drain).join();
+    }
+    return drained;
+  }
+
+  /** Deals new connections out to the threads in turn. It runs on the first of them. */
+  private void accept(SocketChannel channel) {
+    HttpThread thread = threads.get(nextThread);
+    nextThread = (nextThread + 1) % threads.size();
+    int excess = connections.incrementAndGet() - connectionsMax;
+    thread.loop().execute(() -> open(channel, thread, excess));
+  }
+
+  private void open(SocketChannel channel, HttpThread thread, int excess) {
+    thread.loop().eventLoop().register(channel);
+    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    if (excess > TURNED_AWAY_MAX || !channel.isActive()) {
+      channel.close();
+    } else if (excess > 0) {
+      thread.adopt(channel).refuse(Problems.OVERLOADED);
+    } else {
+      thread.adopt(channel);
+    }
+  }
+}

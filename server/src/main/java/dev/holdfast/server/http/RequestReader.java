@@ -1,0 +1,151 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one connection's bytes into whole requests, within the limits. */
+final class RequestReader extends HttpRequestDecoder {
+  static final byte[] NO_BODY = {};
+
+  private static final Response MALFORMED = Problems.badRequest("This is not valid HTTP/1.1.");
+  private static final Response LINE_TOO_LONG =
+      Problems.of(414, "too_large", "The request line is too long.");
+  private static final Response HEADERS_TOO_LONG =
+      Problems.of(431, "too_large", "The headers are too long.");
+
+  private final HttpConnection connection;
+  private final MemoryBudget budget;
+  private final int bodyBytesMax;
+  private @Nullable HttpRequest head;
+  private byte[] body = NO_BODY;
+  private int bodyBytes;
+  private boolean midRequest;
+  private boolean stopped;
+
+  RequestReader(HttpConnection connection, HttpLimits limits, MemoryBudget budget) {
+    super(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(limits.headBytesMax())
+            .setMaxHeaderSize(limits.headBytesMax()));
+    this.connection = connection;
+    this.budget = budget;
+    this.bodyBytesMax = limits.bodyBytesMax();
+  }
+
+  /** Whether part of a request has arrived. */
+  boolean isMidRequest() {
+    return midRequest;
+  }
+
+  /** Throws away the request in progress, and all that comes later. */
+  void stop() {
+    stopped = true;
+    takeBody();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws Exception {
+    while (!stopped) {
+      if (!midRequest && in.isReadable()) {
+        midRequest = true;
+        connection.onRequestBegun();
+      }
+      int before = in.readerIndex();
+      super.decode(context, in, out);
+      if (out.isEmpty() && in.readerIndex() == before) {
+        return;
+      }
+      try {
+        for (int i = 0; i < out.size() && !stopped; i++) {
+          onPart((HttpObject) out.get(i));
+        }
+      } finally {
+        out.forEach(ReferenceCountUtil::release);
+        out.clear();
+      }
+    }
+    in.skipBytes(in.readableBytes());
+  }
+
+  /** A request that the end of the stream cuts short is no request. */
+  @Override
+  protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    stop();
+  }
+
+  private void onPart(HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      connection.refuse(
+          switch (part.decoderResult().cause()) {
+            case TooLongHttpLineException _ -> LINE_TOO_LONG;
+            case TooLongHttpHeaderException _ -> HEADERS_TOO_LONG;
+            default -> MALFORMED;
+          });
+      return;
+    }
+    if (part instanceof HttpRequest request) {
+      head = request;
+      if (admits(HttpUtil.getContentLength(request, 0L))
+          && HttpUtil.is100ContinueExpected(request)) {
+        connection.inviteBody();
+      }
+    }
+    if (part instanceof HttpContent content) {
+      append(content.content());
+    }
+    if (part instanceof LastHttpContent && !stopped) {
+      connection.onRequest(Objects.requireNonNull(head), takeBody());
+    }
+  }
+
+  /** The array grows with the bytes that arrive, and never on the word of a header. */
+  private void append(ByteBuf chunk) {
+    int length = chunk.readableBytes();
+    if (length > 0 && admits((long) bodyBytes + length)) {
+      if (bodyBytes + length > body.length) {
+        int capacity = Math.max(bodyBytes + length, body.length * 2);
+        budget.take(capacity - body.length);
+        body = Arrays.copyOf(body, capacity);
+      }
+      chunk.readBytes(body, bodyBytes, length);
+      bodyBytes += length;
+    }
+  }
+
+  private boolean admits(long bytes) {
+    if (bytes > bodyBytesMax) {
+      connection.refuse(
+          Problems.of(413, "too_large", "A body may have up to " + bodyBytesMax + " bytes."));
+    } else if (!budget.allows(bytes)) {
+      connection.refuse(Problems.OVERLOADED);
+    }
+    return !stopped;
+  }
+
+  private byte[] takeBody() {
+    byte[] whole = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
+    budget.giveBack(body.length);
+    head = null;
+    body = NO_BODY;
+    bodyBytes = 0;
+    midRequest = false;
+    return whole;
+  }
+}

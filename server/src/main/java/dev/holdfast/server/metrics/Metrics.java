@@ -1,0 +1,88 @@
+package dev.holdfast.server.metrics;
+
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.DoubleSupplier;
+
+/**
+ * A node's metrics. Each part keeps its own numbers, and a scrape reads them from its own thread,
+ * so a node whose loop is stuck can still be scraped.
+ */
+public final class Metrics implements RuntimeMetrics {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final String PREFIX = "holdfast_";
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+  private final WaitHistogram gateWait =
+      new WaitHistogram(
+          PREFIX + "gate_wait_seconds", "From the end of a turn to the release of its outputs.");
+  private final WaitHistogram queueWait =
+      new WaitHistogram(
+          PREFIX + "queue_wait_seconds", "From an event's arrival to the start of its turn.");
+
+  public Metrics() {
+    JvmMetrics.builder().register(registry);
+    registry.register(gateWait);
+    registry.register(queueWait);
+    for (Count count : Count.values()) {
+      String name = count.name().toLowerCase(Locale.ROOT);
+      String help = "The runtime's count of " + name.replace('_', ' ') + ".";
+      counter(name, help, () -> counts.get(count.ordinal()));
+    }
+  }
+
+  /** Adds {@code holdfast_<name>_total}. Any thread must be able to read the value. */
+  public void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name(PREFIX + name + "_total")
+        .help(help)
+        .callback(sink -> sink.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  /** Adds {@code holdfast_<name>}. Any thread must be able to read the value. */
+  public void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(sink -> sink.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  /** Everything, in Prometheus's text format. */
+  public byte[] scrape() {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return text.toByteArray();
+  }
+
+  @Override
+  public void count(Count what) {
+    counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + 1);
+  }
+
+  @Override
+  public void gateWait(long nanos) {
+    gateWait.record(nanos);
+  }
+
+  @Override
+  public void queueWait(long nanos) {
+    queueWait.record(nanos);
+  }
+}

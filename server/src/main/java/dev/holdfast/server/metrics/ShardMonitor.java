@@ -1,0 +1,96 @@
+package dev.holdfast.server.metrics;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs and counts what happens to this node's replicas: takeovers, fencing, trust and repair.
+ * Shards that fare alike share a line, since a lost host moves dozens at once.
+ */
+public final class ShardMonitor {
+  private static final Logger log = LoggerFactory.getLogger(ShardMonitor.class);
+
+  private final Map<Event.Kind, LongAdder> counts = new EnumMap<>(Event.Kind.class);
+  private final LongAdder takeovers = new LongAdder();
+  private final Map<Event.Kind, Set<String>> unlogged = new LinkedHashMap<>();
+  private volatile List<ShardStatus> replicas = List.of();
+
+  public ShardMonitor(Metrics metrics) {
+    for (Event.Kind kind : Event.Kind.values()) {
+      var count = new LongAdder();
+      counts.put(kind, count);
+      metrics.counter(
+          "shard_" + kind.name().toLowerCase(Locale.ROOT), tell(kind) + ".", count::sum);
+    }
+    metrics.counter("takeovers", "Shards taken over from an earlier owner.", takeovers::sum);
+    metrics.gauge("replicas", "Replicas on this node.", () -> replicas.size());
+    metrics.gauge(
+        "owned_shards", "Shards that this node serves.", () -> count(ShardStatus::serving));
+    metrics.gauge(
+        "under_replicated_shards",
+        "Shards that this node serves at less than full strength.",
+        () -> count(status -> status.serving() && !status.isAtFullStrength()));
+    metrics.gauge(
+        "untrusted_replicas",
+        "Replicas on this node that cannot prove that they hold all they acknowledged.",
+        () -> count(status -> status.trust() != Trust.TRUSTED));
+  }
+
+  /** Call it on the loop. */
+  public void onEvent(Event event) {
+    Objects.requireNonNull(counts.get(event.kind())).increment();
+    if (event.kind() == Event.Kind.SERVING && event.epoch() > 1) {
+      takeovers.increment();
+    }
+    unlogged
+        .computeIfAbsent(event.kind(), _ -> new LinkedHashSet<>())
+        .add(event.shard() + "@" + event.epoch());
+  }
+
+  /** Logs the events since the last call. Call it on the loop, often. */
+  public void logEvents() {
+    unlogged.forEach((kind, shards) -> log.info("{} (shard@epoch): {}", tell(kind), shards));
+    unlogged.clear();
+  }
+
+  /** Gives the gauges their values. */
+  public void onStatus(List<ShardStatus> statuses) {
+    replicas = statuses;
+  }
+
+  private long count(Predicate<ShardStatus> test) {
+    return replicas.stream().filter(test).count();
+  }
+
+  private static String tell(Event.Kind kind) {
+    return switch (kind) {
+      case OWNER_DOUBTED -> "Asking whether the owner is gone";
+      case CLAIMED -> "Claimed";
+      case CLAIM_ABANDONED -> "Gave up a claim";
+      case SERVING -> "Now the owner, and serving";
+      case FENCED -> "Fenced, and no longer serving";
+      case HANDING_OVER -> "Handing over";
+      case TAIL_CUT -> "Cut off entries that no majority had";
+      case STARTED_UNPROVEN -> "Untrusted until caught up, as nothing proves the disk current";
+      case STARTED_LOST -> "Untrusted until caught up, as the disk is new, behind or damaged";
+      case TRUSTED -> "Caught up, and trusted again";
+      case SNAPSHOT_STARTED -> "Started a snapshot";
+      case SNAPSHOT_INSTALLED -> "Installed a snapshot";
+      case REPLICAS_CHANGED -> "Changed replicas";
+      case COPY_DROPPED -> "Dropped this node's copy";
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package dev.holdfast.server.turn;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers one thread's share of the cores on Linux, where the JVM ignores {@link
+ * Thread#setPriority}. Elsewhere it does nothing.
+ */
+final class Niceness {
+  private static final Logger log = LoggerFactory.getLogger(Niceness.class);
+  private static final Path THREAD_SELF = Path.of("/proc/thread-self");
+  private static final int UNKNOWN = 0;
+  private static final int PRIO_PROCESS = 0;
+
+  /** About a twentieth of a normal share. Any less, and safepoints would wait for the thread. */
+  private static final int NICE = 13;
+
+  private Niceness() {}
+
+  static int currentThreadId() {
+    try {
+      return Integer.parseInt(Files.readSymbolicLink(THREAD_SELF).getFileName().toString());
+    } catch (IOException | UnsupportedOperationException notLinux) {
+      return UNKNOWN;
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  static void lower(int threadId) {
+    if (threadId == UNKNOWN) {
+      return;
+    }
+    try {
+      Linker linker = Linker.nativeLinker();
+      MethodHandle setPriority =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      int result = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, NICE);
+      log.debug("setpriority for thread {} returned {}", threadId, result);
+    } catch (Throwable failure) {
+      log.warn("Cannot lower the priority of a runaway turn", failure);
+    }
+  }
+}

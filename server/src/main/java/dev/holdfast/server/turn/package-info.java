@@ -1,0 +1,2 @@
+/** The threads on which the application's handlers run. */
+package dev.holdfast.server.turn;

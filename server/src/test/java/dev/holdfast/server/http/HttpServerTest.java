@@ -1,0 +1,318 @@
+package dev.holdfast.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.server.Mutations;
+import dev.holdfast.server.loop.Loop;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class HttpServerTest {
+  private static final int BODY_MAX = 100_000;
+  private static final int DEPTH_MAX = 4;
+  private static final Duration LONG = Duration.ofMinutes(5);
+  private static final String POST = "POST /echo HTTP/1.1\r\n";
+
+  private final BlockingQueue<Runnable> deferred = new LinkedBlockingQueue<>();
+  private final AtomicInteger served = new AtomicInteger();
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private HttpServer server;
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrderWhateverOrderTheyEndIn() throws Exception {
+    RawClient client = start().get("/later/1").get("/later/2").get("/now");
+    Runnable first = deferred.take();
+    deferred.take().run();
+    first.run();
+
+    for (String target : List.of("/later/1", "/later/2", "/now")) {
+      assertThat(client.read().body()).isEqualTo(target);
+    }
+  }
+
+  @Test
+  void requestsBeyondThePipelinesDepthWaitTheirTurn() throws Exception {
+    RawClient client = start().send("GET /later/x HTTP/1.1\r\n\r\n".repeat(50));
+
+    for (int answered = 0; answered < 50; answered++) {
+      Runnable next = deferred.take();
+      assertThat(served).hasValueLessThanOrEqualTo(answered + DEPTH_MAX);
+      next.run();
+      assertThat(client.read().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void bodiesMayBeChunkedOrAwaitAnInvitation() throws Exception {
+    RawClient client = start();
+
+    client.send(POST + "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n");
+    assertThat(client.read().body()).isEqualTo("/echoabc");
+
+    client.send(POST + "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+    assertThat(client.read().status()).isEqualTo(100);
+    assertThat(client.send("de").read().body()).isEqualTo("/echode");
+  }
+
+  @Test
+  void theAnswerToAHeadHasALengthButNoBody() throws Exception {
+    RawClient client = start().send("HEAD /four HTTP/1.1\r\n\r\n").get("/next");
+
+    assertThat(client.readHead().headers()).containsEntry("content-length", "5");
+    assertThat(client.read().body()).isEqualTo("/next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.0\r\n", "HTTP/1.1\r\nConnection: close\r\n"})
+  void aClientThatAsksToCloseGetsItsAnswerAndNothingMoreIsRun(String rest) throws Exception {
+    RawClient client = start().send("GET /last " + rest + "\r\n").get("/ignored");
+
+    assertThat(client.read().headers()).containsEntry("connection", "close");
+    assertThat(client.isAtEnd()).isTrue();
+    assertThat(served).hasValue(1);
+  }
+
+  @Test
+  void aClientThatHasStoppedSendingStillGetsItsAnswersButHalfARequestIsNotRun() throws Exception {
+    RawClient client = start().get("/later/1").send(POST + "Content-Length: 9\r\n\r\nhalf");
+    client.socket.shutdownOutput();
+    deferred.take().run();
+
+    assertThat(client.read().body()).isEqualTo("/later/1");
+    assertThat(client.isAtEnd()).isTrue();
+    assertThat(served).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "not http at all\r\n\r\n",
+        "GET / HTTP/1.1\r\nNo colon\r\n\r\n",
+        POST + "Content-Length: -1\r\n\r\n",
+        POST + "Content-Length: 99999999999999999999\r\n\r\n",
+        POST + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+        POST + "Transfer-Encoding: chunked\r\n\r\nzz\r\n"
+      })
+  void malformedHttpGetsA400AfterTheAnswersBeforeIt(String malformed) throws Exception {
+    RawClient client = start().get("/good").send(malformed);
+
+    assertThat(client.read().status()).isEqualTo(200);
+    assertRefused(client, 400, "bad_request");
+    assertThat(served).hasValue(1);
+  }
+
+  @Test
+  void whatIsTooLargeIsRefusedEvenWhileTheClientIsStillSending() throws Exception {
+    String huge = "x".repeat(3_000_000);
+    String chunk = Integer.toHexString(BODY_MAX) + "\r\n" + "x".repeat(BODY_MAX) + "\r\n";
+
+    assertRefused(start().send(POST + "Content-Length: 3000000\r\n\r\n" + huge), 413, "too_large");
+    assertRefused(
+        connect().send(POST + "Transfer-Encoding: chunked\r\n\r\n" + chunk + chunk),
+        413,
+        "too_large");
+    assertRefused(connect().get("/" + huge), 414, "too_large");
+    assertRefused(connect().send(POST + "Long: " + huge + "\r\n\r\n"), 431, "too_large");
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void aRequestThatIsDrippedRunsOutOfTime() throws Exception {
+    RawClient client = start(limits(99, 1 << 30, Duration.ofMillis(500), LONG)).send(POST + "A: ");
+
+    while (client.in.available() == 0) {
+      client.send("a");
+      Thread.sleep(50);
+    }
+
+    assertRefused(client, 408, "too_slow");
+  }
+
+  @Test
+  void idleClientsAndClientsThatNeverReadAreLetGoButThoseThatWaitForUsAreNot() throws Exception {
+    RawClient patient = start(limits(99, 1 << 30, Duration.ofSeconds(1), Duration.ofSeconds(1)));
+    patient.get("/later/1");
+    RawClient idle = connect();
+    connect().send("GET /large HTTP/1.1\r\n\r\n".repeat(200));
+
+    assertThat(idle.isAtEnd()).isTrue();
+    await().atMost(LONG).until(() -> server.connections() == 1);
+    assertThat(served).hasValueLessThan(100);
+    deferred.take().run();
+    assertThat(patient.read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aConnectionBeyondTheLimitIsToldToRetry() throws Exception {
+    RawClient first = start(limits(1, 1 << 30, LONG, LONG));
+    first.get("/in").read();
+
+    try (RawClient second = connect()) {
+      assertThat(second.get("/out").read().headers()).containsKey("retry-after");
+      assertThat(second.isAtEnd()).isTrue();
+    }
+    first.close();
+    await().until(() -> server.connections() == 0);
+    assertThat(connect().get("/in").read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void whileMemoryIsSpentLargeBodiesAreRefusedAndSmallOnesServed() throws Exception {
+    String large = "Content-Length: 50000\r\n\r\n" + "x".repeat(50_000);
+    RawClient hoarder = start(limits(99, 50_000, LONG, LONG));
+    hoarder.send("POST /later/1 HTTP/1.1\r\nContent-Length: 8000\r\n\r\n" + "x".repeat(8000));
+    deferred.take();
+    List<RawClient> others = new ArrayList<>(List.of(hoarder));
+    for (int i = 0; i < 6; i++) {
+      others.add(connect().send("POST /later/1 HTTP/1.1\r\nContent-Length: 8000\r\n\r\n"));
+      others.getLast().send("x".repeat(8000));
+      deferred.take();
+    }
+
+    assertRefused(connect().send(POST + large), 429, "overloaded");
+    assertThat(connect().get("/small").read().status()).isEqualTo(200);
+
+    for (RawClient other : others) {
+      other.socket.setSoLinger(true, 0);
+      other.close();
+    }
+    await().until(() -> connect().get("/large").read().status() == 200);
+  }
+
+  @Test
+  void aServiceThatThrowsCostsOnlyThatRequest() throws Exception {
+    RawClient client = start().get("/throw").get("/busy").get("/fine");
+
+    assertThat(client.read().status()).isEqualTo(500);
+    assertThat(client.read().headers()).containsEntry("retry-after", "1");
+    assertThat(client.read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void anUpgradeTakesTheChannelAfterEarlierAnswers() throws Exception {
+    RawClient client = start().get("/later/1").get("/upgrade");
+    deferred.take().run();
+
+    assertThat(client.read().body()).isEqualTo("/later/1");
+    assertThat(new String(client.in.readNBytes(4), ISO_8859_1)).isEqualTo("mine");
+  }
+
+  @Test
+  void drainingFinishesTheRequestsInHandAndTakesNoNewConnection() throws Exception {
+    RawClient busy = start().get("/later/1");
+    Runnable answer = deferred.take();
+    RawClient idle = connect();
+    idle.get("/done").read();
+    var drained =
+        new FutureTask<>(() -> {
+          server.drain(LONG);
+          return true;
+        });
+    Thread.startVirtualThread(drained);
+
+    assertThat(idle.isAtEnd()).isTrue();
+    assertThatThrownBy(this::connect).isInstanceOf(ConnectException.class);
+    assertThat(drained).isNotDone();
+    answer.run();
+    assertThat(busy.read().status()).isEqualTo(200);
+    assertThat(drained.get()).isTrue();
+  }
+
+  @Test
+  void damagedRequestsGetWellFormedAnswersAndLeaveNothingBehind() throws Exception {
+    start().close();
+    byte[] intact =
+        ("GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
+                + (POST + "Content-Length: 5\r\nIdempotency-Key: k\r\n\r\nhello")
+                + (POST + "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\nT: v\r\n\r\n"))
+            .getBytes(ISO_8859_1);
+    var statuses = new ArrayList<Integer>();
+
+    for (int seed = 0; seed < 2000; seed++) {
+      try (var client = new RawClient(server.address())) {
+        client.send(new String(Mutations.of(intact, new Random(seed)), ISO_8859_1));
+        client.socket.shutdownOutput();
+        while (!client.isAtEnd()) {
+          statuses.add(client.read().status());
+        }
+      }
+    }
+
+    assertThat(statuses).contains(200, 400).isSubsetOf(200, 400, 413);
+    await().until(() -> server.connections() == 0);
+  }
+
+  private static void assertRefused(RawClient client, int status, String code) throws IOException {
+    RawClient.Reply reply = client.read();
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reply.headers()).containsEntry("content-type", "application/problem+json");
+    assertThat(reply.body()).contains("\"code\":\"" + code + "\"");
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  private static HttpLimits limits(int connections, long held, Duration patience, Duration idle) {
+    return new HttpLimits(connections, 1000, BODY_MAX, DEPTH_MAX, held, patience, idle);
+  }
+
+  private RawClient start() throws IOException {
+    return start(limits(99, 1 << 30, LONG, LONG));
+  }
+
+  private RawClient start(HttpLimits limits) throws IOException {
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    server = new HttpServer("test-http", address, 1, limits, loop -> e -> serve(loop, e));
+    opened.add(server);
+    return connect();
+  }
+
+  private RawClient connect() throws IOException {
+    var client = new RawClient(server.address());
+    synchronized (opened) {
+      opened.add(client);
+    }
+    return client;
+  }
+
+  private void serve(Loop loop, Exchange exchange) {
+    served.incrementAndGet();
+    String echo = exchange.target() + new String(exchange.body(), ISO_8859_1);
+    var answer = new Answer(200, "text/plain", echo.getBytes(ISO_8859_1));
+    switch (exchange.target()) {
+      case "/throw" -> throw new IllegalStateException("as planned");
+      case "/busy" -> exchange.respond(Problems.UNAVAILABLE);
+      case "/large" -> exchange.respond(new Answer(200, "text/plain", new byte[1 << 20]));
+      case "/upgrade" ->
+          exchange.upgrade(c -> c.writeAndFlush(Unpooled.copiedBuffer("mine", ISO_8859_1)));
+      case String later when later.startsWith("/later/") ->
+          deferred.add(() -> loop.execute(() -> exchange.respond(answer)));
+      default -> exchange.respond(answer);
+    }
+  }
+}

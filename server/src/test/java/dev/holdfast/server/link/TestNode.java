@@ -1,0 +1,84 @@
+package dev.holdfast.server.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network.Lane;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.server.loop.Loop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Real links on a real loop, which note all that they hear. */
+final class TestNode implements Links.Receiver, AutoCloseable {
+  static final String CLUSTER = "cluster";
+  static final String MALFORMED = "!malformed";
+
+  record Heard(Peer from, byte[] frame) {}
+
+  final Peer self;
+  final Loop loop = new Loop("test-loop");
+  final Links links;
+  final InetSocketAddress address;
+  final Map<NodeId, InetSocketAddress> directory = new ConcurrentHashMap<>();
+  final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> closed = new LinkedBlockingQueue<>();
+
+  TestNode(String cluster, String name, long run, LinkTimings timings) throws IOException {
+    self = new Peer(new NodeId(name), 7, run);
+    links = new Links(loop, cluster, self, directory::get, this, timings);
+    loop.afterEachBurst(links::flush);
+    address = links.listen(new InetSocketAddress("127.0.0.1", 0));
+  }
+
+  void knows(TestNode other) {
+    directory.put(other.self.node(), other.address);
+  }
+
+  void send(String to, String text) {
+    send(to, Lane.LIVE, text.getBytes(UTF_8));
+  }
+
+  void send(String to, Lane lane, byte[] frame) {
+    loop.execute(() -> links.send(new NodeId(to), lane, frame));
+  }
+
+  Heard next() throws InterruptedException {
+    Heard next = heard.poll(30, TimeUnit.SECONDS);
+    assertThat(next).as("a frame for " + self).isNotNull();
+    return next;
+  }
+
+  String nextText() throws InterruptedException {
+    return new String(next().frame(), UTF_8);
+  }
+
+  String nextClosed() throws InterruptedException {
+    return String.valueOf(closed.poll(30, TimeUnit.SECONDS));
+  }
+
+  @Override
+  public void onFrame(Peer from, byte[] frame) {
+    if (frame[0] == MALFORMED.charAt(0) && new String(frame, UTF_8).equals(MALFORMED)) {
+      throw new MalformedException("as planned");
+    }
+    heard.add(new Heard(from, frame));
+  }
+
+  @Override
+  public void onLinkClosed(NodeId node) {
+    closed.add(node);
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}
