@@ -1,0 +1,50 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.cluster.Events;
+import dev.holdfast.bench.cluster.Monitor;
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.record.RunClock;
+import dev.holdfast.bench.report.Progress;
+import java.util.Locale;
+
+/** The first worker's own part: it watches the servers, causes the events and shows progress. */
+record Conductor(Plan plan, RunClock clock, Progress progress, Monitor monitor, Events events)
+    implements Part {
+  /** By this time in each second, every process has reported the last. */
+  private static final long REPORTS_IN_MICROS = 300_000;
+
+  @Override
+  public void makeShows() {
+    int shows = plan.others().shows() + (plan.hot().rate() > 0 ? 1 : 0);
+    var filled = plan.others().objectKb() > 0 ? ", and filling them" : "";
+    System.out.printf(
+        Locale.ROOT, "Making %,d %s%s%n", shows, shows == 1 ? "show" : "shows", filled);
+  }
+
+  @Override
+  public void joinShows() throws InterruptedException {
+    if (plan.hot().watchers() > 0)
+      System.out.printf(Locale.ROOT, "Connecting %,d watchers%n", plan.hot().watchers());
+    monitor.begin(); // A node's first page of metrics is slow; have that done before the run.
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    monitor.begin();
+    events.start(clock, plan.warmupSeconds());
+    for (int second = 0; second < plan.totalSeconds(); second++) {
+      long end = (second + 1) * RunClock.SECOND_MICROS;
+      clock.sleepUntil(end);
+      monitor.sample(second);
+      clock.sleepUntil(end + REPORTS_IN_MICROS);
+      progress.print(second, monitor.seconds().get(second));
+    }
+    events.finish();
+  }
+
+  @Override
+  public long list() {
+    System.out.println("Checking every answer against the final state");
+    return 0;
+  }
+}

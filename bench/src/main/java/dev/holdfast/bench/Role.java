@@ -1,0 +1,37 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.plan.Plan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The processes that a worker starts. They are apart so that each has its own limit on open files,
+ * and so that nothing else makes garbage or compiles in the JVM that keeps the buyers' time.
+ */
+enum Role {
+  BUYERS,
+  PROVIDER,
+  WATCHERS;
+
+  /** What each worker starts, with as many repeats as there are processes. */
+  static List<Role> allFor(Plan plan) {
+    var roles = new ArrayList<>(List.of(BUYERS));
+    if (plan.payments()) roles.add(PROVIDER);
+    roles.addAll(Collections.nCopies(plan.watcherProcessesPerWorker(), WATCHERS));
+    return roles;
+  }
+
+  /** Enough heap for the run's garbage and its facts, so that none is first touched under load. */
+  long heapBytes(Plan plan) {
+    long rate = ((long) plan.hot().rate() + plan.others().rate()) / plan.workers();
+    long preloaded = plan.others().shows() * (plan.others().objectKb() * 200L) / plan.workers();
+    long needed =
+        switch (this) {
+          case BUYERS, PROVIDER -> rate * (12_000 + 50L * plan.totalSeconds()) + preloaded;
+          case WATCHERS ->
+              Math.min(plan.hot().watchers(), 12_500) * (30_000 + 80L * plan.totalSeconds());
+        };
+    return (128 << 20) + needed;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.load.ClientSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags for how the load is sent, which every workload has. */
+final class RunOptions {
+  /** What a buyer does with a 429. */
+  enum Refusals {
+    RETRY,
+    COUNT
+  }
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "For result.json and chart.svg. Default: a new folder in bench-results.")
+  @Nullable Path out;
+
+  @Option(
+      names = "--refusals",
+      paramLabel = "retry|count",
+      description =
+          "Whether a 429 is tried again within the wait, or counted and timed as an answer.")
+  Refusals refusals = Refusals.RETRY;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "2s",
+      description = "An attempt with no answer is then repeated, on any node.")
+  Duration timeout;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "A request with no answer is then given up, which fails the run.")
+  Duration patience;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description =
+          "For each worker and each of hot and other shows; 0 is a twentieth of the rate, from 64"
+              + " to 8,000.")
+  int connections;
+
+  @Option(
+      names = "--provider",
+      paramLabel = "HOST:PORT",
+      description =
+          "Where the provider listens; worker I adds I to the port. Default: loopback, at the base"
+              + " port.")
+  @Nullable InetSocketAddress provider;
+
+  @Option(
+      names = "--provider-delay",
+      paramLabel = "TIME",
+      defaultValue = "200ms",
+      description = "How long the provider takes to answer.")
+  Duration providerDelay;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The provider and a cluster of its own use ports from here upward.")
+  int basePort = 16_000;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "How many workers share the load. Start each with the same flags.")
+  int workers = 1;
+
+  @Option(
+      names = "--worker",
+      paramLabel = "I",
+      description = "This worker's index, from 0. Worker 0 writes the results.")
+  int worker;
+
+  @Option(
+      names = "--first",
+      paramLabel = "HOST:PORT",
+      description = "Where worker 0 listens for the others' reports.")
+  @Nullable InetSocketAddress first;
+
+  ClientSettings client() {
+    return new ClientSettings(
+        connections,
+        timeout.toNanos() / 1000,
+        patience.toNanos() / 1000,
+        refusals == Refusals.RETRY);
+  }
+
+  InetSocketAddress providerAddress() {
+    return provider == null
+        ? new InetSocketAddress("127.0.0.1", basePort + worker)
+        : new InetSocketAddress(provider.getAddress(), provider.getPort() + worker);
+  }
+
+  /** Above the providers' ports, and a round number. */
+  int clusterBasePort() {
+    return basePort + 10 * Math.ceilDiv(workers, 10);
+  }
+
+  InetSocketAddress hubAddress() {
+    return first == null ? new InetSocketAddress("127.0.0.1", 0) : first;
+  }
+
+  Path outFolder(String workload) {
+    var now =
+        LocalDateTime.now(ZoneOffset.UTC).format(DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss"));
+    return out == null ? Path.of("bench-results", workload + "-" + now) : out;
+  }
+}

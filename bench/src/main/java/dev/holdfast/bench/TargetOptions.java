@@ -1,0 +1,128 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.cluster.Event;
+import dev.holdfast.bench.cluster.Node;
+import dev.holdfast.bench.cluster.OwnCluster;
+import dev.holdfast.bench.cluster.RunningCluster;
+import dev.holdfast.bench.cluster.Target;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The flags for what is put under load, which every workload has. */
+final class TargetOptions {
+  /** How a cluster of the benchmark's own calls the provider. */
+  enum Protocol {
+    H2C,
+    HTTP
+  }
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "Load the running cluster of this cluster.json.")
+  @Nullable Path clusterFile;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Load the running nodes at these addresses.")
+  @Nullable List<URI> urls;
+
+  @Option(
+      names = "--admin-url",
+      paramLabel = "URL",
+      split = ",",
+      description = "With --url: the same nodes' admin addresses, for their metrics.")
+  @Nullable List<URI> adminUrls;
+
+  @Option(
+      names = "--pid",
+      paramLabel = "PID",
+      split = ",",
+      description = "With --url: local processes whose CPU and memory count as the servers'.")
+  @Nullable List<Long> pids;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The size of a cluster of its own. Default: 5, or 3 for holds.")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Where that cluster gets a fresh folder, removed afterwards. Default: the folder for"
+              + " temporary files.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--provider-protocol",
+      paramLabel = "h2c|http",
+      description = "How that cluster calls the provider.")
+  Protocol protocol = Protocol.H2C;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME:EVENT",
+      description =
+          "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
+              + " kill-follower, lose-node, rolling-restart or add-nodes=N. May be repeated.")
+  @Nullable List<Event> events;
+
+  @Option(
+      names = "--outage",
+      paramLabel = "TIME",
+      defaultValue = "15s",
+      description = "How long a killed or paused node stays away.")
+  Duration outage;
+
+  @Parameters(paramLabel = "-- OPTION", description = "Passed on to ./holdfast cluster.")
+  @Nullable List<String> clusterOptions;
+
+  boolean isOwn() {
+    return clusterFile == null && urls == null;
+  }
+
+  List<Event> events() {
+    return orNone(events).stream().sorted(Comparator.comparing(Event::at)).toList();
+  }
+
+  int nodesExpected(int byDefault) {
+    return nodes == null ? byDefault : nodes;
+  }
+
+  Target open(int defaultNodes, RunOptions run, boolean payments, Path out)
+      throws IOException, InterruptedException {
+    if (clusterFile != null) return new RunningCluster(Node.readAll(clusterFile), List.of());
+    if (urls != null) return RunningCluster.at(urls, orNone(adminUrls), orNone(pids));
+    var provider = run.providerAddress();
+    var providerUrl =
+        protocol.name().toLowerCase(Locale.ROOT)
+            + "://"
+            + provider.getHostString()
+            + ":"
+            + provider.getPort();
+    var options = new ArrayList<String>();
+    options.addAll(List.of("--nodes", Integer.toString(nodesExpected(defaultNodes))));
+    options.addAll(List.of("--base-port", Integer.toString(run.clusterBasePort())));
+    options.addAll(List.of("--payments", payments ? providerUrl : "off"));
+    options.addAll(orNone(clusterOptions));
+    return OwnCluster.start(
+        dir == null ? Path.of(System.getProperty("java.io.tmpdir")) : dir, options, out);
+  }
+
+  static <T> List<T> orNone(@Nullable List<T> list) {
+    return list == null ? List.of() : list;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.watch.Watchers;
+import dev.holdfast.bench.wire.Loop;
+import java.util.List;
+
+/** Watches the hot show from before the first request until its last version. */
+record WatchersPart(Watchers watchers) implements Part {
+  @Override
+  public List<Loop> loops() {
+    return watchers.loops();
+  }
+
+  @Override
+  public void joinShows() throws InterruptedException {
+    watchers.connect();
+  }
+
+  @Override
+  public void catchUp(long hotVersion) throws InterruptedException {
+    watchers.finish(hotVersion);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.holdfast.bench;
+
+import dev.holdfast.bench.cluster.Events;
+import dev.holdfast.bench.cluster.Monitor;
+import dev.holdfast.bench.cluster.Node;
+import dev.holdfast.bench.cluster.Target;
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.ShowNames;
+import dev.holdfast.bench.report.Progress;
+import dev.holdfast.bench.report.Report;
+import dev.holdfast.bench.report.Results;
+import dev.holdfast.bench.team.Briefing;
+import dev.holdfast.bench.team.Hub;
+import dev.holdfast.bench.team.Team;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** Runs a workload as one of its workers. Unless told otherwise there is just one, the first. */
+final class Worker {
+  private static final String BROKEN_OFF = "a process of this run has failed, so it was broken off";
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final List<String> flags;
+
+  Worker(Workload workload, List<String> flags) {
+    this.workload = workload;
+    this.options = workload.run;
+    this.flags = flags;
+  }
+
+  int run() throws IOException, InterruptedException {
+    return options.worker == 0 ? runFirst() : runOther();
+  }
+
+  private int runFirst() throws IOException, InterruptedException {
+    var draft = workload.checkedPlan(workload.target.nodesExpected(workload.defaultNodes()));
+    var out = options.outFolder(draft.workload());
+    Results results;
+    try (var target =
+        workload.target.open(workload.defaultNodes(), options, draft.payments(), out)) {
+      results = conduct(target, workload.checkedPlan(target.nodes().size()));
+    }
+    return Report.publish(results.toJson(), out);
+  }
+
+  private Results conduct(Target target, Plan plan) throws IOException, InterruptedException {
+    var urls = target.nodes().stream().map(Node::http).toList();
+    var names = new ShowNames("bench-" + Long.toString(System.currentTimeMillis(), 36) + "-");
+    var briefing = new Briefing(names.prefix(), urls, workload.describe(plan));
+    var progress = new Progress(plan);
+    int processes = plan.workers() * (1 + Role.allFor(plan).size());
+    try (var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);
+        var team = new Team(hub.address(), -1, Thread.currentThread()::interrupt)) {
+      var children = startChildren(plan, hub.address());
+      var monitor =
+          new Monitor(target, children.stream().map(Process::pid).toList(), plan.totalSeconds());
+      var events =
+          new Events(
+              target, workload.target.events(), workload.target.outage, names.of(Plan.HOT_SHOW));
+      play(new Conductor(plan, team.clock(), progress, monitor, events), team, plan, children);
+      hub.awaitGoodbyes();
+      return new Results(
+          plan, urls.size(), flags, progress.total(), monitor.seconds(), events.outcomes());
+    }
+  }
+
+  private int runOther() throws IOException, InterruptedException {
+    try (var team = new Team(options.hubAddress(), -1, Thread.currentThread()::interrupt)) {
+      var plan = workload.setup(team).plan();
+      play(new Part() {}, team, plan, startChildren(plan, options.hubAddress()));
+      System.out.println(
+          "Worker " + options.worker + " is done. The first worker has the results.");
+      return 0;
+    }
+  }
+
+  private List<Process> startChildren(Plan plan, InetSocketAddress hub) throws IOException {
+    var children = Child.startAll(plan, hub, flags);
+    var worker = Thread.currentThread();
+    // One that fails before it has reached the hub would otherwise be waited for without end.
+    for (var child : children) {
+      child
+          .onExit()
+          .thenRun(() -> {
+            if (child.exitValue() != 0) worker.interrupt();
+          });
+    }
+    return children;
+  }
+
+  private static void play(Part part, Team team, Plan plan, List<Process> children)
+      throws IOException {
+    try {
+      part.play(team, plan);
+      for (var child : children) child.waitFor();
+    } catch (InterruptedException e) {
+      throw new IOException(BROKEN_OFF, e);
+    } finally {
+      children.forEach(Process::destroyForcibly);
+    }
+  }
+}

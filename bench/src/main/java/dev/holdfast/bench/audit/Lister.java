@@ -1,0 +1,94 @@
+package dev.holdfast.bench.audit;
+
+import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.plan.Buyer;
+import dev.holdfast.bench.plan.Hashes;
+import dev.holdfast.bench.record.Fact;
+import dev.holdfast.bench.wire.Body;
+import dev.holdfast.bench.wire.HoldState;
+import dev.holdfast.bench.wire.Web;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Reads a show's final state through the public API, from whichever nodes answer. */
+final class Lister {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int PAGE_HOLDS = 10_000;
+
+  /** How long to wait for a read, or for a show that still has unpaid holds to change. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final Setup setup;
+  private final AtomicInteger nextNode = new AtomicInteger();
+
+  Lister(Setup setup) {
+    this.setup = setup;
+  }
+
+  /** Waits until the show has come to rest, lists it, and starts its audit. */
+  ShowAudit list(int show, int seats, Consumer<String> wrong) throws InterruptedException {
+    var path = "/shows/" + setup.names().of(show);
+    var counts = awaitRest(path, wrong);
+    var holds = new ArrayList<ListedHold>();
+    long after = 0;
+    for (long changes = 0; changes < counts.version; ) {
+      var page = read(path + "/holds?limit=" + PAGE_HOLDS + "&after=" + after, wrong);
+      long before = after;
+      for (var record : page.holds) {
+        var state = HoldState.parse(record.state);
+        if (state == null || record.hold == null || record.heldAt <= after) {
+          wrong.accept(
+              "the listing after " + after + " has a record that is malformed or out of order");
+          continue;
+        }
+        long buyer = Buyer.parse(show, record.buyer);
+        holds.add(
+            new ListedHold(
+                Hashes.of(record.hold),
+                buyer,
+                record.seats,
+                state,
+                record.heldAt,
+                record.paidAt,
+                record.endedAt));
+        changes += holds.getLast().changes();
+        after = record.heldAt;
+      }
+      if (after == before) break;
+    }
+    var audit =
+        new ShowAudit(setup.plan(), new History(seats, counts.version, holds, wrong), wrong);
+    audit.accept(new Fact.CountsRead(counts.version, counts.free, counts.held, counts.sold));
+    return audit;
+  }
+
+  private Body awaitRest(String path, Consumer<String> wrong) throws InterruptedException {
+    var counts = read(path, wrong);
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (setup.plan().payments() && counts.held > 0 && System.nanoTime() - deadline < 0) {
+      Thread.sleep(100);
+      long before = counts.version;
+      counts = read(path, wrong);
+      if (counts.version > before) deadline = System.nanoTime() + PATIENCE.toNanos();
+    }
+    return counts;
+  }
+
+  private Body read(String path, Consumer<String> wrong) throws InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      var node = setup.nodes().get(Math.floorMod(nextNode.getAndIncrement(), setup.nodes().size()));
+      var page = Web.get(node, path, ATTEMPT_TIMEOUT).orElse(null);
+      if (page != null && page.status() != 429 && page.status() != 503) {
+        if (page.status() != 200)
+          wrong.accept("GET " + path + " was answered " + page.status() + " " + page.text());
+        return Body.parse(page.body(), page.body().length);
+      }
+      Thread.sleep(10);
+    }
+    throw new IllegalStateException(
+        "no node answered GET " + path + " in " + PATIENCE.toSeconds() + " s");
+  }
+}

@@ -1,0 +1,172 @@
+package dev.holdfast.bench.audit;
+
+import dev.holdfast.bench.plan.Block;
+import dev.holdfast.bench.plan.Buyer;
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.record.Fact;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Holds the facts about one show against its history, and then asks what is left unexplained. */
+final class ShowAudit {
+  private final Plan plan;
+  private final History history;
+  private final Consumer<String> wrong;
+  private final List<Fact.Sighting> sightings = new ArrayList<>();
+  private final Set<Long> unansweredBuyers = new HashSet<>();
+
+  ShowAudit(Plan plan, History history, Consumer<String> wrong) {
+    this.plan = plan;
+    this.history = history;
+    this.wrong = wrong;
+  }
+
+  History history() {
+    return history;
+  }
+
+  void accept(Fact fact) {
+    switch (fact) {
+      case Fact.Granted granted -> acceptGrant(granted);
+      case Fact.Unanswered(long buyer) -> unansweredBuyers.add(buyer);
+      case Fact.ReleaseSent(long heldAt) -> {
+        var hold = history.heldAt(heldAt);
+        if (hold != null) hold.releaseSent = true;
+      }
+      case Fact.HoldRead read -> acceptRead(read);
+      case Fact.Charge charge -> acceptCharge(charge);
+      case Fact.Refund refund -> acceptRefund(refund);
+      case Fact.Arrival arrival -> {
+        if (arrival.version() > history.lastVersion()) {
+          wrong.accept(
+              "a watcher saw version " + arrival.version() + ", which the show does not have");
+        }
+      }
+      case Fact.Sighting sighting -> sightings.add(sighting);
+    }
+  }
+
+  private void acceptGrant(Fact.Granted grant) {
+    var hold = history.heldAt(grant.version());
+    if (hold == null
+        || hold.id != grant.hold()
+        || hold.buyer != grant.buyer()
+        || hold.seats != grant.seats()) {
+      wrong.accept(
+          "a granted hold is lost: b%d was given %s at version %d, where the show has %s"
+              .formatted(
+                  grant.buyer(),
+                  Block.describe(grant.seats()),
+                  grant.version(),
+                  history.at(grant.version())));
+    } else {
+      hold.granted = true;
+    }
+  }
+
+  private void acceptRead(Fact.HoldRead read) {
+    var hold = history.heldAt(read.heldAt());
+    long version = read.version();
+    if (hold == null
+        || version > history.lastVersion()
+        || read.state() != hold.stateAt(version).ordinal()
+        || read.paidAt() != (hold.paidAt <= version ? hold.paidAt : 0)
+        || read.endedAt() != (hold.endedAt <= version ? hold.endedAt : 0)) {
+      wrong.accept(read + " does not fit " + hold);
+    }
+  }
+
+  private void acceptCharge(Fact.Charge charge) {
+    var hold = history.heldAt(charge.version());
+    if (hold == null
+        || hold.id != charge.hold()
+        || hold.buyer != charge.buyer()
+        || hold.seats != charge.seats()) {
+      wrong.accept("a card was charged for a hold that the show lacks: " + charge);
+    } else if (hold.chargeKey != 0 && hold.chargeKey != charge.key()) {
+      wrong.accept(hold + " was charged under two keys");
+    } else {
+      hold.chargeKey = charge.key();
+    }
+  }
+
+  private void acceptRefund(Fact.Refund refund) {
+    var hold = history.at(refund.version());
+    if (hold == null
+        || hold.id != refund.hold()
+        || hold.endedAt != refund.version()
+        || !hold.needsRefund()) {
+      wrong.accept(refund + " has no cause; that version is of " + hold);
+    } else if (hold.refundKey != 0 && hold.refundKey != refund.key()) {
+      wrong.accept(hold + " was refunded under two keys");
+    } else {
+      hold.refundKey = refund.key();
+    }
+  }
+
+  /** How many holds the provider has yet to hear all about. */
+  long callsMissing() {
+    return history.holds().stream().filter(this::lacksCall).count();
+  }
+
+  private boolean lacksCall(ListedHold hold) {
+    return plan.payments() && (hold.chargeKey == 0 || (hold.needsRefund() && hold.refundKey == 0));
+  }
+
+  /** The keys of the provider's calls, one for each call. */
+  LongStream callKeys() {
+    return history.holds().stream()
+        .<Long>mapMulti((hold, keys) -> {
+          keys.accept(hold.chargeKey);
+          keys.accept(hold.refundKey);
+        })
+        .mapToLong(Long::longValue)
+        .filter(key -> key != 0);
+  }
+
+  /** To be called once every fact is in. {@code listedMicros} is when the listing had been read. */
+  void conclude(long listedMicros) {
+    for (var hold : history.holds()) {
+      // Removed, so that one unanswered request cannot explain two holds.
+      if (!hold.granted && !unansweredBuyers.remove(hold.buyer)) {
+        wrong.accept(hold + " exists, though its buyer was not told so");
+      }
+      if (lacksCall(hold)) {
+        wrong.accept(
+            "the provider never got the "
+                + (hold.chargeKey == 0 ? "charge" : "refund")
+                + " for "
+                + hold);
+      }
+      if (!hasCause(hold, listedMicros)) wrong.accept(hold + " had no cause to end up so");
+    }
+    long[] ids = history.holds().stream().mapToLong(hold -> hold.id).toArray();
+    if (hasDuplicates(ids)) wrong.accept("two holds have the same id");
+    Replay.check(history, sightings, wrong);
+  }
+
+  private boolean hasCause(ListedHold hold, long listedMicros) {
+    boolean declined = Buyer.isDeclined(hold.buyer);
+    if (hold.paidAt != 0 && (declined || !plan.payments())) return false;
+    return switch (hold.state) {
+      case HELD -> !plan.payments();
+      case PAID -> true;
+      case DECLINED -> declined;
+      case RELEASED -> hold.releaseSent;
+      case EXPIRED ->
+          Buyer.isPreloaded(hold.buyer)
+              || listedMicros - Buyer.dueMicros(hold.buyer) >= plan.holdMillis() * 1000L;
+    };
+  }
+
+  static boolean hasDuplicates(long[] values) {
+    Arrays.sort(values);
+    return IntStream.range(1, values.length).anyMatch(i -> values[i] == values[i - 1]);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.holdfast.bench.cluster;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.OptionalDouble;
+
+/** Something to do to the cluster, at a time after the warm-up. */
+public record Event(Duration at, Kind kind, int count) {
+  /** The owner and the followers are those of the hot show. */
+  public enum Kind {
+    KILL_OWNER,
+    PAUSE_OWNER,
+    KILL_FOLLOWER,
+    LOSE_NODE,
+    ROLLING_RESTART,
+    ADD_NODES;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /**
+   * What came of an event, in seconds after the warm-up.
+   *
+   * @param doneSeconds when the last node concerned had been started again, woken or lost
+   * @param wholeSeconds when no shard was short of a replica any more, if that time came
+   */
+  public record Outcome(
+      Kind kind,
+      String nodes,
+      double startSeconds,
+      double doneSeconds,
+      OptionalDouble wholeSeconds) {}
+}

@@ -1,0 +1,87 @@
+package dev.holdfast.bench.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What the servers did in some stretch of time. Stretches add up. */
+public final class Usage {
+  private final Map<String, Double> cpuSeconds = new TreeMap<>();
+  private final Map<String, Long> peakBytes = new TreeMap<>();
+  private final NavigableMap<Double, Double> gateWaitsUpTo = new TreeMap<>();
+  private double loadCpuSeconds;
+  private double syncs;
+  private double logEntries;
+
+  public static Usage sum(List<Usage> stretches) {
+    var sum = new Usage();
+    for (var stretch : stretches) {
+      synchronized (stretch) {
+        stretch.cpuSeconds.forEach(
+            (name, seconds) -> sum.cpuSeconds.merge(name, seconds, Double::sum));
+        stretch.peakBytes.forEach((name, bytes) -> sum.peakBytes.merge(name, bytes, Math::max));
+        stretch.gateWaitsUpTo.forEach(sum::addGateWaits);
+        sum.addLoad(stretch.loadCpuSeconds);
+        sum.addLog(stretch.syncs, stretch.logEntries);
+      }
+    }
+    return sum;
+  }
+
+  synchronized void addProcess(String name, double seconds, long residentBytes) {
+    cpuSeconds.merge(name, seconds, Double::sum);
+    peakBytes.merge(name, residentBytes, Long::sum);
+  }
+
+  synchronized void addLoad(double seconds) {
+    loadCpuSeconds += seconds;
+  }
+
+  synchronized void addGateWaits(double upToSeconds, double count) {
+    gateWaitsUpTo.merge(upToSeconds, count, Double::sum);
+  }
+
+  synchronized void addLog(double newSyncs, double newEntries) {
+    syncs += newSyncs;
+    logEntries += newEntries;
+  }
+
+  public synchronized Map<String, Double> cpuSeconds() {
+    return new TreeMap<>(cpuSeconds);
+  }
+
+  public synchronized Map<String, Long> peakBytes() {
+    return new TreeMap<>(peakBytes);
+  }
+
+  /** NaN here, and below, means that the servers gave no such figure. */
+  public synchronized double totalCpuSeconds() {
+    return cpuSeconds.values().stream().reduce(Double::sum).orElse(Double.NaN);
+  }
+
+  public synchronized double loadCpuSeconds() {
+    return loadCpuSeconds;
+  }
+
+  public synchronized double writesPerSync() {
+    return logEntries / syncs;
+  }
+
+  /** The upper bound of the bucket that holds the percentile, so never less than the truth. */
+  public synchronized double gateWaitMillis(double percentile) {
+    double all = gateWaitsUpTo.getOrDefault(Double.POSITIVE_INFINITY, 0.0);
+    if (all == 0) return Double.NaN;
+    return gateWaitsUpTo.entrySet().stream()
+            .filter(bucket -> bucket.getValue() >= all * percentile / 100)
+            .mapToDouble(Map.Entry::getKey)
+            .findFirst()
+            .orElseThrow()
+        * 1000;
+  }
+
+  public synchronized double gateWaitShareWithin10Millis() {
+    return gateWaitsUpTo.getOrDefault(0.01, 0.0)
+        / gateWaitsUpTo.getOrDefault(Double.POSITIVE_INFINITY, 0.0);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.holdfast.bench.load;
+
+import dev.holdfast.bench.plan.Block;
+import dev.holdfast.bench.plan.Buyer;
+import dev.holdfast.bench.plan.Seating;
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.wire.Loop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** One worker's lanes. */
+public final class Buyers implements AutoCloseable {
+  private final Setup setup;
+  private final Seating seating;
+  private final List<Loop> loops = new ArrayList<>();
+  private final Map<Traffic, List<Lane>> lanes = new EnumMap<>(Traffic.class);
+
+  /** Connects to every node, and sends nothing yet. */
+  public Buyers(Setup setup) {
+    this.setup = setup;
+    var plan = setup.plan();
+    this.seating = new Seating(plan);
+    for (var traffic : plan.traffic()) {
+      for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
+        var loop = new Loop("buyers-" + traffic.label(), plan);
+        var lane = new Lane(setup, seating, traffic, i * plan.workers() + setup.worker(), loop);
+        lane.open();
+        loops.add(loop);
+        lanes.computeIfAbsent(traffic, _ -> new ArrayList<>()).add(lane);
+      }
+    }
+  }
+
+  public List<Loop> loops() {
+    return loops;
+  }
+
+  /** Makes this worker's share of the shows, and fills them if the plan says so. */
+  public void makeShows() {
+    int holdMillis = setup.plan().holdMillis();
+    forEachOwnShow(show -> List.of(new Request.Create(show, seating.seats(show), holdMillis)));
+    forEachOwnShow(this::preload);
+  }
+
+  /** Returns when every request of the run has been answered or given up. */
+  public void run() {
+    var running = lanes.values().stream().flatMap(List::stream).map(Lane::runSchedule).toList();
+    running.forEach(CompletableFuture::join);
+  }
+
+  private List<Request> preload(int show) {
+    var holds = new ArrayList<Request>();
+    for (int i = 0; i < seating.preloadedHolds(show); i++) {
+      holds.add(
+          new Request.Hold(
+              show, Buyer.preloaded(i), Block.of(i * Block.SEATS_MAX, Block.SEATS_MAX)));
+    }
+    return holds;
+  }
+
+  private void forEachOwnShow(IntFunction<List<Request>> requests) {
+    var plan = setup.plan();
+    var running = new ArrayList<CompletableFuture<Boolean>>();
+    lanes.forEach((traffic, ownLanes) -> {
+      for (int i = 0; i < ownLanes.size(); i++) {
+        int first = i * plan.workers() + setup.worker();
+        var errands =
+            IntStream.iterate(
+                    first,
+                    show -> show <= plan.others().shows(),
+                    show -> show + plan.lanes(traffic))
+                .filter(show -> Traffic.of(show) == traffic)
+                .mapToObj(requests)
+                .flatMap(List::stream);
+        running.add(ownLanes.get(i).runErrands(errands.iterator()));
+      }
+    });
+    running.forEach(CompletableFuture::join);
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(Loop::close);
+  }
+}

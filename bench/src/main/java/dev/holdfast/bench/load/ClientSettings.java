@@ -1,0 +1,23 @@
+package dev.holdfast.bench.load;
+
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
+
+/**
+ * How buyers behave.
+ *
+ * @param connections for each worker and traffic, or 0 to go by the rate
+ * @param retryRefusals if false, a 429 to a first attempt is the request's answer
+ */
+public record ClientSettings(
+    int connections, long attemptTimeoutMicros, long patienceMicros, boolean retryRefusals) {
+
+  /** By default, enough for every request of 50 ms to be under way at once. */
+  int connectionsPerLane(Plan plan, Traffic traffic) {
+    int perWorker =
+        connections > 0
+            ? connections
+            : Math.clamp(plan.rate(traffic) / plan.workers() / 20, 64, 8000);
+    return Math.ceilDiv(perWorker, plan.lanesPerWorker(traffic));
+  }
+}

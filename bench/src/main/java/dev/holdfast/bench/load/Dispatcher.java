@@ -1,0 +1,145 @@
+package dev.holdfast.bench.load;
+
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Findings;
+import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.record.RunClock;
+import dev.holdfast.bench.wire.BodyBuffer;
+import dev.holdfast.bench.wire.Fatal;
+import dev.holdfast.bench.wire.Loop;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sees each of a lane's calls through to an answer, on any node, and times it from when it was due.
+ */
+final class Dispatcher implements Pool.Listener {
+  private static final int SWEEP_MILLIS = 50;
+  private static final int BACK_OFF_MILLIS = 20;
+  private static final int BACK_OFF_MILLIS_MAX = 1000;
+
+  private final Loop loop;
+  private final RunClock clock;
+  private final ClientSettings settings;
+  private final Judge judge;
+  private final RequestWriter writer;
+  private final Pool pool;
+  private final Runnable onFinished;
+
+  /** Calls that wait for a connection. The buyers' patience bounds it. */
+  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
+
+  private int unfinished;
+
+  Dispatcher(Loop loop, Setup setup, Judge judge, Runnable onFinished) {
+    this.loop = loop;
+    this.clock = setup.clock();
+    this.settings = setup.client();
+    this.judge = judge;
+    this.writer = new RequestWriter(setup.names());
+    this.pool = new Pool(loop, this);
+    this.onFinished = onFinished;
+  }
+
+  void open(List<URI> nodes, int connections) {
+    pool.open(nodes, connections);
+    loop.thread()
+        .scheduleWithFixedDelay(
+            Fatal.guard(this::sweep), SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  int unfinished() {
+    return unfinished;
+  }
+
+  void submit(Request request, long dueMicros, boolean timed) {
+    unfinished++;
+    waiting.add(judge.begin(request, dueMicros, timed));
+    connectionFree();
+  }
+
+  @Override
+  public void connectionFree() {
+    while (!waiting.isEmpty()) {
+      var connection = pool.take();
+      if (connection == null) return;
+      var call = waiting.remove();
+      call.attempts++;
+      connection.send(call, writer, clock.micros());
+    }
+  }
+
+  @Override
+  public void answered(Call call, URI node, int status, BodyBuffer body) {
+    if (status == 429 && call.timed && call.attempts == 1 && !settings.retryRefusals()) {
+      finish(call, Measure.REFUSED);
+    } else if (status == 429 || status == 503) {
+      failed(call, node, status == 429 ? Measure.RETRIED_429 : Measure.RETRIED_503);
+      int limit = Math.min(BACK_OFF_MILLIS_MAX, BACK_OFF_MILLIS << Math.min(call.attempts - 1, 10));
+      int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
+      loop.thread().schedule(Fatal.guard(() -> retry(call)), delay, TimeUnit.MILLISECONDS);
+    } else {
+      if (!call.lostConnection) record(call, Measure.STAYED);
+      if (call.timed) findings().answeredAt(Traffic.of(call.request.show()), clock.micros());
+      finish(call, judge.answered(call, status, body));
+    }
+  }
+
+  @Override
+  public void lost(Call call, URI node) {
+    call.lostConnection = true;
+    failed(call, node, Measure.RETRIED_LOST);
+    retry(call);
+  }
+
+  private void failed(Call call, URI node, Measure how) {
+    record(call, how);
+    if (call.timed && how != Measure.RETRIED_429) {
+      var what = how == Measure.RETRIED_503 ? "503 from " : "no answer from ";
+      findings().count(what + node.getRawAuthority(), 1);
+    }
+  }
+
+  private void retry(Call call) {
+    if (isOutOfPatience(call)) {
+      giveUp(call);
+    } else {
+      waiting.addFirst(call);
+      connectionFree();
+    }
+  }
+
+  private void sweep() {
+    pool.closeThoseWaitingSince(clock.micros() - settings.attemptTimeoutMicros());
+    while (!waiting.isEmpty() && isOutOfPatience(waiting.element())) giveUp(waiting.remove());
+  }
+
+  private boolean isOutOfPatience(Call call) {
+    return clock.micros() - call.dueMicros > settings.patienceMicros();
+  }
+
+  private void giveUp(Call call) {
+    if (!call.timed) throw new IllegalStateException("the cluster never answered " + call.request);
+    judge.gaveUp(call);
+    finish(call, Measure.UNANSWERED);
+  }
+
+  private void finish(Call call, Measure outcome) {
+    record(call, outcome);
+    unfinished--;
+    onFinished.run();
+  }
+
+  private void record(Call call, Measure measure) {
+    if (!call.timed) return;
+    var traffic = Traffic.of(call.request.show());
+    findings().timeline().record(traffic, measure, call.dueMicros, clock.micros());
+  }
+
+  private Findings findings() {
+    return loop.recorder().findings();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.holdfast.bench.load;
+
+import dev.holdfast.bench.plan.Seating;
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.record.RunClock;
+import dev.holdfast.bench.wire.Fatal;
+import dev.holdfast.bench.wire.Loop;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One thread's share of one traffic: its own schedule, buyers and connections. */
+final class Lane {
+  /** A lane that has fallen behind still reads its answers, between bursts of this many. */
+  private static final int BURST_MAX = 64;
+
+  private final Setup setup;
+  private final Traffic traffic;
+  private final Loop loop;
+  private final Crowd crowd;
+  private final Arrivals arrivals;
+  private final Dispatcher dispatcher;
+  private final int connections;
+  private final Runnable sendDue = Fatal.guard(this::sendDue);
+
+  private Iterator<Request> errands = Collections.emptyIterator();
+  private CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private long nextDueMicros;
+  private long endMicros;
+
+  Lane(Setup setup, Seating seating, Traffic traffic, int index, Loop loop) {
+    var plan = setup.plan();
+    this.setup = setup;
+    this.traffic = traffic;
+    this.loop = loop;
+    this.crowd = Crowd.of(plan, seating, traffic, index);
+    double rate = (double) plan.rate(traffic) / plan.lanes(traffic);
+    this.arrivals = new Arrivals(rate, plan.warmupSeconds(), index * 2L + traffic.ordinal());
+    int shows = traffic == Traffic.HOT ? 1 : plan.others().shows() + 1;
+    var judge = new Judge(shows, loop.recorder(), crowd::granted);
+    this.dispatcher = new Dispatcher(loop, setup, judge, this::advance);
+    this.connections = setup.client().connectionsPerLane(plan, traffic);
+  }
+
+  void open() {
+    dispatcher.open(setup.nodes(), connections);
+  }
+
+  /** Sends requests untimed, as fast as they are answered. */
+  CompletableFuture<Boolean> runErrands(Iterator<Request> requests) {
+    return begin(() -> {
+      errands = requests;
+      advance();
+    });
+  }
+
+  /** Sends the run's requests, each when it is due, however many are still unanswered. */
+  CompletableFuture<Boolean> runSchedule() {
+    return begin(() -> {
+      endMicros = setup.plan().totalSeconds() * RunClock.SECOND_MICROS;
+      nextDueMicros = arrivals.nextMicros();
+      sendDue();
+    });
+  }
+
+  private CompletableFuture<Boolean> begin(Runnable start) {
+    var result = new CompletableFuture<Boolean>();
+    loop.thread()
+        .execute(
+            Fatal.guard(() -> {
+              done = result;
+              start.run();
+            }));
+    return result;
+  }
+
+  private void sendDue() {
+    long now = setup.clock().micros();
+    for (int sent = 0;
+        sent < BURST_MAX && nextDueMicros <= now && nextDueMicros < endMicros;
+        sent++) {
+      loop.recorder().findings().timeline().record(traffic, Measure.OWN_LAG, nextDueMicros, now);
+      dispatcher.submit(crowd.next(nextDueMicros), nextDueMicros, true);
+      nextDueMicros = arrivals.nextMicros();
+      now = setup.clock().micros();
+    }
+    if (nextDueMicros >= endMicros) advance();
+    else loop.thread().schedule(sendDue, nextDueMicros - now, TimeUnit.MICROSECONDS);
+  }
+
+  private void advance() {
+    while (dispatcher.unfinished() < connections && errands.hasNext()) {
+      dispatcher.submit(errands.next(), setup.clock().micros(), false);
+    }
+    if (dispatcher.unfinished() == 0 && nextDueMicros >= endMicros) done.complete(true);
+  }
+}

@@ -1,0 +1,2 @@
+/** The buyers: open-loop lanes of requests, each answer judged as it comes. */
+package dev.holdfast.bench.load;

@@ -1,0 +1,95 @@
+package dev.holdfast.bench.provider;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.wire.Fatal;
+import dev.holdfast.bench.wire.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Listens on one port for both HTTP/1.1 and HTTP/2 without TLS. */
+public final class Provider implements AutoCloseable {
+  private final List<Loop> loops = new ArrayList<>();
+  private final InetSocketAddress address;
+
+  public Provider(Setup setup, InetSocketAddress wanted, long delayMicros) throws IOException {
+    // The loops share their port, so another run's provider would go unnoticed, and take calls.
+    if (wanted.getPort() != 0) requireFree(wanted);
+    int threads =
+        Loop.canSharePort() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4) : 1;
+    var bound = wanted;
+    for (int i = 0; i < threads; i++) {
+      var loop = new Loop("provider", setup.plan());
+      var till = new Till(setup, loop, delayMicros);
+      bound = loop.listen(bound, channel -> channel.pipeline().addLast(new ProtocolChooser(till)));
+      loops.add(loop);
+    }
+    this.address = bound;
+  }
+
+  public List<Loop> loops() {
+    return loops;
+  }
+
+  InetSocketAddress address() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(Loop::close);
+  }
+
+  private static void requireFree(InetSocketAddress address) throws IOException {
+    try (var socket = new ServerSocket()) {
+      socket.bind(address);
+    } catch (IOException e) {
+      throw new IOException("the provider cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** HTTP/2 opens with "PRI", which is no method of HTTP/1.1. */
+  private static final class ProtocolChooser extends ByteToMessageDecoder {
+    private final Till till;
+
+    ProtocolChooser(Till till) {
+      this.till = till;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+      if (in.readableBytes() < 3) return;
+      if (in.toString(in.readerIndex(), 3, US_ASCII).equals("PRI")) {
+        context.pipeline().addLast(Http2Counter.handler(till));
+      } else {
+        var config = new HttpDecoderConfig().setValidateHeaders(false);
+        context.pipeline().addLast(new HttpRequestDecoder(config), new Http1Counter(till));
+      }
+      context.pipeline().addLast(new Closer()).remove(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
+  /** A node that is killed resets its connections, which is no news. */
+  private static final class Closer extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) Fatal.exit(cause);
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.holdfast.bench.record;
+
+/**
+ * Something that a buyer, a watcher or the provider was told about a show, to be held against the
+ * show's history afterwards. A {@code hold} or a {@code key} is the hash of that string, {@code
+ * seats} is a {@link Block} and {@code buyer} a {@link Buyer}.
+ */
+public sealed interface Fact {
+  /** A 201. */
+  record Granted(long version, long buyer, long seats, long hold) implements Fact {}
+
+  /** A request for a hold that was sent and never answered, so that the hold may exist. */
+  record Unanswered(long buyer) implements Fact {}
+
+  /** A release that was sent, whatever came of it. */
+  record ReleaseSent(long heldAt) implements Fact {}
+
+  /** A hold's record, from a read or a release. A time that was null is 0. */
+  record HoldRead(long version, long heldAt, long paidAt, long endedAt, long state)
+      implements Fact {}
+
+  record Charge(long version, long buyer, long seats, long hold, long key) implements Fact {}
+
+  record Refund(long version, long hold, long key) implements Fact {}
+
+  /** So many watchers went from one version to another in the millisecond before a time. */
+  record Arrival(long version, long from, long atMicros, long watchers) implements Fact {}
+
+  /** A fact about the seats at one version, which takes a replay to check. */
+  sealed interface Sighting extends Fact {
+    long version();
+  }
+
+  /** A 409. */
+  record Taken(long version, long seats) implements Sighting {}
+
+  record SeatRead(long version, long seat, long state, long hold) implements Sighting {}
+
+  record CountsRead(long version, long free, long held, long sold) implements Sighting {}
+
+  /** The digest of a watcher's whole map after a message. */
+  record MapSeen(long version, long digest) implements Sighting {}
+}

@@ -1,0 +1,36 @@
+package dev.holdfast.bench.record;
+
+import java.util.List;
+
+/** What is timed. Each time is counted from, and filed under, the moment its request was due. */
+public enum Measure {
+  /** A hold answered 201. */
+  GRANTED,
+  /** A hold answered 409. */
+  TAKEN,
+  /** A read or a release, answered. */
+  SERVED,
+  /** A request that was given up. */
+  UNANSWERED,
+  /** A request whose 429 was taken as its answer. */
+  REFUSED,
+  /** Once more, each answered request whose connections never broke or timed out. */
+  STAYED,
+  /** An attempt that got a 429 and was repeated. */
+  RETRIED_429,
+  /** An attempt that got a 503 and was repeated. */
+  RETRIED_503,
+  /** An attempt whose connection broke or timed out. */
+  RETRIED_LOST,
+  /** Until the generator got round to the request. */
+  OWN_LAG,
+  /** Until the provider had the hold's charge. */
+  CHARGE_LAG,
+  /** Until a watcher had the hold, for every pair of a hold and a watcher. */
+  WATCHER_LAG;
+
+  /** Together, how long buyers waited. */
+  public static final List<Measure> WAITS = List.of(GRANTED, TAKEN, SERVED, UNANSWERED);
+
+  public static final List<Measure> RETRIES = List.of(RETRIED_429, RETRIED_503, RETRIED_LOST);
+}

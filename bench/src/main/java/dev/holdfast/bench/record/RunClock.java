@@ -1,0 +1,33 @@
+package dev.holdfast.bench.record;
+
+import java.util.concurrent.TimeUnit;
+
+/** The first worker's clock, as near as this process can tell it. */
+public final class RunClock {
+  public static final long SECOND_MICROS = 1_000_000;
+
+  private final long offsetNanos;
+  private volatile long originNanos;
+
+  public RunClock(long offsetNanos) {
+    this.offsetNanos = offsetNanos;
+    this.originNanos = sharedNanos();
+  }
+
+  public long sharedNanos() {
+    return System.nanoTime() + offsetNanos;
+  }
+
+  public void startAt(long sharedNanos) {
+    originNanos = sharedNanos;
+  }
+
+  /** Time since the load began, warm-up included; negative just before. */
+  public long micros() {
+    return (sharedNanos() - originNanos) / 1000;
+  }
+
+  public void sleepUntil(long micros) throws InterruptedException {
+    TimeUnit.MICROSECONDS.sleep(micros - micros());
+  }
+}

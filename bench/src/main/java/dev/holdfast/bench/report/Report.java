@@ -1,0 +1,177 @@
+package dev.holdfast.bench.report;
+
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.wire.Fatal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes a run's files, and prints its figures, ending in one line that sums it up. */
+public final class Report {
+  private static final String ROW = "  %-26s %9s %9s %9s %9s%n";
+
+  private final JsonNode run;
+  private final StringBuilder text = new StringBuilder();
+
+  private Report(JsonNode run) {
+    this.run = run;
+  }
+
+  /** Returns the exit code. */
+  public static int publish(JsonNode run, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    var json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(run);
+    Files.writeString(folder.resolve("result.json"), json + "\n");
+    var report = new Report(run);
+    Files.writeString(folder.resolve("chart.svg"), Chart.draw(run));
+    System.out.print(report.details());
+    System.out.println(
+        "\nFigures and chart: "
+            + folder.resolve("result.json")
+            + ", "
+            + folder.resolve("chart.svg"));
+    System.out.println(report.summary());
+    if (run.path("wrong").asLong() > 0) return 1;
+    return run.path("unanswered").asLong() > 0 ? Fatal.EXIT_CODE : 0;
+  }
+
+  private String details() {
+    var measured = run.path("measured");
+    text.append('\n').append(ROW.formatted("milliseconds", "p50", "p99", "p99.9", "max"));
+    for (var label : labels()) {
+      var traffic = measured.path(label);
+      row(label + ": buyers' wait", traffic.path("waitMs"));
+      if (traffic.at("/retries/afterNoAnswer").asLong(0) > 0) {
+        row(label + ": on one connection", traffic.path("waitOnOneConnectionMs"));
+      }
+      row(label + ": refusals", traffic.path("refusalMs"));
+      row(label + ": hold to charge", traffic.path("holdToChargeMs"));
+      row(label + ": hold to watcher", traffic.path("holdToWatcherMs"));
+      row(label + ": generator's lag", traffic.path("ownLagMs"));
+    }
+    row("gate wait, at most", measured.path("gateWaitMs"));
+    text.append('\n');
+    for (var label : labels()) line(label, describeTraffic(measured.path(label)));
+    if (measured.has("writesPerSync"))
+      line("writes per sync", Text.number(measured.path("writesPerSync")));
+    for (var server : measured.path("servers").properties().stream().limit(20).toList()) {
+      var figures = server.getValue();
+      line(
+          server.getKey(),
+          Text.number(figures.path("cores"))
+              + " cores, "
+              + Text.whole(figures.path("peakMb"))
+              + " MB");
+    }
+    line("this worker's load", Text.number(measured.path("loadCores")) + " cores");
+    for (var count : run.path("counts").properties()) {
+      if (count.getValue().asLong() != 0) line(count.getKey(), Text.whole(count.getValue()));
+    }
+    run.path("events").forEach(this::describeEvent);
+    for (var example : run.path("wrongExamples"))
+      text.append("WRONG: ").append(example.asString()).append('\n');
+    return text.toString();
+  }
+
+  private static String describeTraffic(JsonNode traffic) {
+    var retries = traffic.path("retries");
+    return "%s answered/s, %s granted/s, %s refused/s; retried %s 429s, %s 503s, %s with no answer"
+        .formatted(
+            Text.whole(traffic.path("answeredPerSecond")),
+            Text.whole(traffic.path("grantedPerSecond")),
+            Text.whole(traffic.path("refusedPerSecond")),
+            Text.whole(retries.path("after429")),
+            Text.whole(retries.path("after503")),
+            Text.whole(retries.path("afterNoAnswer")));
+  }
+
+  private void describeEvent(JsonNode event) {
+    text.append(
+        "%n  %s (%s) at %s s: at full strength %s s later%n"
+            .formatted(
+                event.path("event").asString(),
+                event.path("nodes").asString(),
+                Text.number(event.path("atSecond")),
+                Text.number(event.path("fullStrengthAfterSeconds"))));
+    text.append(ROW.formatted("milliseconds", "p99", "max", "stall", "gate p99"));
+    for (var label : labels()) {
+      for (var name : List.of("before", "during", "after")) {
+        var period = event.path(name);
+        var traffic = period.path(label);
+        text.append(
+            ROW.formatted(
+                label + ": " + name,
+                Text.number(traffic.at("/waitMs/p99")),
+                Text.number(traffic.at("/waitMs/max")),
+                Text.number(traffic.path("longestStallMs")),
+                Text.number(period.at("/gateWaitMs/p99"))));
+      }
+    }
+  }
+
+  private String summary() {
+    var measured = run.path("measured");
+    var main = measured.path(labels().getFirst());
+    var parts = new ArrayList<String>();
+    parts.add(
+        "%s: %s answered/s, %s granted/s"
+            .formatted(
+                run.path("workload").asString(),
+                Math.round(main.path("answeredPerSecond").asDouble()),
+                Math.round(main.path("grantedPerSecond").asDouble())));
+    add(parts, "p50", main.at("/waitMs/p50"), " ms");
+    add(parts, "p99", main.at("/waitMs/p99"), " ms");
+    add(parts, "p99.9", main.at("/waitMs/p999"), " ms");
+    add(parts, "max", main.at("/waitMs/max"), " ms");
+    add(parts, "worst second", main.at("/worstSecond/p99Ms"), " ms");
+    parts.add("stall " + main.path("longestStallMs").asInt() + " ms");
+    if (main.has("refusalMs")) add(parts, "refused", main.path("refusedPerSecond"), "/s");
+    if (labels().size() > 1) add(parts, "others", measured.at("/others/waitMs/p99"), " ms");
+    add(parts, "gate", measured.at("/gateWaitMs/p99"), " ms");
+    add(parts, "charge", main.at("/holdToChargeMs/p99"), " ms");
+    add(parts, "watcher", main.at("/holdToWatcherMs/p99"), " ms");
+    add(parts, "own lag", main.at("/ownLagMs/p99"), " ms");
+    add(parts, "servers", measured.path("serverCores"), " cores");
+    parts.add(verdict(run));
+    return String.join(", ", parts);
+  }
+
+  static String verdict(JsonNode run) {
+    if (run.path("wrong").asLong() > 0) return Text.whole(run.path("wrong")) + " WRONG";
+    if (run.path("unanswered").asLong() > 0)
+      return Text.whole(run.path("unanswered")) + " UNANSWERED";
+    return "every answer right";
+  }
+
+  private static void add(List<String> parts, String name, JsonNode value, String unit) {
+    // No commas within a number here, so that a script can pick it out.
+    if (!value.isMissingNode()) parts.add(name + " " + Text.number(value).replace(",", "") + unit);
+  }
+
+  private List<String> labels() {
+    return Arrays.stream(Traffic.values())
+        .map(Traffic::label)
+        .filter(run.path("measured")::has)
+        .toList();
+  }
+
+  private void row(String name, JsonNode times) {
+    if (times.isEmpty()) return;
+    text.append(
+        ROW.formatted(
+            name,
+            Text.number(times.path("p50")),
+            Text.number(times.path("p99")),
+            Text.number(times.path("p999")),
+            Text.number(times.path("max"))));
+  }
+
+  private void line(String name, String figures) {
+    text.append("  %-26s %s%n".formatted(name, figures));
+  }
+}

@@ -1,0 +1,187 @@
+package dev.holdfast.bench.report;
+
+import dev.holdfast.bench.cluster.Event;
+import dev.holdfast.bench.cluster.Usage;
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Findings;
+import dev.holdfast.bench.record.Measure;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A run's figures, as result.json holds them. Seconds count from the end of the warm-up. */
+public record Results(
+    Plan plan,
+    int nodes,
+    List<String> flags,
+    Findings findings,
+    List<Usage> usage,
+    List<Event.Outcome> events) {
+  private static final int FORMAT = 1;
+
+  public ObjectNode toJson() {
+    var json = JsonNodeFactory.instance.objectNode();
+    json.put("format", FORMAT)
+        .put("workload", plan.workload())
+        .put("flags", String.join(" ", flags));
+    json.put("finished", Instant.now().toString()).put("nodes", nodes);
+    json.put("machineCores", Runtime.getRuntime().availableProcessors());
+    json.set("plan", JsonMapper.shared().valueToTree(plan));
+    json.put("wrong", findings.wrongCount()).put("unanswered", unanswered());
+    findings.wrongExamples().forEach(json.putArray("wrongExamples")::add);
+    findings.counts().forEach(json.putObject("counts")::put);
+    json.set("measured", period(0, plan.measuredSeconds()));
+    var eventsJson = json.putArray("events");
+    for (int i = 0; i < events.size(); i++) eventsJson.add(event(i));
+    var seconds = json.putArray("seconds");
+    for (int second = -plan.warmupSeconds(); second < plan.measuredSeconds(); second++) {
+      seconds.add(period(second, second + 1));
+    }
+    return json;
+  }
+
+  /** Warm-up included. */
+  private long unanswered() {
+    return plan.traffic().stream()
+        .mapToLong(traffic ->
+            sum(traffic, List.of(Measure.UNANSWERED), -plan.warmupSeconds(), plan.measuredSeconds())
+                .getTotalCount())
+        .sum();
+  }
+
+  private ObjectNode event(int index) {
+    var event = events.get(index);
+    var json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("event", event.kind().label())
+            .put("nodes", event.nodes());
+    put(json, "atSecond", event.startSeconds());
+    put(json, "doneAfterSeconds", event.doneSeconds() - event.startSeconds());
+    put(
+        json,
+        "fullStrengthAfterSeconds",
+        event.wholeSeconds().orElse(Double.NaN) - event.startSeconds());
+    int next = index + 1 < events.size() ? startOf(events.get(index + 1)) : plan.measuredSeconds();
+    json.set("before", period(index == 0 ? 0 : endOf(events.get(index - 1)), startOf(event)));
+    json.set("during", period(startOf(event), endOf(event)));
+    json.set("after", period(endOf(event), next));
+    return json;
+  }
+
+  /** An event also catches the requests that are under way, which were due just before it. */
+  private int startOf(Event.Outcome event) {
+    return Math.clamp((long) (event.startSeconds() - 0.25), 0, plan.measuredSeconds());
+  }
+
+  private int endOf(Event.Outcome event) {
+    return (int)
+        Math.min(Math.ceil(event.wholeSeconds().orElse(Double.MAX_VALUE)), plan.measuredSeconds());
+  }
+
+  private ObjectNode period(int from, int to) {
+    var json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("fromSecond", from)
+            .put("toSecond", Math.max(from, to));
+    if (to <= from) return json;
+    for (var traffic : plan.traffic()) json.set(traffic.label(), traffic(traffic, from, to));
+    var sum = Usage.sum(usage.subList(plan.warmupSeconds() + from, plan.warmupSeconds() + to));
+    var gate = json.putObject("gateWaitMs");
+    put(gate, "p50", sum.gateWaitMillis(50));
+    put(gate, "p99", sum.gateWaitMillis(99));
+    put(gate, "p999", sum.gateWaitMillis(99.9));
+    put(gate, "shareWithin10Ms", sum.gateWaitShareWithin10Millis());
+    put(json, "writesPerSync", sum.writesPerSync());
+    put(json, "serverCores", sum.totalCpuSeconds() / (to - from));
+    put(json, "loadCores", sum.loadCpuSeconds() / (to - from));
+    var peaks = sum.peakBytes();
+    put(
+        json,
+        "largestServerMb",
+        peaks.values().stream().mapToDouble(bytes -> bytes / 1e6).max().orElse(Double.NaN));
+    if (to - from > 1) {
+      var servers = json.putObject("servers");
+      sum.cpuSeconds()
+          .forEach((name, seconds) -> {
+            var server = servers.putObject(name);
+            put(server, "cores", seconds / (to - from));
+            put(server, "peakMb", peaks.getOrDefault(name, 0L) / 1e6);
+          });
+    }
+    return json;
+  }
+
+  private ObjectNode traffic(Traffic traffic, int from, int to) {
+    var json = JsonNodeFactory.instance.objectNode();
+    Function<Measure, Histogram> times = measure -> sum(traffic, List.of(measure), from, to);
+    var waits = sum(traffic, Measure.WAITS, from, to);
+    long unanswered = times.apply(Measure.UNANSWERED).getTotalCount();
+    put(json, "answeredPerSecond", (double) (waits.getTotalCount() - unanswered) / (to - from));
+    put(
+        json,
+        "grantedPerSecond",
+        (double) times.apply(Measure.GRANTED).getTotalCount() / (to - from));
+    put(
+        json,
+        "refusedPerSecond",
+        (double) times.apply(Measure.REFUSED).getTotalCount() / (to - from));
+    json.put("taken", times.apply(Measure.TAKEN).getTotalCount()).put("unanswered", unanswered);
+    json.putObject("retries")
+        .put("after429", times.apply(Measure.RETRIED_429).getTotalCount())
+        .put("after503", times.apply(Measure.RETRIED_503).getTotalCount())
+        .put("afterNoAnswer", times.apply(Measure.RETRIED_LOST).getTotalCount());
+    put(json, "waitMs", waits);
+    put(json, "waitOnOneConnectionMs", times.apply(Measure.STAYED));
+    put(json, "refusalMs", times.apply(Measure.REFUSED));
+    put(json, "holdToChargeMs", times.apply(Measure.CHARGE_LAG));
+    put(json, "holdToWatcherMs", times.apply(Measure.WATCHER_LAG));
+    put(json, "ownLagMs", times.apply(Measure.OWN_LAG));
+    json.put(
+        "longestStallMs",
+        findings.longestStallMillis(
+            traffic, plan.warmupSeconds() + from, plan.warmupSeconds() + to));
+    if (to - from > 1) {
+      IntToDoubleFunction p99 =
+          second ->
+              sum(traffic, Measure.WAITS, second, second + 1).getValueAtPercentile(99) / 1000.0;
+      int worst =
+          IntStream.range(from, to)
+              .boxed()
+              .max(Comparator.comparingDouble(p99::applyAsDouble))
+              .orElseThrow();
+      put(json.putObject("worstSecond").put("second", worst), "p99Ms", p99.applyAsDouble(worst));
+    }
+    return json;
+  }
+
+  private Histogram sum(Traffic traffic, List<Measure> measures, int from, int to) {
+    return findings
+        .timeline()
+        .sum(traffic, measures, plan.warmupSeconds() + from, plan.warmupSeconds() + to);
+  }
+
+  private static void put(ObjectNode json, String name, Histogram micros) {
+    if (micros.getTotalCount() == 0) return;
+    var times = json.putObject(name).put("count", micros.getTotalCount());
+    put(times, "p50", Text.millis(micros, 50));
+    put(times, "p99", Text.millis(micros, 99));
+    put(times, "p999", Text.millis(micros, 99.9));
+    put(times, "max", Text.millis(micros, 100));
+  }
+
+  /** A figure that there was no data for is left out. */
+  private static void put(ObjectNode json, String name, double value) {
+    if (Double.isInfinite(value)) json.put(name, "Infinity");
+    else if (!Double.isNaN(value)) json.put(name, Math.round(value * 1e5) / 1e5);
+  }
+}

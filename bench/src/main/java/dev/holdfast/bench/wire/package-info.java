@@ -1,0 +1,2 @@
+/** Larkfield's outside contract as this tool reads it, and the threads that carry it. */
+package dev.holdfast.bench.wire;
