@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * nothing is ever undone.
  *
  * <p>Operations take effect one at a time, each whole, in the order of the calls, and their
- * callbacks keep that order. A crash may lose any suffix of those since the last one that is said
- * to reach the disk. Values named {@code changes} are encoded {@code Changes}.
+ * callbacks keep that order, except that one which waits for the disk may be overtaken by later
+ * ones that do not. A crash may lose any suffix of those since the last one that is said to reach
+ * the disk. Values named {@code changes} are encoded {@code Changes}.
  */
 public interface Store extends StoreReader {
   /** Changes that take a shard's state up to {@code through}. */

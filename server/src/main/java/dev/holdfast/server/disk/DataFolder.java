@@ -1,0 +1,214 @@
+package dev.holdfast.server.disk;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.server.store.Catalog;
+import dev.holdfast.server.store.DamagedStoreException;
+import dev.holdfast.server.store.Database;
+import dev.holdfast.server.store.RocksStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that one node stores. Whatever state the folder is in, it opens: as the disk it was, with
+ * what can be proved of its log, or else as a new disk, which replication then refills (D3). Only a
+ * folder that is someone else's, or a machine that cannot write to it, keeps the node from
+ * starting.
+ */
+public final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final String IDENTITY = "identity";
+  private static final String STORE = "store";
+  private static final String WAL = "wal";
+  private static final String SET_ASIDE = "set-aside";
+  private static final int IDENTITY_BYTES_MAX = 4096;
+
+  private final FolderLock lock;
+  private final Executor loop;
+  private final Consumer<Throwable> stopNode;
+  private final long salt = RANDOM.nextLong();
+  private final long disk;
+  private final SegmentPool segments;
+  private final RocksStore store;
+  private @Nullable FoundDisk found;
+  private @Nullable SegmentedLog log;
+
+  /** The folder is not this node's to use. The message says why, in words for an operator. */
+  public static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * Locks the folder, making it if need be, and syncs and reads what it holds. It blocks.
+   *
+   * @param loop runs the callbacks of the log and the store
+   * @param stopNode called from any thread when the disk fails; it must halt the process
+   */
+  public static DataFolder open(
+      Path folder, String clusterId, NodeId node, Executor loop, Consumer<Throwable> stopNode)
+      throws IOException {
+    Folders.create(folder);
+    var lock = FolderLock.acquire(folder);
+    try {
+      var catalog = openStore(folder, clusterId, node, stopNode);
+      return new DataFolder(folder.resolve(WAL), lock, catalog, loop, stopNode);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private DataFolder(
+      Path wal, FolderLock lock, Catalog catalog, Executor loop, Consumer<Throwable> stopNode)
+      throws IOException {
+    this.lock = lock;
+    this.loop = loop;
+    this.stopNode = stopNode;
+    disk = catalog.disk();
+    var checkpoint = catalog.checkpoint();
+    List<Segment> files = Segment.list(wal);
+    if (checkpoint == null) {
+      found = new FoundDisk(null, catalog.folded(), List.of(), 0, false);
+      segments = new SegmentPool(wal, files, List.of(), stopNode);
+    } else {
+      var reader = new LogReader(files, new LogId(checkpoint.run(), catalog.logSalt()));
+      var tail = reader.read(checkpoint.offset());
+      if (tail.damaged()) {
+        LOG.warn("The log in {} is damaged at offset {}", wal, tail.end());
+      }
+      found =
+          new FoundDisk(checkpoint, catalog.folded(), tail.records(), tail.end(), tail.damaged());
+      segments = new SegmentPool(wal, files, reader.segments(), stopNode);
+    }
+    store = new RocksStore(catalog, salt, loop, stopNode);
+  }
+
+  /** Random, and drawn anew whenever the node has to start without its data. */
+  public long disk() {
+    return disk;
+  }
+
+  /** What the folder held. It can be large, so it is handed over once and not kept. */
+  public FoundDisk takeFound() {
+    FoundDisk taken = found;
+    if (taken == null) {
+      throw new IllegalStateException("what the folder held was taken before");
+    }
+    found = null;
+    return taken;
+  }
+
+  public RocksStore store() {
+    return store;
+  }
+
+  /** Begins this run's log. It blocks for one sync. */
+  public SegmentedLog startLog(long run) throws IOException {
+    Invariant.check(log == null, "a run has one log");
+    log = new SegmentedLog(new LogId(run, salt), segments, loop, stopNode);
+    return log;
+  }
+
+  /** Stops the threads and lets go of the folder. It saves nothing that a crash would lose. */
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        segments;
+        store) {
+      if (log != null) {
+        log.close();
+      }
+    }
+  }
+
+  private static Catalog openStore(
+      Path folder, String clusterId, NodeId node, Consumer<Throwable> stopNode) throws IOException {
+    Optional<Identity> identity = readIdentity(folder);
+    if (identity.isPresent()) {
+      refuseIfForeign(folder, identity.get(), clusterId, node);
+    }
+    loadNativeLibrary(folder.resolve("native"));
+    if (identity.isEmpty()) {
+      setAside(folder, "its identity file is missing or unreadable");
+    } else {
+      try {
+        return Catalog.open(folder.resolve(STORE), identity.get().disk(), stopNode);
+      } catch (DamagedStoreException e) {
+        setAside(folder, "its store is damaged (" + e.getMessage() + ")");
+      }
+    }
+    var fresh = new Identity(clusterId, node, RANDOM.nextLong(1, Long.MAX_VALUE));
+    var catalog = Catalog.create(folder.resolve(STORE), fresh.disk(), stopNode);
+    Folders.publish(folder, IDENTITY, ByteBuffer.wrap(fresh.encode()));
+    return catalog;
+  }
+
+  private static Optional<Identity> readIdentity(Path folder) throws IOException {
+    Path file = folder.resolve(IDENTITY);
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    Folders.sync(file);
+    Folders.sync(folder);
+    try (var in = Files.newInputStream(file)) {
+      return Identity.decode(in.readNBytes(IDENTITY_BYTES_MAX));
+    }
+  }
+
+  private static void refuseIfForeign(Path folder, Identity found, String clusterId, NodeId node)
+      throws RefusedException {
+    if (!found.clusterId().equals(clusterId)) {
+      throw new RefusedException(
+          "the data folder %s belongs to cluster %s, but this is cluster %s"
+              .formatted(folder, found.clusterId(), clusterId));
+    }
+    if (!found.node().equals(node)) {
+      throw new RefusedException(
+          "the data folder %s belongs to node %s, but this is node %s"
+              .formatted(folder, found.node(), node));
+    }
+  }
+
+  /** Left to itself, RocksDB would leave a copy in the temporary folder for each killed process. */
+  private static void loadNativeLibrary(Path scratch) throws IOException {
+    Files.createDirectories(scratch);
+    try {
+      Database.loadLibrary(scratch);
+    } finally {
+      Folders.deleteTree(scratch);
+    }
+  }
+
+  private static void setAside(Path folder, String reason) throws IOException {
+    if (Files.notExists(folder.resolve(STORE)) && Files.notExists(folder.resolve(WAL))) {
+      return;
+    }
+    Path aside = folder.resolve(SET_ASIDE);
+    LOG.warn("Starting {} as a new disk, because {}. Its files go to {}", folder, reason, aside);
+    Folders.deleteTree(aside);
+    Files.createDirectory(aside);
+    // The identity goes first, so that a crash from here on still ends in a new disk.
+    for (String name : List.of(IDENTITY, STORE, WAL)) {
+      if (Files.exists(folder.resolve(name))) {
+        Files.move(folder.resolve(name), aside.resolve(name));
+        Folders.sync(folder);
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.holdfast.server.disk;
+
+import static dev.holdfast.server.disk.Hashes.stir;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.port.MarkFile;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * D2's mark in a memory-mapped file, so that moving it costs three stores and no system call.
+ *
+ * <p>The file has two slots and a seal, which is a checksum of the current mark together with the
+ * format, the boot, the cluster and the node. A new mark goes into the other slot, and then one
+ * atomic store replaces the seal. So a kill leaves the old mark or the new one; and damage leaves
+ * none, never the older of the two, which would vouch for a disk that is behind.
+ */
+public final class MappedMarkFile implements MarkFile {
+  private static final VarHandle LONGS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** "HFMRK", and then the format's version. */
+  private static final long MAGIC = 0x48464d524b_000001L;
+
+  private static final int SEAL = 8;
+  private static final int FIRST_SLOT = 16;
+  private static final int SECOND_SLOT = 32;
+  private static final int FILE_BYTES = 48;
+
+  private final ByteBuffer memory;
+  private final long context;
+
+  private MappedMarkFile(ByteBuffer memory, String context) {
+    this.memory = memory;
+    this.context = context.chars().asLongStream().reduce(MAGIC, Hashes::stir);
+  }
+
+  /** A folder in memory, which does not depend on the environment that the node is started from. */
+  public static Path defaultRunFolder() {
+    Path memory = Path.of("/dev/shm");
+    Path parent = Files.isWritable(memory) ? memory : Path.of("/tmp");
+    return parent.resolve("holdfast-" + System.getProperty("user.name"));
+  }
+
+  public static MappedMarkFile open(Path runFolder, String clusterId, NodeId node)
+      throws IOException {
+    return open(runFolder, clusterId, node, bootId());
+  }
+
+  static MappedMarkFile open(Path runFolder, String clusterId, NodeId node, String bootId)
+      throws IOException {
+    Files.createDirectories(
+        runFolder,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path file = runFolder.resolve(URLEncoder.encode(clusterId + "." + node, UTF_8) + ".mark");
+    try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      // Written, not stored, so that a full file system is an exception now and not a signal later.
+      channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, MAGIC), 0);
+      var memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+      return new MappedMarkFile(memory, String.join("\n", bootId, clusterId, node.name()));
+    }
+  }
+
+  @Override
+  public Optional<Mark> read() {
+    int slot = isSealed(FIRST_SLOT) ? FIRST_SLOT : SECOND_SLOT;
+    return isSealed(slot) ? Optional.of(markIn(slot)) : Optional.empty();
+  }
+
+  @Override
+  public void write(Mark mark) {
+    int slot = isSealed(FIRST_SLOT) ? SECOND_SLOT : FIRST_SLOT;
+    memory.putLong(slot, mark.run()).putLong(slot + Long.BYTES, mark.syncedEnd());
+    LONGS.setVolatile(memory, SEAL, sealOf(mark));
+  }
+
+  private boolean isSealed(int slot) {
+    return (long) LONGS.getVolatile(memory, SEAL) == sealOf(markIn(slot));
+  }
+
+  private Mark markIn(int slot) {
+    return new Mark(memory.getLong(slot), memory.getLong(slot + Long.BYTES));
+  }
+
+  private long sealOf(Mark mark) {
+    return stir(stir(context, mark.run()), mark.syncedEnd());
+  }
+
+  /** Where the system does not say which boot this is, every start counts as a reboot. */
+  private static String bootId() {
+    try {
+      Path linux = Path.of("/proc/sys/kernel/random/boot_id");
+      String id = Files.exists(linux) ? Files.readString(linux) : bootIdOfMacOs();
+      return id.isBlank() ? UUID.randomUUID().toString() : id;
+    } catch (IOException unknown) {
+      return UUID.randomUUID().toString();
+    }
+  }
+
+  private static String bootIdOfMacOs() throws IOException {
+    var sysctl = new ProcessBuilder("/usr/sbin/sysctl", "-n", "kern.bootsessionuuid").start();
+    try (var out = sysctl.getInputStream()) {
+      return new String(out.readAllBytes(), UTF_8);
+    }
+  }
+}

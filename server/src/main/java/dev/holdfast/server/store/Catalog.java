@@ -1,0 +1,154 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the store says about itself, as read at the start: whose disk it is, its checkpoint, and for
+ * each shard, which {@link Space} holds it and how far it is folded. Pointing a shard at another
+ * space is all it takes to install a snapshot.
+ */
+public final class Catalog {
+  private static final int DISK = 0;
+  private static final int CHECKPOINT = 1;
+  private static final int SHARD = 2;
+
+  private final Database database;
+  private final Map<Integer, Space> spaces = new TreeMap<>();
+  private final SortedMap<Integer, LogPoint> folded = new TreeMap<>();
+  private long disk;
+  private @Nullable Checkpoint checkpoint;
+  private long logSalt;
+
+  private Catalog(Database database) {
+    this.database = database;
+  }
+
+  public static Catalog create(Path folder, long disk, Consumer<Throwable> stopNode)
+      throws IOException {
+    var catalog = new Catalog(Database.create(folder, stopNode));
+    catalog.disk = disk;
+    catalog.database.write(put(new Batch(), key(DISK), new Encoder().number(disk)));
+    catalog.database.flush();
+    return catalog;
+  }
+
+  /**
+   * Opens the store of {@code disk}.
+   *
+   * @throws DamagedStoreException if it should be given up
+   */
+  public static Catalog open(Path folder, long disk, Consumer<Throwable> stopNode)
+      throws IOException {
+    var catalog = new Catalog(Database.open(folder, stopNode));
+    try {
+      catalog.database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, catalog::read);
+    } catch (MalformedException e) {
+      catalog.database.close();
+      throw new DamagedStoreException(e);
+    }
+    if (catalog.disk != disk) {
+      catalog.database.close();
+      throw new DamagedStoreException("it is not this disk's");
+    }
+    catalog.sweep();
+    return catalog;
+  }
+
+  public long disk() {
+    return disk;
+  }
+
+  public @Nullable Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  /** The salt of the log that the checkpoint points into. */
+  public long logSalt() {
+    return logSalt;
+  }
+
+  public SortedMap<Integer, LogPoint> folded() {
+    return folded;
+  }
+
+  Database database() {
+    return database;
+  }
+
+  Map<Integer, Space> spaces() {
+    return spaces;
+  }
+
+  static Batch putCheckpoint(Batch batch, Checkpoint checkpoint, long logSalt) {
+    var value = new Encoder().number(checkpoint.run()).number(checkpoint.offset()).number(logSalt);
+    return put(batch, key(CHECKPOINT), value);
+  }
+
+  static Batch putShard(Batch batch, int shard, Space space, LogPoint folded) {
+    var value = new Encoder().number(space.number());
+    folded.write(value);
+    return put(batch, key(SHARD).number(shard), value);
+  }
+
+  static Batch deleteShard(Batch batch, int shard) {
+    return batch.delete(Space.CATALOG, key(SHARD).number(shard).toBytes());
+  }
+
+  private static Encoder key(int kind) {
+    return new Encoder().tag(kind);
+  }
+
+  private static Batch put(Batch batch, Encoder key, Encoder value) {
+    return batch.put(Space.CATALOG, key.toBytes(), value.toBytes());
+  }
+
+  private boolean read(byte[] qualifiedKey, byte[] encoded) {
+    var key = new Decoder(Space.unqualify(qualifiedKey));
+    var value = new Decoder(encoded);
+    switch (key.tag()) {
+      case DISK -> disk = value.number();
+      case CHECKPOINT -> {
+        checkpoint = new Checkpoint(value.number(), value.number());
+        logSalt = value.number();
+      }
+      case SHARD -> {
+        int shard = key.count();
+        spaces.put(shard, new Space(value.count()));
+        folded.put(shard, LogPoint.read(value));
+      }
+      default -> throw new MalformedException("unknown key in the catalog");
+    }
+    key.expectEnd();
+    value.expectEnd();
+    return true;
+  }
+
+  /** Empties the spaces that no shard points to: a crash leaves staged and replaced copies. */
+  private void sweep() {
+    var bounds = new ArrayList<>(spaces.values());
+    bounds.sort(Comparator.comparingInt(Space::number));
+    bounds.add(Space.LIMIT);
+    var batch = new Batch();
+    Space previous = Space.CATALOG;
+    for (Space bound : bounds) {
+      if (database.scan(previous.end(), bound.start(), true, (_, _) -> false)) {
+        batch.deleteSpaces(previous.next(), bound);
+      }
+      previous = bound;
+    }
+    database.write(batch);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.port.StoreReader.Cursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB, for any thread. Once it is open, any error stops the node before it is thrown. */
+public final class Database implements AutoCloseable {
+  /** A store that takes only moments to read is verified at every start. */
+  static final long ALWAYS_VERIFIED_BYTES_MAX = 256 << 20;
+
+  private static final long CLOSE_PATIENCE_SECONDS = 10;
+
+  private final Tuning tuning;
+  private final RocksDB rocks;
+  private final Diagnosis diagnosis;
+  private final Consumer<Throwable> stopNode;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+  /** Shared by all who use the database, because using a closed one would crash the process. */
+  private final ReadWriteLock life = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  private interface Operation<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  private Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis, Consumer<Throwable> stop) {
+    this.tuning = tuning;
+    this.rocks = rocks;
+    this.diagnosis = diagnosis;
+    this.stopNode = stop;
+  }
+
+  /** Unpacks the native library into {@code scratch}, which may be deleted afterwards. */
+  public static void loadLibrary(Path scratch) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(scratch.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+  }
+
+  static Database create(Path folder, Consumer<Throwable> stopNode) throws IOException {
+    var tuning = new Tuning(true);
+    try {
+      var rocks = RocksDB.open(tuning.options(), folder.toString());
+      return new Database(tuning, rocks, new Diagnosis(folder), stopNode);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw new IOException("cannot make a store in " + folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  static Database open(Path folder, Consumer<Throwable> stopNode) throws IOException {
+    var diagnosis = new Diagnosis(folder);
+    if (Files.notExists(folder)) {
+      throw new DamagedStoreException("it is missing");
+    }
+    if (diagnosis.wasFoundCorrupt()) {
+      throw new DamagedStoreException("an earlier run found it corrupt");
+    }
+    var tuning = new Tuning(false);
+    RocksDB rocks = null;
+    try {
+      rocks = RocksDB.open(tuning.options(), folder.toString());
+      if (diagnosis.isSuspect() || tableBytes(rocks) <= ALWAYS_VERIFIED_BYTES_MAX) {
+        rocks.verifyChecksum();
+        diagnosis.acquit();
+      }
+      return new Database(tuning, rocks, diagnosis, stopNode);
+    } catch (RocksDBException e) {
+      if (rocks != null) {
+        rocks.close();
+      }
+      tuning.close();
+      throw diagnosis.explain(e);
+    }
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>use(() -> rocks.get(key));
+  }
+
+  /**
+   * Visits a range, as it was at one moment, and returns whether it was cut short.
+   *
+   * @param bulk it is read once, so it should not push anything out of the cache
+   */
+  boolean scan(byte[] from, byte[] to, boolean bulk, Cursor cursor) {
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return false;
+    }
+    return use(() -> {
+      try (var bound = new Slice(to);
+          var options = new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk);
+          var keys = rocks.newIterator(options)) {
+        for (keys.seek(from); keys.isValid(); keys.next()) {
+          if (!cursor.visit(keys.key(), keys.value())) {
+            return true;
+          }
+        }
+        keys.status();
+        return false;
+      }
+    });
+  }
+
+  void write(Batch batch) {
+    use(() -> {
+      try (var serialized = new WriteBatch(batch.toBytes())) {
+        rocks.write(unlogged, serialized);
+        return batch;
+      }
+    });
+  }
+
+  /** Returns once all earlier writes are on disk. Others go on writing meanwhile. */
+  void flush() {
+    use(() -> {
+      try (var options = new FlushOptions().setWaitForFlush(true)) {
+        rocks.flush(options);
+        return options;
+      }
+    });
+  }
+
+  long diskBytes() {
+    return use(() -> tableBytes(rocks));
+  }
+
+  long memoryBytes() {
+    return use(() -> rocks.getLongProperty("rocksdb.size-all-mem-tables") + tuning.cachedBytes());
+  }
+
+  /** Leaves the database open if a reader never lets go of it, as a looping handler may not. */
+  @Override
+  public void close() {
+    try {
+      if (life.writeLock().tryLock(CLOSE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        try (tuning;
+            unlogged;
+            rocks) {
+          closed = true;
+        } finally {
+          life.writeLock().unlock();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <T extends @Nullable Object> T use(Operation<T> operation) {
+    life.readLock().lock();
+    try {
+      if (closed) {
+        throw new IllegalStateException("the store is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException e) {
+      diagnosis.record(e);
+      var failure = new IOException("the store has failed: " + e.getMessage(), e);
+      stopNode.accept(failure);
+      throw new UncheckedIOException(failure);
+    } finally {
+      life.readLock().unlock();
+    }
+  }
+
+  private static long tableBytes(RocksDB rocks) throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.total-sst-files-size");
+  }
+}

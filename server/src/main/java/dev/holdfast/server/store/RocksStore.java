@@ -1,0 +1,167 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store on RocksDB. One thread does the operations in order. A second waits for flushes, so
+ * that folds go on meanwhile, and lets all who are waiting share one.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  /** Replication has a few operations under way for each shard at most. */
+  private static final int QUEUED_MAX = 1 << 20;
+
+  private static final long IDLE_CHECK_SECONDS = 1;
+
+  private final Database database;
+  private final Shards shards;
+  private final long logSalt;
+  private final Executor loop;
+  private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
+  private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
+  private final List<Thread> threads;
+  private volatile boolean closed;
+
+  private interface Step {
+    void run() throws InterruptedException;
+  }
+
+  /** Checkpoints will point into the log that has {@code logSalt}. */
+  public RocksStore(Catalog catalog, long logSalt, Executor loop, Consumer<Throwable> stopNode) {
+    this.logSalt = logSalt;
+    this.loop = loop;
+    database = catalog.database();
+    shards = new Shards(catalog);
+    threads =
+        List.of(
+            repeat("store", this::operate, stopNode), repeat("store-flush", this::flush, stopNode));
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) {
+    return shards.get(shard, key);
+  }
+
+  @Override
+  public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    shards.scan(shard, from, to, cursor);
+  }
+
+  @Override
+  public void fold(List<Fold> folds, Runnable done) {
+    submit(() -> shards.fold(folds), done);
+  }
+
+  @Override
+  public void checkpoint(Checkpoint checkpoint, Runnable done) {
+    submitAndFlush(
+        () -> database.write(Catalog.putCheckpoint(new Batch(), checkpoint, logSalt)), done);
+  }
+
+  @Override
+  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
+    submit(() -> {
+      Chunk chunk = shards.readChunk(shard, from, bytesMax);
+      loop.execute(() -> done.accept(chunk));
+    });
+  }
+
+  @Override
+  public void clearStaging(int shard) {
+    submit(() -> shards.clearStaging(shard));
+  }
+
+  @Override
+  public void stage(int shard, List<byte[]> changes, Runnable done) {
+    submit(() -> shards.stage(shard, changes), done);
+  }
+
+  @Override
+  public void install(int shard, LogPoint through, Runnable done) {
+    submitAndFlush(() -> shards.install(shard, through), done);
+  }
+
+  @Override
+  public void drop(int shard) {
+    submit(() -> shards.drop(shard));
+  }
+
+  /** Any thread may ask. */
+  public StoreCounters counters() {
+    return shards.counters();
+  }
+
+  /** Like a crash, it abandons operations that have not begun and writes that were not flushed. */
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+    try (database) {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void submit(Runnable operation) {
+    Invariant.check(operations.offer(operation), "the store has stopped working");
+  }
+
+  private void submit(Runnable operation, Runnable done) {
+    submit(() -> {
+      operation.run();
+      loop.execute(done);
+    });
+  }
+
+  private void submitAndFlush(Runnable operation, Runnable done) {
+    submit(() -> {
+      operation.run();
+      Invariant.check(awaitingFlush.offer(done), "the store has stopped flushing");
+    });
+  }
+
+  private void operate() throws InterruptedException {
+    Runnable operation = operations.poll(IDLE_CHECK_SECONDS, TimeUnit.SECONDS);
+    if (operation != null) {
+      operation.run();
+    } else {
+      // RocksDB reports a failed compaction by failing the next write, so an idle store makes one.
+      database.write(new Batch());
+    }
+  }
+
+  private void flush() throws InterruptedException {
+    var callbacks = new ArrayList<>(List.of(awaitingFlush.take()));
+    awaitingFlush.drainTo(callbacks);
+    database.flush();
+    callbacks.forEach(loop::execute);
+  }
+
+  private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {
+    Runnable body =
+        () -> {
+          try {
+            while (!closed) {
+              step.run();
+            }
+          } catch (Throwable failure) {
+            if (!closed) {
+              stopNode.accept(failure);
+            }
+          }
+        };
+    return Thread.ofPlatform().name(name).daemon().start(body);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.holdfast.server.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A part of the database that holds one copy of one shard: the keys that begin with its number. */
+record Space(int number) {
+  static final int PREFIX_BYTES = Integer.BYTES;
+
+  /** Holds no shard, but the catalog. */
+  static final Space CATALOG = new Space(0);
+
+  /** Is never used, and so bounds all that are. */
+  static final Space LIMIT = new Space(Integer.MAX_VALUE);
+
+  Space next() {
+    return new Space(Math.incrementExact(number));
+  }
+
+  byte[] start() {
+    return qualify(new byte[0]);
+  }
+
+  byte[] end() {
+    return next().start();
+  }
+
+  byte[] qualify(byte[] key) {
+    return ByteBuffer.allocate(PREFIX_BYTES + key.length).putInt(number).put(key).array();
+  }
+
+  static byte[] unqualify(byte[] key) {
+    return Arrays.copyOfRange(key, PREFIX_BYTES, key.length);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.holdfast.server.store;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+
+/** RocksDB's options, and the native objects that must live as long as the database does. */
+final class Tuning implements AutoCloseable {
+  private static final long KIB = 1 << 10;
+  private static final long MIB = 1 << 20;
+  private static final long MEMTABLE_BYTES = 64 * MIB;
+  private static final long CACHE_BYTES = 128 * MIB;
+  private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB;
+  private static final long BACKGROUND_REFILL_MICROS = 2_000;
+
+  private final Cache cache = new LRUCache(CACHE_BYTES, 4, false, 0.5);
+  private final BloomFilter filter = new BloomFilter(10);
+  private final RateLimiter limiter =
+      new RateLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_REFILL_MICROS);
+  private final Options options = new Options();
+
+  Tuning(boolean create) {
+    options.setCreateIfMissing(create).setErrorIfExists(create);
+    stopAtAnyError();
+    boundMemory();
+    makeMissesCheap();
+    yieldToTheLog();
+    staySmall();
+  }
+
+  Options options() {
+    return options;
+  }
+
+  long cachedBytes() {
+    return cache.getUsage();
+  }
+
+  private void stopAtAnyError() {
+    options.setParanoidChecks(true).setMaxBgErrorResumeCount(0);
+    // All tables are opened at the start: a missing one shows at once, and no read can fail for
+    // want of a descriptor.
+    options.setMaxOpenFiles(-1).setMaxFileOpeningThreads(4);
+    // Closing is the same as crashing, so there is one way to start and it is always exercised.
+    options.setAvoidFlushDuringShutdown(true);
+  }
+
+  /** At most three memtables and the cache, which holds the indexes and filters too: 320 MiB. */
+  private void boundMemory() {
+    options.setWriteBufferSize(MEMTABLE_BYTES).setMaxWriteBufferNumber(3);
+    options.setTableFormatConfig(
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setBlockSize(8 * KIB)
+            .setFilterPolicy(filter)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true));
+  }
+
+  /** Most reads on the hot path look for an idempotency key that is not there. */
+  private void makeMissesCheap() {
+    options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.03);
+    // The first read after a range deletion sorts all of those that its memtable holds.
+    options.setMemtableMaxRangeDeletions(1_000);
+  }
+
+  /** A sync of the log waits behind whatever the disk has queued, so tables go out in sips. */
+  private void yieldToTheLog() {
+    options.setRateLimiter(limiter);
+    options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
+    options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
+  }
+
+  private void staySmall() {
+    options.setAllowFAllocate(false).setMaxManifestFileSize(16 * MIB);
+    options.setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setMaxLogFileSize(MIB).setKeepLogFileNum(2);
+    options.setStatsDumpPeriodSec(0).setStatsPersistPeriodSec(0);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    limiter.close();
+    filter.close();
+    cache.close();
+  }
+}
