@@ -2,9 +2,21 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
+import java.util.List;
 
 /** Larkfield Seats: every show is an object, and so is every account. */
 public final class Larkfield implements Application {
+  private static final List<String> PAGE_FILES =
+      List.of(
+          "style.css",
+          "main.js",
+          "camera.js",
+          "http.js",
+          "orders.js",
+          "painter.js",
+          "seat-feed.js",
+          "venue.js");
+
   @Override
   public void define(Definition app) {
     Payments.Provider provider = Payments.provider(app);
@@ -20,5 +32,8 @@ public final class Larkfield implements Application {
         .watch("/shows/{show}/watch", SeatFeed.FEED);
 
     app.type("account", Account::new).get("/accounts/{account}", Account::tickets);
+
+    app.asset("/", "page/index.html");
+    PAGE_FILES.forEach(file -> app.asset("/page/" + file, "page/" + file));
   }
 }

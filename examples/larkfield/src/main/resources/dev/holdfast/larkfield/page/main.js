@@ -1,0 +1,138 @@
+// Joins the feed, the buyer's orders and the map to the page.
+
+import { Camera } from "./camera.js";
+import { backOff, request } from "./http.js";
+import { Orders } from "./orders.js";
+import { DETAIL_SCALE, Painter } from "./painter.js";
+import { FREE, STATE_NAMES, SeatFeed } from "./seat-feed.js";
+import { Venue, nameOf } from "./venue.js";
+
+const ORDER_TEXTS = {
+  holding: "Holding…",
+  held: "Held, paying…",
+  paid: "Paid. It’s yours.",
+  releasing: "Releasing…",
+  released: "Released",
+  declined: "Card declined",
+  expired: "Hold expired",
+  taken: "Someone was quicker",
+  failed: "Something went wrong",
+};
+
+const element = (id) => document.getElementById(id);
+const numbers = new Intl.NumberFormat("en");
+
+const show = new URLSearchParams(location.search).get("show") || "demo";
+const showPath = `/shows/${encodeURIComponent(show)}`;
+element("show").textContent = show;
+document.title = `${show} · Larkfield Seats`;
+
+const venue = new Venue(await seatCount());
+const feed = new SeatFeed(venue.seats);
+const orders = new Orders(showPath);
+const [map, overview] = [element("map"), element("overview")];
+const camera = new Camera(map, venue);
+const painter = new Painter({ map, overview, venue, camera, feed, orders });
+let frameIsDue = false;
+
+feed.onSeat = (seat) => {
+  painter.updateSeat(seat);
+  if (orders.openBySeat.has(seat)) orders.refresh(orders.openBySeat.get(seat));
+};
+feed.onMessage = (isWhole) => {
+  if (isWhole) {
+    painter.updateAll();
+    orders.openBySeat.forEach((order) => orders.refresh(order));
+    showConnection("live", "Live");
+  }
+  redraw();
+};
+feed.onDisconnect = () => showConnection("reconnecting", "Reconnecting");
+feed.watch(`${showPath}/watch`);
+
+orders.onChange = showOrders;
+showOrders();
+
+camera.onMove = redraw;
+camera.onPoint = (point) => pointAt(point && camera.scale >= DETAIL_SCALE ? venue.seatAt(point) : -1);
+camera.onClick = (point) => {
+  if (camera.scale < DETAIL_SCALE) return camera.lookAt(point, 2 * DETAIL_SCALE);
+  const seat = venue.seatAt(point);
+  if (feed.states[seat] === FREE) orders.buy(seat);
+};
+overview.onpointerdown = overview.onpointermove = (event) => {
+  if (event.buttons) camera.lookAt(painter.pointOnOverview(event));
+};
+element("zoom-in").onclick = () => camera.zoom(1.5);
+element("zoom-out").onclick = () => camera.zoom(1 / 1.5);
+element("zoom-all").onclick = () => camera.showAll();
+element("seat").oninput = ({ target }) => {
+  const range = `The seats are ${nameOf(0)} to ${nameOf(venue.seats - 1)}.`;
+  target.setCustomValidity(venue.seatNamed(target.value) < 0 ? range : "");
+};
+element("finder").onsubmit = (event) => {
+  event.preventDefault();
+  const seat = venue.seatNamed(element("seat").value);
+  if (seat < 0) return;
+  const { x, y } = venue.place(seat);
+  camera.lookAt({ x: x + 0.5, y: y + 0.5 }, Math.max(camera.scale, 2 * DETAIL_SCALE));
+  pointAt(seat);
+  if (event.submitter === element("buy")) orders.buy(seat);
+};
+new ResizeObserver(redraw).observe(map);
+
+/** Waits until the show exists. */
+async function seatCount() {
+  for (let failures = 0; ; failures++) {
+    const { status, body } = await request("GET", showPath);
+    element("notice").hidden = status === 200;
+    if (status === 200) return body.seats;
+    element("notice").textContent = status === 404 ? `“${show}” is not on sale yet.` : body.detail;
+    await backOff(failures);
+  }
+}
+
+function pointAt(seat) {
+  painter.pointed = seat;
+  redraw();
+}
+
+/** However many messages arrive, the page is drawn at most once a frame. */
+function redraw() {
+  if (frameIsDue) return;
+  frameIsDue = true;
+  requestAnimationFrame(() => {
+    frameIsDue = false;
+    painter.paint();
+    showFigures();
+  });
+}
+
+function showFigures() {
+  STATE_NAMES.forEach((name, state) => (element(name).textContent = numbers.format(feed.counts[state])));
+  element("version").textContent = numbers.format(feed.version);
+  const seat = painter.pointed;
+  element("pointed").hidden = seat < 0;
+  if (seat >= 0) element("pointed").textContent = `${nameOf(seat)} is ${STATE_NAMES[feed.states[seat]]}`;
+  map.style.cursor = feed.states[seat] === FREE ? "pointer" : "grab";
+}
+
+function showConnection(state, text) {
+  element("connection").dataset.state = state;
+  element("connection").textContent = text;
+}
+
+function showOrders() {
+  const items = orders.all.map((order) => {
+    const item = element("order").content.firstElementChild.cloneNode(true);
+    const [name, text, release] = item.children;
+    item.dataset.state = order.state;
+    name.textContent = nameOf(order.seat);
+    text.textContent = ORDER_TEXTS[order.state];
+    release.hidden = order.state !== "held" && order.state !== "paid";
+    release.onclick = () => orders.release(order);
+    return item;
+  });
+  element("orders").replaceChildren(...items);
+  redraw();
+}
