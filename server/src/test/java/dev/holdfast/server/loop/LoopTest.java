@@ -1,0 +1,68 @@
+package dev.holdfast.server.loop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LoopTest {
+  @Test
+  void whatAFlushPostsIsRunAndFlushedWithNoOtherEvent() throws Exception {
+    try (var loop = new Loop("test-loop")) {
+      var done = new CompletableFuture<Void>();
+      int[] flushes = {0};
+
+      loop.afterEachBurst(
+          () -> loop.execute(++flushes[0] < 100 ? () -> {} : () -> done.complete(null)));
+
+      done.get();
+    }
+  }
+
+  @Test
+  void aCourierKeepsOrderAcrossBursts() {
+    try (var from = new Loop("test-from");
+        var to = new Loop("test-to")) {
+      List<Integer> sent = IntStream.range(0, 5000).boxed().toList();
+      var received = new CopyOnWriteArrayList<Integer>();
+      var courier = new Courier<Integer>(from, to, received::add);
+
+      sent.forEach(item -> from.execute(() -> courier.send(item)));
+
+      await().untilAsserted(() -> assertThat(received).isEqualTo(sent));
+    }
+  }
+
+  @Test
+  void anUnexpectedExceptionHaltsTheProcessAndSaysWhy() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process process =
+        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Doomed.class.getName())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("Stopping this node", "'doomed'", "as planned")
+        .doesNotContain("carried on");
+    assertThat(process.waitFor()).isEqualTo(Halt.EXIT_STATUS);
+  }
+
+  static final class Doomed {
+    static void main() {
+      var loop = new Loop("doomed");
+      loop.execute(
+          () -> {
+            throw new IllegalStateException("as planned");
+          });
+      System.out.println(loop.ask(() -> "carried on").join());
+    }
+  }
+}
