@@ -148,6 +148,11 @@ public final class Replicator {
     return replicas.values().stream().map(Replica::status).toList();
   }
 
+  /** How many entries this run has put in its write-ahead log, as owner or follower. */
+  public long entriesWritten() {
+    return host.entriesWritten();
+  }
+
   /** Whether a node that shares a shard with this one is being heard from. */
   public boolean isUp(NodeId node) {
     return host.liveness().isUp(node);

@@ -24,6 +24,7 @@ public final class Ledger {
 
   private List<Runnable> waiting = new ArrayList<>();
   private long syncedEnd;
+  private long entriesWritten;
   private boolean marking;
 
   public Ledger(WriteAheadLog log, MarkFile markFile, long run, LongSupplier clock) {
@@ -35,6 +36,13 @@ public final class Ledger {
 
   void append(LogRecord record) {
     log.append(record.encode());
+    if (record instanceof LogRecord.Appended appended) {
+      entriesWritten += appended.entries().size();
+    }
+  }
+
+  public long entriesWritten() {
+    return entriesWritten;
   }
 
   /** Runs {@code action} once all that is appended before the next flush is on disk. */

@@ -111,6 +111,10 @@ public final class Host {
     repairCredit.tick(now(), ports.log().end());
   }
 
+  public long entriesWritten() {
+    return ledger.entriesWritten();
+  }
+
   /** Sends to the followers and to this node's own disk, side by side. */
   public void flush() {
     while (!unflushed.isEmpty()) {
