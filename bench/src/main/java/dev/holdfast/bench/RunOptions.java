@@ -48,9 +48,7 @@ final class RunOptions {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description =
-          "For each worker and each of hot and other shows; 0 is a twentieth of the rate, from 64"
-              + " to 8,000.")
+      description = "For each worker, for hot and other shows each; 0 goes by the rate.")
   int connections;
 
   @Option(

@@ -1,7 +1,6 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.cluster.Event;
-import dev.holdfast.bench.cluster.Node;
 import dev.holdfast.bench.cluster.OwnCluster;
 import dev.holdfast.bench.cluster.RunningCluster;
 import dev.holdfast.bench.cluster.Target;
@@ -104,7 +103,7 @@ final class TargetOptions {
 
   Target open(int defaultNodes, RunOptions run, boolean payments, Path out)
       throws IOException, InterruptedException {
-    if (clusterFile != null) return new RunningCluster(Node.readAll(clusterFile), List.of());
+    if (clusterFile != null) return RunningCluster.of(clusterFile);
     if (urls != null) return RunningCluster.at(urls, orNone(adminUrls), orNone(pids));
     var provider = run.providerAddress();
     var providerUrl =

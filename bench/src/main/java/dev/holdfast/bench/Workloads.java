@@ -7,6 +7,9 @@ import picocli.CommandLine.Option;
 
 /** The four workloads. Figures are compared across versions, so their defaults must not change. */
 final class Workloads {
+  /** Puts a workload's own flags above the common ones in its help. */
+  private static final int FIRST = -2;
+
   private static final String DURATION = "How long the measured part lasts.";
   private static final String WARMUP = "Load before that, checked but not measured.";
   private static final String WATCHERS = "WebSocket watchers of the hot show.";
@@ -19,28 +22,51 @@ final class Workloads {
       description =
           "One hot show whose holds are all granted, charged and watched, among other shows.")
   static final class Onsale extends Workload {
-    @Option(names = "--rate", paramLabel = "N", description = "Holds a second on the hot show.")
+    @Option(
+        order = FIRST,
+        names = "--rate",
+        paramLabel = "N",
+        description = "Holds a second on the hot show.")
     int rate = 20_000;
 
-    @Option(names = "--seats", paramLabel = "N", description = "The hot show's seats.")
+    @Option(
+        order = FIRST,
+        names = "--seats",
+        paramLabel = "N",
+        description = "The hot show's seats.")
     int seats = Plan.SEATS_MAX;
 
-    @Option(names = "--watchers", paramLabel = "N", description = WATCHERS)
+    @Option(order = FIRST, names = "--watchers", paramLabel = "N", description = WATCHERS)
     int watchers = 50_000;
 
-    @Option(names = "--other-shows", paramLabel = "N", description = "Shows in the background.")
+    @Option(
+        order = FIRST,
+        names = "--other-shows",
+        paramLabel = "N",
+        description = "Shows in the background.")
     int otherShows = 1000;
 
     @Option(
+        order = FIRST,
         names = "--other-rate",
         paramLabel = "N",
         description = "Holds a second on those, by Zipf's law.")
     int otherRate = 2000;
 
-    @Option(names = "--duration", paramLabel = "TIME", defaultValue = "60s", description = DURATION)
+    @Option(
+        order = FIRST,
+        names = "--duration",
+        paramLabel = "TIME",
+        defaultValue = "60s",
+        description = DURATION)
     Duration duration;
 
-    @Option(names = "--warmup", paramLabel = "TIME", defaultValue = "10s", description = WARMUP)
+    @Option(
+        order = FIRST,
+        names = "--warmup",
+        paramLabel = "TIME",
+        defaultValue = "10s",
+        description = WARMUP)
     Duration warmup;
 
     @Override
@@ -56,16 +82,17 @@ final class Workloads {
       description =
           "A stadium goes from idle to full rate at once, and buyers fight over its best seats.")
   static final class Rush extends Workload {
-    @Option(names = "--rate", paramLabel = "N", description = "Requests a second.")
+    @Option(order = FIRST, names = "--rate", paramLabel = "N", description = "Requests a second.")
     int rate = 20_000;
 
-    @Option(names = "--seats", paramLabel = "N", description = "The show's seats.")
+    @Option(order = FIRST, names = "--seats", paramLabel = "N", description = "The show's seats.")
     int seats = 60_000;
 
-    @Option(names = "--watchers", paramLabel = "N", description = WATCHERS)
+    @Option(order = FIRST, names = "--watchers", paramLabel = "N", description = WATCHERS)
     int watchers;
 
     @Option(
+        order = FIRST,
         names = "--duration",
         paramLabel = "TIME",
         defaultValue = "30s",
@@ -90,37 +117,54 @@ final class Workloads {
     /** The hold itself, and the provider's answer. */
     private static final int WRITES_PER_HOLD = 2;
 
-    @Option(names = "--objects-per-node", paramLabel = "N", description = "Shows for each node.")
+    @Option(
+        order = FIRST,
+        names = "--objects-per-node",
+        paramLabel = "N",
+        description = "Shows for each node.")
     int objectsPerNode = 6700;
 
     @Option(
+        order = FIRST,
         names = "--writes-per-node",
         paramLabel = "N",
         description = "Writes a second for each node. A hold and its payment are two.")
     int writesPerNode = 1333;
 
-    @Option(names = "--zipf", paramLabel = "S", description = ZIPF)
+    @Option(order = FIRST, names = "--zipf", paramLabel = "S", description = ZIPF)
     double zipf = 1;
 
     @Option(
+        order = FIRST,
         names = "--object-kb",
         paramLabel = "N",
         description = "Fill the shows first, unevenly, to this many KB of listing on average.")
     int objectKb;
 
     @Option(
+        order = FIRST,
         names = "--hot-rate",
         paramLabel = "N",
         description = "Add a hot show with this many holds a second, reported apart.")
     int hotRate;
 
-    @Option(names = "--watchers", paramLabel = "N", description = WATCHERS)
+    @Option(order = FIRST, names = "--watchers", paramLabel = "N", description = WATCHERS)
     int watchers;
 
-    @Option(names = "--duration", paramLabel = "TIME", defaultValue = "60s", description = DURATION)
+    @Option(
+        order = FIRST,
+        names = "--duration",
+        paramLabel = "TIME",
+        defaultValue = "60s",
+        description = DURATION)
     Duration duration;
 
-    @Option(names = "--warmup", paramLabel = "TIME", defaultValue = "10s", description = WARMUP)
+    @Option(
+        order = FIRST,
+        names = "--warmup",
+        paramLabel = "TIME",
+        defaultValue = "10s",
+        description = WARMUP)
     Duration warmup;
 
     @Override
@@ -146,28 +190,44 @@ final class Workloads {
           "Holds and nothing else, with payments off: the work that other systems can be compared"
               + " on.")
   static final class Holds extends Workload {
-    @Option(names = "--rate", paramLabel = "N", description = "Holds a second, over all shows.")
+    @Option(
+        order = FIRST,
+        names = "--rate",
+        paramLabel = "N",
+        description = "Holds a second, over all shows.")
     int rate = 20_000;
 
     @Option(
+        order = FIRST,
         names = "--shows",
         paramLabel = "N",
         description = "One hot show, or more that share the rate by Zipf's law.")
     int shows = 1;
 
-    @Option(names = "--zipf", paramLabel = "S", description = ZIPF)
+    @Option(order = FIRST, names = "--zipf", paramLabel = "S", description = ZIPF)
     double zipf = 1;
 
     @Option(
+        order = FIRST,
         names = "--peer",
         description =
             "The server only makes shows and holds seats, so check the answers against each other.")
     boolean peer;
 
-    @Option(names = "--duration", paramLabel = "TIME", defaultValue = "10s", description = DURATION)
+    @Option(
+        order = FIRST,
+        names = "--duration",
+        paramLabel = "TIME",
+        defaultValue = "10s",
+        description = DURATION)
     Duration duration;
 
-    @Option(names = "--warmup", paramLabel = "TIME", defaultValue = "8s", description = WARMUP)
+    @Option(
+        order = FIRST,
+        names = "--warmup",
+        paramLabel = "TIME",
+        defaultValue = "8s",
+        description = WARMUP)
     Duration warmup;
 
     @Override

@@ -66,7 +66,7 @@ public final class Events {
       throws IOException, InterruptedException {
     var cluster = (OwnCluster) target;
     clock.sleepUntil(event.at().plusSeconds(warmupSeconds).toNanos() / 1000);
-    var victims = victims(event);
+    var victims = victims(event, cluster);
     var names =
         victims.stream()
             .map(node -> node.name() + " " + node.http().getRawAuthority())
@@ -106,12 +106,13 @@ public final class Events {
     outcomes.add(new Event.Outcome(event.kind(), names, start, done, whole));
   }
 
-  private List<Node> victims(Event event) throws IOException, InterruptedException {
+  private List<Node> victims(Event event, OwnCluster cluster)
+      throws IOException, InterruptedException {
     return switch (event.kind()) {
       case KILL_OWNER, PAUSE_OWNER -> List.of(replicaOfHotShow(true));
       case KILL_FOLLOWER, LOSE_NODE -> List.of(replicaOfHotShow(false));
       case ROLLING_RESTART -> living();
-      case ADD_NODES -> NewNodes.after(target.nodes(), event.count());
+      case ADD_NODES -> cluster.newNodes(event.count());
     };
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Samples the servers each second: local processes through the kernel, all else by /metrics. */
 public final class Monitor {
-  private static final String OTHER_PROCESSES = "other processes";
+
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
 
   private final Target target;
@@ -48,8 +48,9 @@ public final class Monitor {
   private List<Thread> sample(Usage usage) {
     var asking = new ArrayList<Thread>();
     for (long pid : loadPids) usage.addLoad(newCpuSeconds(pid));
-    for (long pid : target.otherPids())
-      usage.addProcess(OTHER_PROCESSES, newCpuSeconds(pid), residentBytes(pid));
+    target
+        .otherPids()
+        .forEach((name, pid) -> usage.addProcess(name, newCpuSeconds(pid), residentBytes(pid)));
     for (var node : target.nodes()) {
       if (node.pid() != 0)
         usage.addProcess(node.name(), newCpuSeconds(node.pid()), residentBytes(node.pid()));

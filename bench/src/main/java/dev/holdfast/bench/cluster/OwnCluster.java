@@ -2,6 +2,7 @@ package dev.holdfast.bench.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -9,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -18,13 +21,18 @@ import java.util.concurrent.TimeUnit;
  */
 public final class OwnCluster implements Target {
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
+  private static final int PORTS_PER_NODE = 3;
+
+  /** From the first node's port, this and the nodes' own are past the coordinator's. */
+  private static final int OTHER_PORTS = 30;
 
   private final Path folder;
   private final Path logs;
   private final Process launcher;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final Map<String, Long> otherPids = new TreeMap<>();
   private final List<ProcessHandle> processes = new CopyOnWriteArrayList<>();
-  private List<Long> otherPids = List.of();
+  private final List<Path> runFolders = new CopyOnWriteArrayList<>();
   private boolean closed;
 
   private OwnCluster(Path folder, Path logs, List<String> options) throws IOException {
@@ -34,35 +42,35 @@ public final class OwnCluster implements Target {
     var command =
         new ArrayList<>(List.of(script.toString(), "cluster", "--dir", folder.toString()));
     command.addAll(options);
-    this.launcher = spawn(command, "cluster");
+    this.launcher = spawn(command, logs.resolve("cluster.log"));
   }
 
   public static OwnCluster start(Path parent, List<String> options, Path out)
       throws IOException, InterruptedException {
     System.out.println("Starting a cluster with " + String.join(" ", options));
-    var folder =
-        Files.createTempDirectory(Files.createDirectories(parent), "holdfast-bench-")
-            .toAbsolutePath();
-    var cluster = new OwnCluster(folder, Files.createDirectories(out.resolve("logs")), options);
+    var logs = Files.createDirectories(out.resolve("logs"));
+    Files.deleteIfExists(logs.resolve("cluster.log"));
+    var folder = Files.createTempDirectory(Files.createDirectories(parent), "holdfast-bench-");
+    var cluster = new OwnCluster(folder.toAbsolutePath(), logs, options);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     cluster.awaitReady();
     return cluster;
   }
 
   private void awaitReady() throws IOException, InterruptedException {
-    var file = folder.resolve("cluster.json");
+    var path = folder.resolve("cluster.json");
     long deadline = System.nanoTime() + START_PATIENCE.toNanos();
-    while (!Files.exists(file)) {
+    while (!Files.exists(path)) {
       if (launcher.waitFor(50, TimeUnit.MILLISECONDS) || System.nanoTime() - deadline > 0) {
         throw new IOException(
             "the cluster did not start:\n" + Files.readString(logs.resolve("cluster.log")));
       }
     }
-    nodes.addAll(Node.readAll(file));
+    var file = ClusterFile.read(path);
+    nodes.addAll(file.nodes());
+    otherPids.putAll(file.coordinators());
+    runFolders.addAll(file.runFolders());
     launcher.descendants().forEach(processes::add);
-    var nodePids = nodes.stream().map(Node::pid).toList();
-    otherPids =
-        processes.stream().map(ProcessHandle::pid).filter(pid -> !nodePids.contains(pid)).toList();
   }
 
   @Override
@@ -71,23 +79,44 @@ public final class OwnCluster implements Target {
   }
 
   @Override
-  public List<Long> otherPids() {
+  public Map<String, Long> otherPids() {
     return otherPids;
+  }
+
+  /** Describes further nodes, each like one of the present ones, and so in that one's zone. */
+  List<Node> newNodes(int count) {
+    var made = new ArrayList<Node>();
+    for (int index = nodes.size(); made.size() < count; index++) {
+      var name = "n" + (index + 1);
+      var first = nodes.getFirst().http();
+      int port = first.getPort() + OTHER_PORTS + index * PORTS_PER_NODE;
+      var runFolder = runFolders.getFirst().resolveSibling(name);
+      runFolders.add(runFolder);
+      var command = new ArrayList<>(nodes.get(index % nodes.size()).command());
+      command.addAll(List.of("--name", name, "--port", Integer.toString(port)));
+      command.addAll(
+          List.of("--data", folder.resolve(name).toString(), "--run-dir", runFolder.toString()));
+      var host = "http://" + first.getHost() + ":";
+      made.add(new Node(name, 0, URI.create(host + port), URI.create(host + (port + 1)), command));
+    }
+    return made;
   }
 
   /** Starts a node by its command, and takes it for one of the cluster's. */
   synchronized Node launch(Node node) throws IOException {
     if (closed) throw new IOException("the cluster is stopping");
-    var started = node.withPid(spawn(node.command(), node.name() + "-restarted").pid());
+    var log = folder.resolve("logs").resolve(node.name() + ".log");
+    var started = node.withPid(spawn(node.command(), log).pid());
     int index = nodes.stream().map(Node::name).toList().indexOf(node.name());
     if (index < 0) nodes.add(started);
     else nodes.set(index, started);
     return started;
   }
 
-  private Process spawn(List<String> command, String logName) throws IOException {
-    var log = ProcessBuilder.Redirect.appendTo(logs.resolve(logName + ".log").toFile());
-    var process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log).start();
+  private Process spawn(List<String> command, Path log) throws IOException {
+    var output = ProcessBuilder.Redirect.appendTo(log.toFile());
+    var process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output).start();
     processes.add(process.toHandle());
     return process;
   }
@@ -98,18 +127,38 @@ public final class OwnCluster implements Target {
     if (closed) return;
     closed = true;
     launcher.descendants().forEach(processes::add);
-    processes.forEach(ProcessHandle::destroyForcibly);
-    launcher.onExit().join();
-    try (var files = Files.walk(folder)) {
-      for (var file : files.sorted(Comparator.reverseOrder()).toList()) {
-        var name = file.getFileName().toString();
-        if (folder.equals(file.getParent()) && name.endsWith(".log")) {
-          Files.copy(file, logs.resolve(name), StandardCopyOption.REPLACE_EXISTING);
-        }
-        Files.deleteIfExists(file);
-      }
+    // The launcher goes last: until its children are gone, only it can tell that they are.
+    for (var process : processes.reversed()) {
+      process.destroyForcibly();
+      process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join();
+    }
+    try {
+      keepLogs();
+      deleteTree(folder);
+      if (!runFolders.isEmpty()) deleteRunFolders();
     } catch (IOException | UncheckedIOException e) {
-      System.err.println("bench: could not remove " + folder + ": " + e);
+      System.err.println("bench: could not clean up " + folder + ": " + e);
+    }
+  }
+
+  private void keepLogs() throws IOException {
+    if (!Files.isDirectory(folder.resolve("logs"))) return;
+    try (var files = Files.list(folder.resolve("logs"))) {
+      for (var file : files.toList()) {
+        Files.copy(file, logs.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private void deleteRunFolders() throws IOException {
+    for (var runFolder : runFolders) deleteTree(runFolder);
+    Files.deleteIfExists(runFolders.getFirst().getParent());
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    if (!Files.exists(root)) return;
+    try (var files = Files.walk(root)) {
+      for (var file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
     }
   }
 }

@@ -31,7 +31,7 @@ public final class Usage {
 
   synchronized void addProcess(String name, double seconds, long residentBytes) {
     cpuSeconds.merge(name, seconds, Double::sum);
-    peakBytes.merge(name, residentBytes, Long::sum);
+    peakBytes.merge(name, residentBytes, Math::max);
   }
 
   synchronized void addLoad(double seconds) {

@@ -12,12 +12,16 @@ import dev.holdfast.bench.plan.Traffic;
 public record ClientSettings(
     int connections, long attemptTimeoutMicros, long patienceMicros, boolean retryRefusals) {
 
-  /** By default, enough for every request of 50 ms to be under way at once. */
+  /**
+   * By default, enough for 50 ms of requests to be under way at once. Background shows get half a
+   * second, or those of one stalled node would take every connection and delay all the rest.
+   */
   int connectionsPerLane(Plan plan, Traffic traffic) {
+    int share = traffic == Traffic.OTHERS && plan.payments() ? 2 : 20;
     int perWorker =
         connections > 0
             ? connections
-            : Math.clamp(plan.rate(traffic) / plan.workers() / 20, 64, 8000);
+            : Math.clamp(plan.rate(traffic) / plan.workers() / share, 64, 8000);
     return Math.ceilDiv(perWorker, plan.lanesPerWorker(traffic));
   }
 }
