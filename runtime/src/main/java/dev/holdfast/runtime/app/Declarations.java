@@ -3,6 +3,7 @@ package dev.holdfast.runtime.app;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Feed;
 import dev.holdfast.api.ObjectType;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
@@ -101,6 +102,13 @@ final class Declarations implements Definition {
     @Override
     public ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler) {
       return route("DELETE", path, handler);
+    }
+
+    @Override
+    public ObjectType<T> watch(String path, Feed<?, ?> feed) {
+      ObjectAddress.requireName(feed.name());
+      bind("GET", objectPath(path), new Endpoint.Watch(type, feed));
+      return this;
     }
 
     @SuppressWarnings("unchecked") // The router gives a route only instances of the route's type.

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.api.Feed;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import java.util.function.BiFunction;
@@ -8,6 +9,9 @@ import java.util.function.BiFunction;
 sealed interface Endpoint {
   /** A route to an object of a type. The handler is given an instance of that type's class. */
   record Route(String type, BiFunction<Object, Request, Reply> handler) implements Endpoint {}
+
+  /** A feed of an object of a type. */
+  record Watch(String type, Feed<?, ?> feed) implements Endpoint {}
 
   /** A file of the application's. */
   record File(Routed.Asset asset) implements Endpoint {}

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.api.Feed;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 
@@ -7,6 +9,9 @@ import dev.holdfast.runtime.port.Response;
 public sealed interface Routed {
   /** Submit it to the node. */
   record ToObject(ObjectRequest request) implements Routed {}
+
+  /** Upgrade it to a WebSocket, on which the client watches a feed. */
+  record ToFeed(ObjectAddress object, Feed<?, ?> feed) implements Routed {}
 
   /** Answer 200 with a file. The content is shared: do not change it. */
   record Asset(String contentType, byte[] content) implements Routed {}

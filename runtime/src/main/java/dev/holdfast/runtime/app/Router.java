@@ -45,6 +45,8 @@ public final class Router {
       }
       return switch (binding.endpoint) {
         case Endpoint.File file -> file.asset();
+        case Endpoint.Watch watch ->
+            new Routed.ToFeed(binding.path.object(watch.type(), parsed), watch.feed());
         case Endpoint.Route route -> {
           ObjectAddress object = binding.path.object(route.type(), parsed);
           String key = method.equals("GET") ? null : checkKey(idempotencyKey);

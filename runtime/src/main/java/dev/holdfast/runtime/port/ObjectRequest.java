@@ -17,9 +17,12 @@ public record ObjectRequest(
     @Nullable String idempotencyKey,
     boolean repeat) {
 
+  /** The method of a relay's question about a feed, whose name is the target. No route has it. */
+  public static final String PROBE = "PROBE";
+
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
   public boolean readOnly() {
-    return method.equals("GET");
+    return method.equals("GET") || method.equals(PROBE);
   }
 
   /** Returns roughly how much memory the request takes while it waits. */

@@ -31,6 +31,11 @@ public record Answer(int status, String contentType, byte[] body) {
     }
   }
 
+  /** Encodes the last thing to be said on a connection that has left the HTTP server. */
+  public ByteBuf encodeAsLast(ByteBufAllocator allocator) {
+    return encode(allocator, Persistence.CLOSE, false);
+  }
+
   /** Nothing in the head comes from the client, so there is nothing to escape or validate. */
   ByteBuf encode(ByteBufAllocator allocator, Persistence persistence, boolean headOnly) {
     ByteBuf out = allocator.ioBuffer(HEAD_BYTES_EXPECTED + body.length);

@@ -23,19 +23,23 @@ public final class Gateway implements Service {
   private static final int TRIPS_MAX = 65_536;
 
   private final Router router;
+  private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
   private int trips;
 
   /**
    * @param node takes a request on {@code nodeLoop}, and answers it there, once
+   * @param watchers answers or upgrades a request to watch a feed
    */
   public Gateway(
       Loop httpLoop,
       Loop nodeLoop,
       Router router,
-      BiConsumer<ObjectRequest, Consumer<Response>> node) {
+      BiConsumer<ObjectRequest, Consumer<Response>> node,
+      BiConsumer<Exchange, Routed.ToFeed> watchers) {
     this.router = router;
+    this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
   }
@@ -51,6 +55,7 @@ public final class Gateway implements Service {
             exchange.header(ATTEMPT));
     switch (routed) {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, request);
+      case Routed.ToFeed feed -> watchers.accept(exchange, feed);
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(new Answer(200, type, content));
       case Routed.Refused(Response problem) -> exchange.respond(problem);

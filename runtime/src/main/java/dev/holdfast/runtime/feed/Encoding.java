@@ -1,0 +1,28 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.runtime.codec.Codec;
+
+/** Turns what an owner sends back into the application's values, with their types forgotten. */
+record Encoding(Feed<?, ?> feed) {
+  boolean isText() {
+    return feed instanceof Feed.Json;
+  }
+
+  @SuppressWarnings("unchecked") // The copy is given only what change() returns.
+  Feed.Copy<Object> copyOf(byte[] view) {
+    return (Feed.Copy<Object>) copyOf(feed, view);
+  }
+
+  Object change(byte[] bytes) {
+    return Codec.of(feed.changeType()).decode(bytes);
+  }
+
+  private static <V, C> Feed.Copy<C> copyOf(Feed<V, C> feed, byte[] bytes) {
+    V view = Codec.of(feed.viewType()).decode(bytes);
+    return switch (feed) {
+      case Feed.Json<V, C> json -> new JsonCopy<>(view, json.apply());
+      case Feed.Binary<V, C> binary -> binary.copier().apply(view);
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One node's part in every feed, as an owner and as a relay. Use it only on the loop. */
+public final class Feeds {
+  /** The first byte of a feed's frames. */
+  public static final int PROTOCOL = 2;
+
+  private static final long SWEEP_NANOS = 100_000_000;
+
+  /** Beyond this much in views, no further topic is taken on. */
+  private static final long VIEW_BYTES_MAX = 256 << 20;
+
+  private final NodeId self;
+  private final ShardMap map;
+  private final Network network;
+  private final Clock clock;
+  private final BiConsumer<ObjectRequest, Consumer<Response>> submit;
+  private final Subscribers subscribers;
+  private final Map<Topic, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Set<Topic> stirred = new LinkedHashSet<>();
+  private final BitSet movedShards = new BitSet();
+  private long sweepAtNanos;
+  private long viewBytes;
+
+  /** {@code submit} carries a request to its object's owner, wherever that is. */
+  public Feeds(
+      NodeId self,
+      ShardMap map,
+      Network network,
+      Clock clock,
+      BiConsumer<ObjectRequest, Consumer<Response>> submit) {
+    this.self = self;
+    this.map = map;
+    this.network = network;
+    this.clock = clock;
+    this.submit = submit;
+    subscribers = new Subscribers(clock, this::push);
+    sweepAtNanos = clock.nanos();
+    map.onChange(this::onRecord);
+  }
+
+  /** Returns where this node's objects publish. */
+  public Subscribers subscribers() {
+    return subscribers;
+  }
+
+  /** Asks to watch an object's feed through this node. */
+  public void watch(ObjectAddress object, Feed<?, ?> feed, Joiner joiner) {
+    join(new Topic(object, feed.name()), new Encoding(feed), joiner);
+  }
+
+  /** Takes a frame whose first byte is {@link #PROTOCOL}. */
+  public void onFrame(byte[] frame) {
+    onPush(Push.read(frame));
+  }
+
+  /** Pushes and probes leave once a tick, so that neither grows with the rate of what it serves. */
+  public void tick() {
+    long now = clock.nanos();
+    subscribers.send();
+    if (now - sweepAtNanos >= 0) {
+      sweep(now);
+    }
+    List<Topic> topics = new ArrayList<>(stirred);
+    stirred.clear();
+    for (Topic topic : topics) {
+      Subscription subscription = subscriptions.get(topic);
+      if (subscription != null && subscription.shouldProbe(now)) {
+        probe(topic, subscription, now);
+      }
+    }
+  }
+
+  private void join(Topic topic, Encoding encoding, Joiner joiner) {
+    Subscription subscription = subscriptions.get(topic);
+    if (subscription == null) {
+      if (viewBytes > VIEW_BYTES_MAX) {
+        joiner.refused(Problems.OVERLOADED);
+        return;
+      }
+      subscription = new Subscription(new Mirror(topic, encoding), clock.nanos());
+      subscriptions.put(topic, subscription);
+    }
+    subscription.join(joiner);
+    stirred.add(topic);
+  }
+
+  private void probe(Topic topic, Subscription subscription, long now) {
+    subscription.probeSent(now);
+    submit.accept(
+        new Probe(self, subscription.isBehind()).toRequest(topic),
+        response -> {
+          subscription.onAnswer(response, clock.nanos());
+          stirred.add(topic);
+          if (subscription.mirror().hasEnded()) {
+            drop(topic, subscription);
+          }
+        });
+  }
+
+  private void push(Set<NodeId> relays, Push push) {
+    byte[] frame = push.toFrame();
+    for (NodeId relay : relays) {
+      if (relay.equals(self)) {
+        onPush(push);
+      } else {
+        network.send(relay, Network.Lane.LIVE, frame);
+      }
+    }
+  }
+
+  private void onPush(Push push) {
+    Subscription subscription = subscriptions.get(push.topic());
+    if (subscription != null) {
+      subscription.onPush(push, clock.nanos());
+      if (subscription.isBehind()) {
+        stirred.add(push.topic());
+      }
+    }
+  }
+
+  /** A new owner knows of no relays, and the sooner it does, the less the watchers wait. */
+  private void onRecord(ShardRecord record) {
+    movedShards.set(record.shard());
+  }
+
+  private void sweep(long now) {
+    sweepAtNanos = now + SWEEP_NANOS;
+    subscribers.forgetLapsed();
+    viewBytes = 0;
+    for (Subscription subscription : List.copyOf(subscriptions.values())) {
+      Topic topic = subscription.mirror().topic();
+      if (subscription.isAbandoned(now) || subscription.mirror().hasEnded()) {
+        drop(topic, subscription);
+        continue;
+      }
+      viewBytes += subscription.mirror().viewBytes();
+      if (!movedShards.isEmpty() && movedShards.get(topic.object().shard(map))) {
+        subscription.probeSoon(now);
+      }
+      if (subscription.shouldProbe(now)) {
+        stirred.add(topic);
+      }
+    }
+    movedShards.clear();
+  }
+
+  /** Those who were waiting start afresh. */
+  private void drop(Topic topic, Subscription subscription) {
+    subscriptions.remove(topic, subscription);
+    Encoding encoding = subscription.mirror().encoding();
+    subscription.takeWaiting().forEach(joiner -> join(topic, encoding, joiner));
+  }
+}

@@ -1,0 +1,222 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.replication.wire.Decoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's copy of one feed's view, with its recent changes and the messages made from them.
+ *
+ * <p>The loop only queues bytes here, and never takes the lock. The threads that serve watchers
+ * apply and encode them, so the application's code costs the loop nothing.
+ */
+final class Mirror {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+
+  private static final int QUEUED_BYTES_MAX = 1 << 20;
+  private static final int HISTORY_BYTES_MIN = 512 << 10;
+  private static final long HISTORY_NANOS = 10_000_000_000L;
+
+  /**
+   * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
+   * of a second for a megabyte. So a crowd that joins shares a few buffers.
+   */
+  private static final long WHOLE_NANOS_PER_BYTE = 250;
+
+  private sealed interface Update {}
+
+  private record View(long version, byte[] bytes) implements Update {}
+
+  private record Changes(Push push, long atNanos) implements Update {}
+
+  private record Batch(long from, List<Object> changes, int bytes, long atNanos) {}
+
+  private final Topic topic;
+  private final Encoding encoding;
+  private final Queue<Update> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicInteger watchers = new AtomicInteger();
+  private volatile int viewBytes;
+  private volatile boolean ended;
+
+  // Guarded by this.
+  private final ArrayDeque<Batch> history = new ArrayDeque<>();
+  private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
+  private Feed.@Nullable Copy<Object> copy;
+  private long version;
+  private int historyBytes;
+  private Watch.@Nullable Message whole;
+  private long wholeAtNanos;
+
+  Mirror(Topic topic, Encoding encoding) {
+    this.topic = topic;
+    this.encoding = encoding;
+  }
+
+  void offerView(long viewVersion, byte[] view) {
+    for (Update stale = queue.poll(); stale != null; stale = queue.poll()) {
+      dequeued(stale);
+    }
+    viewBytes = view.length;
+    queue.add(new View(viewVersion, view));
+  }
+
+  /** Returns false if too much is queued, since no watcher is reading. */
+  boolean offerChanges(Push push, long nowNanos) {
+    if (queuedBytes.get() > QUEUED_BYTES_MAX) {
+      return false;
+    }
+    queuedBytes.addAndGet(push.changes().length);
+    queue.add(new Changes(push, nowNanos));
+    return true;
+  }
+
+  /** Tells the watchers to go. */
+  void end() {
+    ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void addWatchers(int count) {
+    watchers.addAndGet(count);
+  }
+
+  boolean hasWatchers() {
+    return watchers.get() > 0;
+  }
+
+  int viewBytes() {
+    return viewBytes;
+  }
+
+  Topic topic() {
+    return topic;
+  }
+
+  Encoding encoding() {
+    return encoding;
+  }
+
+  /** Returns whether a watcher at {@code from} can go on without a whole view. */
+  synchronized boolean hasChangesAfter(long from) {
+    applyQueued();
+    return from >= (history.isEmpty() ? version : history.getFirst().from);
+  }
+
+  /**
+   * Returns the next message for a watcher at {@code from}, or null if there is none yet.
+   *
+   * @param atLeast the lowest version that the watcher may be shown
+   */
+  synchronized Watch.@Nullable Message messageAfter(long from, long atLeast, long nowNanos) {
+    boolean follows = hasChangesAfter(from);
+    if (ended || copy == null || version < atLeast) {
+      return null;
+    }
+    try {
+      return follows
+          ? messagesByFrom.computeIfAbsent(from, this::encodeChanges)
+          : whole(atLeast, nowNanos);
+    } catch (RuntimeException e) {
+      fail(e);
+      return null;
+    }
+  }
+
+  private Watch.Message encodeChanges(long from) {
+    var changes = new ArrayList<>((int) (version - from));
+    for (Batch batch : history) {
+      if (batch.from >= from) { // A watcher's version always lies between two batches.
+        changes.addAll(batch.changes);
+      }
+    }
+    return new Watch.Message(version, copy().encodeChanges(from, version, changes));
+  }
+
+  private Watch.@Nullable Message whole(long atLeast, long nowNanos) {
+    if (whole == null
+        || (whole.version() < version
+            && nowNanos - wholeAtNanos >= whole.bytes().length * WHOLE_NANOS_PER_BYTE)) {
+      whole = new Watch.Message(version, copy().encodeWhole(version));
+      wholeAtNanos = nowNanos;
+    }
+    return whole.version() >= atLeast ? whole : null;
+  }
+
+  private void applyQueued() {
+    for (Update update = queue.poll(); update != null && !ended; update = queue.poll()) {
+      dequeued(update);
+      messagesByFrom.clear();
+      try {
+        switch (update) {
+          case View view -> restart(view);
+          case Changes changes -> apply(changes.push, changes.atNanos);
+        }
+      } catch (RuntimeException e) {
+        fail(e);
+      }
+    }
+  }
+
+  private void restart(View view) {
+    copy = encoding.copyOf(view.bytes);
+    version = view.version;
+    history.clear();
+    historyBytes = 0;
+    whole = null;
+  }
+
+  private void apply(Push push, long atNanos) {
+    if (copy == null || push.from() > version) {
+      return; // The loop has just dropped what came before, and is queueing a newer view.
+    }
+    var in = new Decoder(push.changes());
+    var changes = new ArrayList<>();
+    for (long made = push.from() + 1; made <= push.version(); made++) {
+      byte[] bytes = in.bytes();
+      if (made > version) {
+        Object change = encoding.change(bytes);
+        copy.apply(change);
+        changes.add(change);
+      }
+    }
+    history.add(new Batch(version, changes, push.changes().length, atNanos));
+    historyBytes += push.changes().length;
+    version = push.version();
+    // Changes that outweigh the view are not worth keeping: the view is the cheaper message.
+    int bytesMax = Math.max(HISTORY_BYTES_MIN, viewBytes);
+    while (history.size() > 1
+        && (historyBytes > bytesMax || atNanos - history.getFirst().atNanos > HISTORY_NANOS)) {
+      historyBytes -= history.removeFirst().bytes;
+    }
+  }
+
+  private void dequeued(Update update) {
+    if (update instanceof Changes changes) {
+      queuedBytes.addAndGet(-changes.push.changes().length);
+    }
+  }
+
+  private Feed.Copy<Object> copy() {
+    return Objects.requireNonNull(copy);
+  }
+
+  private void fail(RuntimeException cause) {
+    LOG.error("The feed {} failed, so its watchers are disconnected", topic, cause);
+    ended = true;
+  }
+}

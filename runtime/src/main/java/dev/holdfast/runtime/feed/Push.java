@@ -1,0 +1,25 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+
+/**
+ * Released changes, on their way from an owner to its relays.
+ *
+ * @param changes the {@code version - from} changes that follow {@code from}, each with its length
+ */
+record Push(Topic topic, long from, long version, byte[] changes) {
+  static Push read(byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    Topic topic = Topic.read(in);
+    long from = in.number();
+    return new Push(topic, from, from + in.count(), in.raw(in.remaining()));
+  }
+
+  byte[] toFrame() {
+    var out = new Encoder(changes.length + 64).tag(Feeds.PROTOCOL);
+    topic.write(out);
+    return out.number(from).number(version - from).raw(changes).toBytes();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.runtime.port.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's side of one topic. It keeps a {@link Mirror} supplied with an unbroken run of changes,
+ * starts it again from a whole view when that run breaks, and decides when to probe. It runs on the
+ * loop, and so never calls the application.
+ */
+final class Subscription {
+  /** How often a relay probes when it has no other reason to. */
+  static final long PROBE_NANOS = 1_000_000_000;
+
+  /** How long a subscription outlives its last watcher. */
+  private static final long LINGER_NANOS = 2 * PROBE_NANOS;
+
+  private static final long RETRY_NANOS = PROBE_NANOS / 10;
+  private static final int EARLY_BYTES_MAX = 1 << 20;
+  private static final long NO_VERSION = -1;
+
+  /** A probe that is under way, and all who had joined before it began. */
+  private record Flight(List<Joiner> joiners, long versionBefore) {}
+
+  private final Mirror mirror;
+  private final ArrayDeque<Push> early = new ArrayDeque<>(); // beyond a gap
+  private List<Joiner> waiting = new ArrayList<>();
+  private @Nullable Flight flight;
+  private long version = NO_VERSION; // what the mirror has been given
+  private long newest; // the highest version known to be saved
+  private int earlyBytes;
+  private long probeAtNanos;
+  private long retryAtNanos;
+  private long wantedAtNanos;
+
+  Subscription(Mirror mirror, long nowNanos) {
+    this.mirror = mirror;
+    probeAtNanos = nowNanos;
+    retryAtNanos = nowNanos;
+    wantedAtNanos = nowNanos;
+  }
+
+  Mirror mirror() {
+    return mirror;
+  }
+
+  /** G3: a probe that is already under way proves nothing to a joiner, who waits for the next. */
+  void join(Joiner joiner) {
+    waiting.add(joiner);
+  }
+
+  void probeSoon(long nowNanos) {
+    probeAtNanos = nowNanos;
+  }
+
+  boolean isBehind() {
+    return version < newest;
+  }
+
+  boolean shouldProbe(long nowNanos) {
+    boolean due = isBehind() || nowNanos - probeAtNanos >= 0;
+    return flight == null && (!waiting.isEmpty() || (due && nowNanos - retryAtNanos >= 0));
+  }
+
+  void probeSent(long nowNanos) {
+    flight = new Flight(waiting, version);
+    waiting = new ArrayList<>();
+    probeAtNanos = nowNanos + PROBE_NANOS;
+  }
+
+  void onAnswer(Response response, long nowNanos) {
+    Flight landed = Objects.requireNonNull(flight);
+    flight = null;
+    if (response.status() != Probe.Answer.STATUS) {
+      landed.joiners.forEach(joiner -> joiner.refused(response));
+      probeAtNanos = nowNanos;
+      retryAtNanos = nowNanos + RETRY_NANOS;
+      if (response.status() == ObjectFeed.NOTHING_TO_WATCH.status()) {
+        mirror.end();
+      }
+      return;
+    }
+    var answer = Probe.Answer.read(response);
+    if (answer.version() < landed.versionBefore) {
+      // Only an operator who accepts a loss (D4) can cause this. The watchers have seen what is no
+      // more, and a connection's versions never go back, so they must connect again.
+      mirror.end();
+    }
+    newest = Math.max(newest, answer.version());
+    if (answer.view() != null && answer.version() > version) {
+      version = answer.version();
+      mirror.offerView(version, answer.view());
+      replayEarly(nowNanos);
+    }
+    if (version >= answer.version() && !mirror.hasEnded()) {
+      landed.joiners.forEach(joiner -> joiner.admitted(new Watch(mirror, answer.version())));
+    } else {
+      waiting.addAll(landed.joiners);
+    }
+  }
+
+  void onPush(Push push, long nowNanos) {
+    newest = Math.max(newest, push.version());
+    if (push.version() <= version) {
+      return;
+    }
+    if (push.from() <= version && mirror.offerChanges(push, nowNanos)) {
+      version = push.version();
+      return;
+    }
+    // The view that closes the gap may be a little older than this push.
+    early.add(push);
+    earlyBytes += push.changes().length;
+    while (earlyBytes > EARLY_BYTES_MAX) {
+      earlyBytes -= early.remove().changes().length;
+    }
+  }
+
+  private void replayEarly(long nowNanos) {
+    List<Push> pushes = new ArrayList<>(early);
+    early.clear();
+    earlyBytes = 0;
+    pushes.forEach(push -> onPush(push, nowNanos));
+  }
+
+  /** Returns whether nobody has wanted this topic for a while. */
+  boolean isAbandoned(long nowNanos) {
+    boolean joining = !waiting.isEmpty() || (flight != null && !flight.joiners.isEmpty());
+    if (joining || mirror.hasWatchers()) {
+      wantedAtNanos = nowNanos;
+    }
+    return nowNanos - wantedAtNanos > LINGER_NANOS;
+  }
+
+  /** Gives up the joiners that no probe has taken along. */
+  List<Joiner> takeWaiting() {
+    List<Joiner> taken = waiting;
+    waiting = new ArrayList<>();
+    return taken;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.holdfast.runtime.feed;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One watcher's place in a feed. It holds a version and no queue: whenever the watcher can take a
+ * message, it asks for the one that brings it up to date. So a slow reader has no backlog, and how
+ * often it asks decides how much is merged.
+ *
+ * <p>Any one thread may use it, but not a real node's loop, since it runs the application's code.
+ */
+public final class Watch implements AutoCloseable {
+  /** An encoded message. Watchers in the same place get the same instance: do not change it. */
+  public record Message(long version, byte[] bytes) {}
+
+  private static final long NOTHING_SEEN = -1;
+
+  private final Mirror mirror;
+  private final long freshVersion;
+  private long version = NOTHING_SEEN;
+  private boolean closed;
+
+  /** {@code freshVersion} is what a read begun after the watcher connected has found. */
+  Watch(Mirror mirror, long freshVersion) {
+    this.mirror = mirror;
+    this.freshVersion = freshVersion;
+    mirror.addWatchers(1);
+  }
+
+  /** Returns the message that the watcher must now be sent, or null if there is none yet. */
+  public @Nullable Message next(long nowNanos) {
+    Message message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), nowNanos);
+    if (message != null) {
+      version = message.version();
+    }
+    return message;
+  }
+
+  /** Returns whether the next message is a whole view, which may be large. */
+  public boolean needsWholeView() {
+    return !mirror.hasChangesAfter(version);
+  }
+
+  /** Returns whether messages are text, and not binary. */
+  public boolean isText() {
+    return mirror.encoding().isText();
+  }
+
+  /** Returns whether there will be no more messages, so that the watcher should be sent away. */
+  public boolean hasEnded() {
+    return mirror.hasEnded();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      mirror.addWatchers(-1);
+    }
+  }
+}

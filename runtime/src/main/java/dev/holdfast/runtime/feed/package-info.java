@@ -1,0 +1,21 @@
+/**
+ * Feeds: live pushes from an object to any number of watchers, at a cost to its owner that depends
+ * only on the number of nodes.
+ *
+ * <pre>
+ *   the owner's node                              a relay: any node with watchers
+ *
+ *   ObjectFeed ─► gate ─► Subscribers ── Push ──► Subscription ─► Mirror ─► Watch, Watch, …
+ *       ▲                                              │
+ *       └──────────────────── Probe ───────────────────┘
+ * </pre>
+ *
+ * <p>Everything that reaches a relay has passed the gate (G1), so it is saved, and true whoever
+ * sent it and however late: pushes need no epoch. They need no acknowledgment either. Versions are
+ * consecutive, so a relay sees a gap for itself, and its probes, which are reads (G3), tell it of a
+ * change that was saved but never pushed.
+ */
+@NullMarked
+package dev.holdfast.runtime.feed;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,183 @@
+package dev.holdfast.runtime.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Feed;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.turn.Output;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** An owner and a relay, with a gate and a network that the test works by hand. */
+final class Newsroom implements Clock, Network {
+  static final ObjectAddress OBJECT = new ObjectAddress("page", "front");
+
+  /** The view is all the words so far. */
+  static final Feed<String, String> WORDS =
+      Feed.json("words", String.class, String.class, Newsroom::append);
+
+  record Asked(ObjectRequest probe, Consumer<Response> reply) {}
+
+  final ShardMap map = new ShardMap(1);
+  final Queue<Asked> probes = new ArrayDeque<>();
+  final Queue<Output> gate = new ArrayDeque<>();
+  final List<byte[]> inFlight = new ArrayList<>();
+  final Feeds relay = node("relay");
+  boolean exists = true;
+  int viewsRead;
+  int probesRun;
+
+  private Feeds owner;
+  private ObjectFeed<String, String> feed;
+  private String words = "";
+  private long version;
+  private long nanos;
+
+  Newsroom() {
+    takeOver();
+  }
+
+  /** The new owner has every write, and no memory of the relay or of what was behind the gate. */
+  void takeOver() {
+    gate.clear();
+    owner = node("owner");
+    var counter =
+        new Counter() {
+          @Override
+          public long get() {
+            return version;
+          }
+
+          @Override
+          public long add(long amount) {
+            return version += amount;
+          }
+        };
+    feed = new ObjectFeed<>(OBJECT, WORDS, this::view, counter, gate::add, owner.subscribers());
+  }
+
+  void loseEverything() {
+    words = "";
+    version = 0;
+    takeOver();
+  }
+
+  void write(String word) {
+    words += word;
+    feed.publish(word);
+  }
+
+  Reader join() {
+    var reader = new Reader();
+    relay.watch(OBJECT, WORDS, reader);
+    return reader;
+  }
+
+  void tick() {
+    nanos += 10_000_000;
+    owner.tick();
+    relay.tick();
+  }
+
+  void runProbes() {
+    for (Asked asked = probes.poll(); asked != null; asked = probes.poll()) {
+      probesRun++;
+      Response response = feed.answer(asked.probe);
+      Consumer<Response> reply = asked.reply;
+      gate.add(() -> {
+        deliver();
+        reply.accept(response);
+      });
+    }
+  }
+
+  void openGate() {
+    while (!gate.isEmpty()) {
+      gate.remove().release();
+    }
+  }
+
+  void deliver() {
+    inFlight.forEach(relay::onFrame);
+    inFlight.clear();
+  }
+
+  /** Lets time pass with nothing going wrong. */
+  void run(int millis) {
+    for (int elapsed = 0; elapsed < millis; elapsed += 10) {
+      runProbes();
+      openGate();
+      tick();
+      deliver();
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+
+  @Override
+  public void send(NodeId to, Lane lane, byte[] frame) {
+    inFlight.add(frame);
+  }
+
+  @Override
+  public boolean hasRoom(NodeId to) {
+    return true;
+  }
+
+  private Feeds node(String name) {
+    return new Feeds(
+        new NodeId(name), map, this, this, (probe, reply) -> probes.add(new Asked(probe, reply)));
+  }
+
+  private Optional<String> view() {
+    viewsRead++;
+    return exists ? Optional.of(words) : Optional.empty();
+  }
+
+  private static String append(String words, String word) {
+    if (word.equals("boom")) {
+      throw new IllegalStateException("a bug in the application");
+    }
+    return words + word;
+  }
+
+  final class Reader implements Joiner {
+    Watch watch;
+    Response refusal;
+
+    @Override
+    public void admitted(Watch given) {
+      watch = given;
+    }
+
+    @Override
+    public void refused(Response response) {
+      refusal = response;
+    }
+
+    /** The next message, with single quotes for double ones, or null. */
+    String read() {
+      Watch.Message message = watch.next(nanos);
+      return message == null ? null : new String(message.bytes(), UTF_8).replace('"', '\'');
+    }
+  }
+}

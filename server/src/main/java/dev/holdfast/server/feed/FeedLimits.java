@@ -1,0 +1,35 @@
+package dev.holdfast.server.feed;
+
+import java.time.Duration;
+
+/**
+ * What a node spends on watchers.
+ *
+ * @param threads how many threads write to their sockets
+ * @param tickMax the longest that changes are merged, which is reached with a few thousand watchers
+ * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above it, no
+ *     whole view is sent, and {@code stallUnderPressure} replaces {@code stall}.
+ * @param stall how long a watcher may take over one message
+ * @param quiet how long a connection may go without a message before it is pinged
+ */
+public record FeedLimits(
+    int watchersMax,
+    int threads,
+    Duration tickMax,
+    long pinnedBytesMax,
+    Duration stall,
+    Duration stallUnderPressure,
+    Duration quiet) {
+
+  /** For a port that takes {@code connectionsMax}, of which some are kept for requests. */
+  public static FeedLimits within(int connectionsMax) {
+    return new FeedLimits(
+        connectionsMax - Math.min(connectionsMax / 2, 1000),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+        Duration.ofMillis(150),
+        32 << 20,
+        Duration.ofMinutes(5),
+        Duration.ofSeconds(2),
+        Duration.ofSeconds(20));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.holdfast.server.feed;
+
+import dev.holdfast.runtime.feed.Watch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.IdentityHashMap;
+
+/**
+ * One thread's messages, framed and in native memory. A server's frames are not masked, so every
+ * socket is given the very same bytes, and the only copy for each watcher is the kernel's.
+ */
+final class Frames {
+  static final int TEXT = 0x1;
+  static final int BINARY = 0x2;
+  static final int CLOSE = 0x8;
+  static final int PING = 0x9;
+  static final int PONG = 0xA;
+
+  private static final int FINAL = 0x80;
+  private static final int HEAD_BYTES_MAX = 10;
+
+  private final IdentityHashMap<Watch.Message, ByteBuf> shared = new IdentityHashMap<>();
+  private long pinnedBytes;
+
+  static ByteBuf frame(int opcode, byte[] payload) {
+    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEAD_BYTES_MAX + payload.length);
+    frame.writeByte(FINAL | opcode);
+    if (payload.length < 126) {
+      frame.writeByte(payload.length);
+    } else if (payload.length <= 0xFFFF) {
+      frame.writeByte(126).writeShort(payload.length);
+    } else {
+      frame.writeByte(127).writeLong(payload.length);
+    }
+    return frame.writeBytes(payload);
+  }
+
+  /** Returns a reference to the message's frame, for one socket to consume. */
+  ByteBuf share(Watch.Message message, int opcode) {
+    ByteBuf frame = shared.get(message);
+    if (frame == null) {
+      frame = frame(opcode, message.bytes());
+      shared.put(message, frame);
+      pinnedBytes += frame.readableBytes();
+    }
+    return frame.retainedDuplicate();
+  }
+
+  /** Frees the frames that every socket has taken. */
+  void sweep() {
+    for (var frames = shared.values().iterator(); frames.hasNext(); ) {
+      ByteBuf frame = frames.next();
+      if (frame.refCnt() == 1) {
+        frames.remove();
+        pinnedBytes -= frame.readableBytes();
+        frame.release();
+      }
+    }
+  }
+
+  long pinnedBytes() {
+    return pinnedBytes;
+  }
+}

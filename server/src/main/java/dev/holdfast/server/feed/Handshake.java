@@ -1,0 +1,61 @@
+package dev.holdfast.server.feed;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.http.Answer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Optional;
+
+/** A client's request to speak WebSocket, and the two ways to answer it (RFC 6455, section 4.2). */
+record Handshake(String key) {
+  static final Response REQUIRED =
+      Problems.badRequest("This path is watched over a WebSocket, version 13.");
+
+  private static final String GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+
+  static Optional<Handshake> of(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    boolean upgrades =
+        request.method().equals(HttpMethod.GET)
+            && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+            && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+            && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false);
+    return Optional.ofNullable(upgrades ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null)
+        .map(Handshake::new);
+  }
+
+  /** Offers no extension: compressing for each socket would undo encoding once for all. */
+  void accept(Channel channel) {
+    String head =
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            + ("Sec-WebSocket-Accept: " + proof() + "\r\n\r\n");
+    channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
+  }
+
+  static void refuse(Channel channel, Response problem) {
+    channel
+        .writeAndFlush(Answer.of(problem).encodeAsLast(channel.alloc()))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private String proof() {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-1").digest((key + GUID).getBytes(US_ASCII));
+      return Base64.getEncoder().encodeToString(digest);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-1", e);
+    }
+  }
+}

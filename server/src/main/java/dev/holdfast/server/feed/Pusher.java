@@ -1,0 +1,184 @@
+package dev.holdfast.server.feed;
+
+import dev.holdfast.runtime.feed.Joiner;
+import dev.holdfast.runtime.feed.Watch;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.loop.Loop;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * One thread, and the watchers that it writes to.
+ *
+ * <p>The watchers stand in a ring, which the thread goes round once a tick, a slice at a time. So
+ * the writes are spread evenly over the tick, and yet each message is made just before it is sent.
+ * Neighbours in the ring were last served together, so they are at the same version and share one
+ * message. Those who need a message of their own, or a large one, step out of the ring into a queue
+ * that gets a fixed share of each slice: however many they are, the ring keeps its pace.
+ */
+final class Pusher implements AutoCloseable {
+  private static final long SLICE_NANOS = 10_000_000;
+
+  /** A write is a system call, so the tick grows with the ring: 10,000 writes a second. */
+  private static final long TICK_NANOS_PER_WATCHER = 100_000;
+
+  private static final long QUEUE_NANOS_PER_SLICE = SLICE_NANOS / 5;
+
+  /** Most of a large message is written after the slice, so time alone would not limit those. */
+  private static final long QUEUE_BYTES_PER_SLICE = 4 << 20;
+
+  private final Loop loop;
+  private final FeedLimits limits;
+  private final Watchers.Counters counters;
+  private final Frames frames = new Frames();
+  private final Queue<Watcher> ring = new ArrayDeque<>();
+  private final Queue<Watcher> needChanges = new ArrayDeque<>();
+  private final Queue<Watcher> needWholeView = new ArrayDeque<>();
+  private boolean running;
+  private long lastSliceNanos;
+
+  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters) {
+    this.loop = loop;
+    this.limits = limits;
+    this.counters = counters;
+  }
+
+  /** Takes a channel that belongs to no thread. The 101 waits until there is something to watch. */
+  void adopt(Channel channel, Handshake handshake, Consumer<Joiner> relay) {
+    var joiner =
+        new Joiner() {
+          @Override
+          public void admitted(Watch watch) {
+            loop.execute(() -> admit(channel, handshake, watch));
+          }
+
+          @Override
+          public void refused(Response response) {
+            loop.execute(() -> Handshake.refuse(channel, response));
+          }
+        };
+    loop.eventLoop().register(channel).addListener(_ -> relay.accept(joiner));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void admit(Channel channel, Handshake handshake, Watch watch) {
+    long now = System.nanoTime();
+    var watcher = new Watcher(channel, watch, now);
+    handshake.accept(channel);
+    if (!channel.isOpen()) {
+      watch.close();
+      return;
+    }
+    watcher.open();
+    needWholeView.add(watcher);
+    if (!running) {
+      running = true;
+      lastSliceNanos = now;
+      slice();
+    }
+  }
+
+  private void slice() {
+    long now = System.nanoTime();
+    long tickNanos =
+        Math.clamp(ring.size() * TICK_NANOS_PER_WATCHER, SLICE_NANOS, limits.tickMax().toNanos());
+    long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
+    lastSliceNanos = now;
+    for (long due = Math.ceilDiv(ring.size() * elapsedNanos, tickNanos); due > 0; due--) {
+      visit(ring.remove(), now);
+    }
+    serve(needChanges);
+    if (!isUnderPressure()) {
+      serve(needWholeView);
+    }
+    frames.sweep();
+    running = !ring.isEmpty() || !needChanges.isEmpty() || !needWholeView.isEmpty();
+    if (running) {
+      loop.after(Math.max(0, now + SLICE_NANOS - System.nanoTime()), this::slice);
+    }
+  }
+
+  private void visit(Watcher watcher, long now) {
+    if (dismisses(watcher, now)) {
+      return;
+    }
+    watcher.answerPing(now);
+    if (watcher.isBlocked()) {
+      counters.skips().increment();
+      watcher.isOutOfStep = true;
+      ring.add(watcher);
+    } else if (watcher.watch.needsWholeView()) {
+      needWholeView.add(watcher);
+    } else if (watcher.isOutOfStep) {
+      needChanges.add(watcher);
+    } else {
+      if (send(watcher, now) == 0 && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
+        watcher.ping(now);
+      }
+      ring.add(watcher);
+    }
+  }
+
+  private void serve(Queue<Watcher> queue) {
+    long start = System.nanoTime();
+    long now = start;
+    long bytes = 0;
+    for (int left = queue.size(); left > 0; left--, now = System.nanoTime()) {
+      if (now - start > QUEUE_NANOS_PER_SLICE || bytes >= QUEUE_BYTES_PER_SLICE) {
+        return;
+      }
+      Watcher watcher = queue.remove();
+      if (!dismisses(watcher, now)) {
+        boolean whole = watcher.watch.needsWholeView();
+        int sent = send(watcher, now);
+        bytes += sent;
+        counters.wholeViews().add(whole && sent > 0 ? 1 : 0);
+        watcher.isOutOfStep = false;
+        (whole && sent == 0 ? needWholeView : ring).add(watcher);
+      }
+    }
+  }
+
+  /** Sends the watcher its next message, if there is one, and returns how many bytes that took. */
+  private int send(Watcher watcher, long now) {
+    Watch.Message message = watcher.watch.next(now);
+    if (message == null) {
+      return 0;
+    }
+    var frame = frames.share(message, watcher.watch.isText() ? Frames.TEXT : Frames.BINARY);
+    int bytes = frame.readableBytes();
+    watcher.write(frame, now);
+    counters.messages().increment();
+    counters.bytes().add(bytes);
+    return bytes;
+  }
+
+  /** Lets a watcher go if it has left, its feed has ended or it has stopped reading. */
+  private boolean dismisses(Watcher watcher, long now) {
+    if (watcher.watch.hasEnded()) {
+      watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
+    } else if (watcher.isBlocked() && watcher.nanosSinceLastWrite(now) > stallNanosMax()) {
+      counters.evictions().increment();
+      watcher.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
+    } else if (watcher.isOpen()) {
+      return false;
+    }
+    watcher.watch.close();
+    return true;
+  }
+
+  private long stallNanosMax() {
+    return (isUnderPressure() ? limits.stallUnderPressure() : limits.stall()).toNanos();
+  }
+
+  private boolean isUnderPressure() {
+    return frames.pinnedBytes() > limits.pinnedBytesMax();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.holdfast.server.feed;
+
+import dev.holdfast.runtime.feed.Watch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket. At most one frame is ever waiting to be written to it. */
+final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
+  /** Left alone, the kernel would keep megabytes of stale messages for each slow reader. */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
+
+  /** A watcher has nothing to say, beyond ping, pong and close. */
+  private static final WebSocketDecoderConfig INPUT =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(1024)
+          .closeOnProtocolViolation(false)
+          .build();
+
+  final Watch watch;
+
+  /** Whether it has missed a turn, so that nobody else needs the message that it needs. */
+  boolean isOutOfStep;
+
+  private final Channel channel;
+  private ChannelFuture lastWrite;
+  private long lastWriteNanos;
+  private byte @Nullable [] unansweredPing;
+
+  Watcher(Channel channel, Watch watch, long nowNanos) {
+    this.channel = channel;
+    this.watch = watch;
+    lastWrite = channel.newSucceededFuture();
+    lastWriteNanos = nowNanos;
+  }
+
+  void open() {
+    channel.pipeline().addLast(new WebSocket13FrameDecoder(INPUT), this);
+    channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    channel.config().setAutoRead(true);
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  /** Returns whether the kernel has yet to take all of the last frame. */
+  boolean isBlocked() {
+    return !lastWrite.isDone();
+  }
+
+  long nanosSinceLastWrite(long nowNanos) {
+    return nowNanos - lastWriteNanos;
+  }
+
+  void write(ByteBuf frame, long nowNanos) {
+    lastWriteNanos = nowNanos;
+    lastWrite = channel.writeAndFlush(frame);
+  }
+
+  /**
+   * Keeps proxies from closing a quiet connection, and makes TCP notice a peer that is gone. No
+   * pong is demanded: a reader that has merely paused may come back.
+   */
+  void ping(long nowNanos) {
+    write(Frames.frame(Frames.PING, new byte[0]), nowNanos);
+  }
+
+  /** Answers only the latest ping, as RFC 6455 allows, so that pings cannot pile up pongs. */
+  void answerPing(long nowNanos) {
+    if (unansweredPing != null && !isBlocked()) {
+      write(Frames.frame(Frames.PONG, unansweredPing), nowNanos);
+      unansweredPing = null;
+    }
+  }
+
+  /** Says why, if there is room to, and closes without waiting for the other end. */
+  void close(WebSocketCloseStatus status) {
+    if (!isBlocked()) {
+      byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
+      channel.writeAndFlush(Frames.frame(Frames.CLOSE, code));
+    }
+    channel.close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (frame instanceof PingWebSocketFrame) {
+      unansweredPing = ByteBufUtil.getBytes(frame.content());
+    } else if (frame instanceof CloseWebSocketFrame) {
+      close(WebSocketCloseStatus.NORMAL_CLOSURE);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof CorruptedWebSocketFrameException violation) {
+      close(violation.closeStatus());
+    } else {
+      channel.close();
+    }
+  }
+}

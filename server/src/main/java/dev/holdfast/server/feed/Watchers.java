@@ -1,0 +1,84 @@
+package dev.holdfast.server.feed;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.feed.Joiner;
+import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.loop.Loop;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** All who watch feeds through this node. Any thread may use it. */
+public final class Watchers implements AutoCloseable {
+  /**
+   * What has happened since the node started.
+   *
+   * @param skips times that a watcher was passed over, since it had not read its last message
+   * @param evictions watchers that were disconnected for not reading
+   */
+  public record Counters(
+      LongAdder messages,
+      LongAdder bytes,
+      LongAdder wholeViews,
+      LongAdder skips,
+      LongAdder evictions) {
+    Counters() {
+      this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+    }
+  }
+
+  private final Counters counters = new Counters();
+  private final AtomicInteger connected = new AtomicInteger();
+  private final AtomicInteger dealt = new AtomicInteger();
+  private final FeedLimits limits;
+  private final BiConsumer<Routed.ToFeed, Joiner> relay;
+  private final List<Pusher> pushers;
+
+  /** {@code relay} takes a joiner from any thread. */
+  public Watchers(FeedLimits limits, BiConsumer<Routed.ToFeed, Joiner> relay) {
+    this.limits = limits;
+    this.relay = relay;
+    pushers =
+        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters))
+            .limit(limits.threads())
+            .toList();
+  }
+
+  /** Answers a request to watch a feed. Call it on the exchange's thread. */
+  public void accept(Exchange exchange, Routed.ToFeed feed) {
+    Handshake.of(exchange.head())
+        .ifPresentOrElse(
+            handshake -> exchange.upgrade(channel -> take(channel, handshake, feed)),
+            () -> exchange.respond(Handshake.REQUIRED));
+  }
+
+  public int connected() {
+    return connected.get();
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  @Override
+  public void close() {
+    pushers.forEach(Pusher::close);
+  }
+
+  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed) {
+    if (connected.incrementAndGet() > limits.watchersMax()) {
+      connected.decrementAndGet();
+      Handshake.refuse(channel, Problems.OVERLOADED);
+      return;
+    }
+    channel.closeFuture().addListener(_ -> connected.decrementAndGet());
+    Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));
+    channel
+        .deregister()
+        .addListener(_ -> pusher.adopt(channel, handshake, joiner -> relay.accept(feed, joiner)));
+  }
+}

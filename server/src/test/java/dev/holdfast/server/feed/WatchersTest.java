@@ -1,0 +1,274 @@
+package dev.holdfast.server.feed;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Feed;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.feed.Feeds;
+import dev.holdfast.runtime.feed.ObjectFeed;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.Output;
+import dev.holdfast.server.http.HttpLimits;
+import dev.holdfast.server.http.HttpServer;
+import dev.holdfast.server.loop.Loop;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real sockets, in front of a node that owns the one object and saves each write at once. */
+@Timeout(120)
+class WatchersTest {
+  /** A sign, which shows whatever was last written on it. */
+  private static final Feed<String, String> SIGN =
+      Feed.json("sign", String.class, String.class, (_, text) -> text);
+
+  private static final ObjectAddress OBJECT = new ObjectAddress("sign", "s");
+  private static final Duration LONG = Duration.ofMinutes(5);
+  private static final String UPGRADE =
+      "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\n"
+          + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n";
+
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Loop loop = new Loop("node");
+  private ObjectFeed<String, String> sign;
+  private String shown = "";
+  private Watchers watchers;
+  private HttpServer server;
+
+  @AfterEach
+  void closeAll() throws Exception {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+    loop.close();
+  }
+
+  @Test
+  void theHandshakeMatchesTheExampleInTheStandard() throws Exception {
+    start();
+    assertThat(new Client(UPGRADE).head).contains(" 101 ", "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200, 70_000})
+  void everyWatcherGetsTheViewAndThenEachChange(int length) throws Exception {
+    start();
+    var clients = new ArrayList<Client>();
+    for (int i = 0; i < 30; i++) {
+      clients.add(watching());
+    }
+
+    write("a".repeat(length));
+
+    for (Client client : clients) {
+      assertThat(client.read(Frames.TEXT))
+          .isEqualTo("{\"from\":0,\"version\":1,\"changes\":[\"" + "a".repeat(length) + "\"]}");
+    }
+  }
+
+  @Test
+  void aReaderThatStopsDelaysNoOneAndSkipsWhatItMissed() throws Exception {
+    start();
+    Client stopped = watching();
+    Client reading = watching();
+    for (int version = 1; version <= 40; version++) {
+      write("a".repeat(200_000));
+      assertThat(reading.read(Frames.TEXT)).contains("\"version\":" + version + ",");
+    }
+
+    var received = new ArrayList<String>();
+    do {
+      received.add(stopped.read(Frames.TEXT).substring(0, 30));
+    } while (!received.getLast().contains("\"version\":40,"));
+
+    assertThat(received).hasSizeLessThan(10).last().asString().contains("\"view\"");
+  }
+
+  @Test
+  void aReaderThatPinsTooMuchMemoryIsDisconnected() throws Exception {
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 100_000, LONG, Duration.ZERO, LONG));
+    watching();
+
+    write("a".repeat(900_000));
+
+    await().until(() -> watchers.connected() == 0);
+    assertThat(watchers.counters().evictions().sum()).isEqualTo(1);
+  }
+
+  @Test
+  void watchersBeyondTheLimitAreRefusedUntilOneLeaves() throws Exception {
+    start(new FeedLimits(1, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    Client first = watching();
+    assertThat(new Client(UPGRADE).head).contains(" 429 ", "retry-after");
+
+    first.socket.close();
+
+    await().until(() -> watchers.connected() == 0);
+    watching();
+  }
+
+  @Test
+  void aQuietConnectionIsPinged() throws Exception {
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, Duration.ofMillis(1)));
+    assertThat(watching().read(Frames.PING)).isEmpty();
+  }
+
+  @Test
+  void aPingIsAnsweredAndSoIsAClose() throws Exception {
+    start();
+    Client client = watching();
+
+    client.send(0x80 | Frames.PING, 0x82, 0, 0, 0, 0, 'h', 'i');
+    assertThat(client.read(Frames.PONG)).isEqualTo("hi");
+
+    client.send(0x80 | Frames.CLOSE, 0x80, 0, 0, 0, 0);
+    client.read(Frames.CLOSE);
+    assertThat(client.in.read()).isEqualTo(-1);
+  }
+
+  @Test
+  void aClientThatAnnouncesAHugeFrameIsDisconnected() throws Exception {
+    start();
+    Client client = watching();
+
+    client.send(0x80 | Frames.BINARY, 0xFE, 0xFF, 0xFF, 0, 0, 0, 0);
+
+    client.read(Frames.CLOSE);
+    await().until(() -> watchers.connected() == 0);
+  }
+
+  @Test
+  void nothingToWatchIsA404AndAPlainGetIsA400() throws Exception {
+    shown = null;
+    start();
+
+    assertThat(new Client(UPGRADE).head).contains(" 404 ", "application/problem+json");
+    assertThat(new Client("").head).contains(" 400 ");
+  }
+
+  private void start() throws IOException {
+    start(new FeedLimits(100, 2, Duration.ofMillis(150), 32 << 20, LONG, LONG, LONG));
+  }
+
+  private void start(FeedLimits limits) throws IOException {
+    var feeds =
+        new Feeds(
+            new NodeId("only"),
+            new ShardMap(1),
+            null, // A node's pushes to itself need no network.
+            new RealClock(),
+            (probe, reply) -> reply.accept(sign.answer(probe)));
+    sign =
+        new ObjectFeed<>(
+            OBJECT,
+            SIGN,
+            () -> Optional.ofNullable(shown),
+            new Tally(),
+            Output::release,
+            feeds.subscribers());
+    loop.every(Settings.TICK_NANOS, feeds::tick);
+    watchers =
+        new Watchers(
+            limits, (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
+    opened.push(watchers);
+    server =
+        new HttpServer(
+            "test",
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            1,
+            HttpLimits.forClients(),
+            _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
+    opened.push(server);
+  }
+
+  private void write(String text) {
+    loop.ask(() -> sign.publish(shown = text)).join();
+  }
+
+  private Client watching() throws IOException {
+    var client = new Client(UPGRADE);
+    assertThat(client.read(Frames.TEXT)).isEqualTo("{\"version\":0,\"view\":\"\"}");
+    return client;
+  }
+
+  private record RealClock() implements Clock {
+    @Override
+    public long nanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+      return System.currentTimeMillis();
+    }
+  }
+
+  private static final class Tally implements Counter {
+    private long count;
+
+    @Override
+    public long get() {
+      return count;
+    }
+
+    @Override
+    public long add(long amount) {
+      return count += amount;
+    }
+  }
+
+  private final class Client {
+    final Socket socket = new Socket();
+    final DataInputStream in;
+    String head = "";
+
+    Client(String headers) throws IOException {
+      opened.push(socket);
+      socket.setReceiveBufferSize(64 << 10);
+      socket.setSoTimeout(60_000);
+      socket.connect(server.address());
+      String request = "GET /sign HTTP/1.1\r\nHost: test\r\n" + headers + "\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      in = new DataInputStream(socket.getInputStream());
+      while (!head.endsWith("\r\n\r\n")) {
+        head += (char) in.readUnsignedByte();
+      }
+    }
+
+    String read(int opcode) throws IOException {
+      assertThat(in.readUnsignedByte()).isEqualTo(0x80 | opcode);
+      int length = in.readUnsignedByte();
+      length =
+          length == 126 ? in.readUnsignedShort() : length == 127 ? (int) in.readLong() : length;
+      return new String(in.readNBytes(length), UTF_8);
+    }
+
+    void send(int... bytes) throws IOException {
+      var frame = new byte[bytes.length];
+      for (int i = 0; i < bytes.length; i++) {
+        frame[i] = (byte) bytes[i];
+      }
+      socket.getOutputStream().write(frame);
+    }
+  }
+}
