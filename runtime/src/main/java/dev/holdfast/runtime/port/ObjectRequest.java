@@ -25,6 +25,11 @@ public record ObjectRequest(
     return method.equals("GET") || method.equals(PROBE);
   }
 
+  /** Returns this request under a key, as a first attempt or a repeat. */
+  public ObjectRequest withKey(String key, boolean repeat) {
+    return new ObjectRequest(object, method, target, body, key, repeat);
+  }
+
   /** Returns roughly how much memory the request takes while it waits. */
   public int weightBytes() {
     return 256 + target.length() + body.length;

@@ -45,7 +45,8 @@ class LoopTest {
   void anUnexpectedExceptionHaltsTheProcessAndSaysWhy() throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Process process =
-        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Doomed.class.getName())
+        new ProcessBuilder(
+                java, "-cp", System.getProperty("java.class.path"), Doomed.class.getName())
             .redirectErrorStream(true)
             .start();
 
@@ -58,10 +59,9 @@ class LoopTest {
   static final class Doomed {
     static void main() {
       var loop = new Loop("doomed");
-      loop.execute(
-          () -> {
-            throw new IllegalStateException("as planned");
-          });
+      loop.execute(() -> {
+        throw new IllegalStateException("as planned");
+      });
       System.out.println(loop.ask(() -> "carried on").join());
     }
   }

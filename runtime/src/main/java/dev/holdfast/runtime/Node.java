@@ -1,0 +1,135 @@
+package dev.holdfast.runtime;
+
+import dev.holdfast.replication.Replicator;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.port.Ports;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.shard.Shards;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A whole node but for its I/O: replication, and the runtime on top of it. The server and the
+ * simulator drive the same class through different ports.
+ *
+ * <p>Call every method on the loop, where every callback runs too. If one throws, other than as
+ * {@link #onFrame} says, the node must stop.
+ */
+public final class Node {
+  private final Replicator replicator;
+  private final Shards shards;
+  private final FrontDesk desk;
+
+  /** Makes a node from what the coordinator told it and what it found on its disk. */
+  public Node(
+      Registration registration,
+      FoundDisk disk,
+      Ports ports,
+      Settings settings,
+      Blueprint application,
+      RuntimePorts runtimePorts,
+      Limits limits) {
+    replicator =
+        new Replicator(
+            registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
+    shards =
+        new Shards(
+            replicator.self(),
+            replicator.map(),
+            ports.network(),
+            ports.store(),
+            application,
+            runtimePorts,
+            limits);
+    desk = new FrontDesk(shards.forwarder(), runtimePorts);
+  }
+
+  /** Starts the node, and runs {@code ready} once it answers its peers. */
+  public void start(Runnable ready) {
+    replicator.start(ready);
+  }
+
+  /** Answers a client's request exactly once, perhaps inline, wherever its object is. */
+  public void submit(ObjectRequest request, Consumer<Response> done) {
+    desk.submit(request, done);
+  }
+
+  /**
+   * Takes a frame from a peer.
+   *
+   * @throws MalformedException if it makes no sense. Close the link; the node is unharmed.
+   */
+  public void onFrame(Peer from, byte[] frame) {
+    switch (new Decoder(frame).tag()) {
+      case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
+      case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
+      default -> throw new MalformedException("unknown protocol");
+    }
+  }
+
+  /** The live link to a node has closed, or could not be opened. */
+  public void onLinkClosed(NodeId node) {
+    replicator.onLinkClosed(node);
+    shards.forwarder().onLoss(node);
+  }
+
+  /** Call this every {@link Settings#TICK_NANOS}. */
+  public void tick() {
+    replicator.tick();
+    shards.tick();
+  }
+
+  /** Call this after each burst of events, ticks and posted tasks. */
+  public void flush() {
+    // Each feeds the other: the runtime appends, and replication's flush can open gates.
+    shards.flush();
+    replicator.flush();
+    shards.flush();
+  }
+
+  /** Returns the protocol, for its map, its status and its operator's commands. */
+  public Replicator replicator() {
+    return replicator;
+  }
+
+  /** Returns how much the runtime holds now. */
+  public RuntimeStats stats() {
+    return shards.stats();
+  }
+
+  /** Lists the messages that are parked in the shards that this node serves. */
+  public void parked(Consumer<List<ParkedMessage>> done) {
+    shards.parked(done);
+  }
+
+  /**
+   * Has a pair's parked messages tried again, in order, until one throws.
+   *
+   * @param accepted is told whether this node owns the receiver; if not, nothing is done
+   */
+  public void retryParked(
+      ObjectAddress receiver, ObjectAddress sender, Consumer<Boolean> accepted) {
+    accepted.accept(shards.retryParked(receiver, sender));
+  }
+
+  private Tenant open(Tenure tenure) {
+    return shards.open(tenure);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's unanswered calls to one destination, oldest first. A call enters with the turn that
+ * makes it, and leaves with the turn that handles its answer, so whoever owns the shard in between
+ * sends it.
+ */
+public final class CallOutbox {
+  private final ObjectHost host;
+  private final Dispatcher dispatcher;
+  private final PagedIndex<PendingCall> index;
+  private final Key tenurePrefix;
+  private final long series;
+  private final AtomicLong made = new AtomicLong();
+
+  /** Is given the JSON of a call and of its answer. */
+  private record Handler(BiConsumer<byte[], byte[]> body) {}
+
+  /** Opens the calls that the shard's earlier owners left. */
+  public CallOutbox(ObjectHost host, Head head, Dispatcher dispatcher) {
+    this.host = host;
+    this.dispatcher = dispatcher;
+    Key prefix = Layout.CALLS.name(dispatcher.destination().name());
+    index =
+        new PagedIndex<>(
+            host,
+            head,
+            prefix,
+            host.limits().windowBytes(),
+            (key, value) -> new PendingCall(this, key, value));
+    tenurePrefix = prefix.number(host.tenure().epoch());
+    series = host.ports().random().nextLong();
+  }
+
+  /** For a constructor, on its worker: declares a kind of call. */
+  public <Q, A> Calls<Q> declare(
+      Turn turn,
+      Instance instance,
+      String name,
+      Class<Q> requestType,
+      Class<A> answerType,
+      BiConsumer<Q, A> handler) {
+    instance.register(
+        Handler.class,
+        name,
+        new Handler((q, a) -> handler.accept(Json.read(q, requestType), Json.read(a, answerType))));
+    instance.sendsTo(() -> index.size() >= dispatcher.destination().backlog());
+    return (path, request) -> post(turn, name, path, Json.write(request));
+  }
+
+  /** Loads more calls, if there is room. */
+  public void tick(long nowNanos) {
+    index.tick(nowNanos);
+  }
+
+  /** Returns the number of calls, in memory or not. */
+  public long size() {
+    return index.size();
+  }
+
+  /** Within a turn of the caller: handles an answer, unless an earlier one has been. */
+  void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
+    if (turn.state().get(key) != null) {
+      writeRow(turn, key, null);
+      turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
+    }
+  }
+
+  ObjectHost host() {
+    return host;
+  }
+
+  Dispatcher dispatcher() {
+    return dispatcher;
+  }
+
+  private void post(Turn turn, String handler, String path, byte[] body) {
+    if (!path.startsWith("/") || !path.chars().allMatch(c -> c > ' ' && c <= '~')) {
+      throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
+    }
+    long number = made.incrementAndGet();
+    var call = new StoredCall(turn.address(), handler, series, number, path, body);
+    writeRow(turn, tenurePrefix.number(number), call.encode());
+  }
+
+  private void writeRow(Turn turn, Key key, byte @Nullable [] value) {
+    turn.state().write(key, value);
+    turn.emit(index.changed(key, value));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.index.Backoff;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends all of a node's calls to one destination, within its limits. Its queues hold only what the
+ * shards' outboxes have in memory. For the loop only.
+ */
+public final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** After this many failures with no answer between, the service is taken to be down. */
+  private static final int FAILURES_UNTIL_DOWN = 64;
+
+  /** Each call backs off, but a backlog of them would still be a flood. */
+  private static final int RATE_WHILE_DOWN = 50;
+
+  /** How much unused rate may be saved up: a few ticks' worth. */
+  private static final double BURST_SECONDS = 0.03;
+
+  private final Destination destination;
+  private final RuntimePorts ports;
+  private final ArrayDeque<PendingCall> ready = new ArrayDeque<>();
+  private final PriorityQueue<Retry> retries =
+      new PriorityQueue<>((a, b) -> Long.signum(a.atNanos - b.atNanos));
+  private int inFlight;
+  private long failuresInARow;
+  private double permits = 1;
+  private long refilledAtNanos;
+
+  private record Retry(long atNanos, PendingCall call) {}
+
+  /** Makes a dispatcher with nothing to send. */
+  public Dispatcher(Destination destination, RuntimePorts ports) {
+    this.destination = destination;
+    this.ports = ports;
+    refilledAtNanos = ports.clock().nanos();
+  }
+
+  /** Starts as many attempts as the limits allow. */
+  public void flush() {
+    if (ready.isEmpty() && retries.isEmpty()) {
+      return;
+    }
+    long now = ports.clock().nanos();
+    while (!retries.isEmpty() && now - retries.peek().atNanos >= 0) {
+      ready.add(retries.remove().call);
+    }
+    refill(now);
+    while (!ready.isEmpty()) {
+      if (!ready.peek().isWanted()) {
+        ready.remove();
+      } else if (inFlight < destination.concurrency() && permits >= 1) {
+        start(ready.remove());
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Returns the number of attempts under way. */
+  public int inFlight() {
+    return inFlight;
+  }
+
+  /** Returns where the calls go. */
+  public Destination destination() {
+    return destination;
+  }
+
+  void add(PendingCall call) {
+    ready.add(call);
+  }
+
+  void addAfterBackoff(PendingCall call, int failures) {
+    retries.add(new Retry(ports.clock().nanos() + Backoff.nanos(failures, ports.random()), call));
+  }
+
+  private void refill(long nowNanos) {
+    double rate = destination.ratePerSecond();
+    if (isDown()) {
+      rate = Math.min(rate, RATE_WHILE_DOWN);
+    }
+    permits += rate * (nowNanos - refilledAtNanos) / 1e9;
+    permits = Math.min(permits, 1 + rate * BURST_SECONDS);
+    refilledAtNanos = nowNanos;
+  }
+
+  private void start(PendingCall call) {
+    if (!call.canBeAnswered()) {
+      call.retry();
+      return;
+    }
+    inFlight++;
+    permits--;
+    ports.metrics().count(Count.CALL_ATTEMPTS);
+    ports
+        .calls()
+        .send(call.attempt(destination), end -> ports.loop().execute(() -> finish(call, end)));
+  }
+
+  private void finish(PendingCall call, CallTransport.Outcome outcome) {
+    inFlight--;
+    switch (outcome) {
+      case CallTransport.Answered(int status, byte[] body)
+          when destination.answers().test(status) -> {
+        if (isDown()) {
+          LOG.info("The destination {} answers again", destination.name());
+        }
+        failuresInARow = 0;
+        call.answered(body);
+      }
+      case CallTransport.Answered refusal -> fail(call, "status " + refusal.status());
+      case CallTransport.Failed failed -> fail(call, failed.reason());
+    }
+  }
+
+  private void fail(PendingCall call, String reason) {
+    ports.metrics().count(Count.FAILED_CALL_ATTEMPTS);
+    if (++failuresInARow == FAILURES_UNTIL_DOWN) {
+      LOG.warn("The destination {} is not answering ({}); calls wait", destination.name(), reason);
+    }
+    call.retry();
+  }
+
+  private boolean isDown() {
+    return failuresInARow >= FAILURES_UNTIL_DOWN;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.index.Row;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+
+/** A call in memory: waiting for an attempt, under way, or waiting for its caller's turn. */
+final class PendingCall extends Row {
+  private static final int FAILURES_UNTIL_STUCK = 4;
+
+  private final CallOutbox outbox;
+  private final ObjectHost host;
+  private final StoredCall call;
+  private int failures;
+
+  PendingCall(CallOutbox outbox, Key key, byte[] value) {
+    super(key, value);
+    this.outbox = outbox;
+    host = outbox.host();
+    call = StoredCall.decode(value);
+  }
+
+  @Override
+  protected void loaded() {
+    outbox.dispatcher().add(this);
+  }
+
+  @Override
+  protected boolean isStuck() {
+    return failures >= FAILURES_UNTIL_STUCK || host.isStuck(call.caller());
+  }
+
+  /** Returns whether this node still has a reason to send the call. */
+  boolean isWanted() {
+    return !isGone() && !host.isFenced();
+  }
+
+  /** An answer that could not be handled would only pile up in the mailbox or in the log. */
+  boolean canBeAnswered() {
+    return host.tenure().hasRoom() && !host.isStuck(call.caller());
+  }
+
+  Attempt attempt(Destination destination) {
+    return new Attempt(destination, call.path(), call.idempotencyKey(), call.body());
+  }
+
+  void retry() {
+    outbox.dispatcher().addAfterBackoff(this, ++failures);
+  }
+
+  void answered(byte[] answer) {
+    if (!host.isFenced()) {
+      host.deliver(call.caller(), new Answer(answer));
+    }
+  }
+
+  private final class Answer implements Event {
+    private final byte[] body;
+
+    Answer(byte[] body) {
+      this.body = body;
+    }
+
+    @Override
+    public void run(Turn turn) {
+      outbox.answer(turn, key(), call, body);
+    }
+
+    @Override
+    public void failed(Turn turn, Throwable failure) {
+      turn.emit(PendingCall.this::retry);
+    }
+  }
+}

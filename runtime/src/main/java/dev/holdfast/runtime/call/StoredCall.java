@@ -1,0 +1,33 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+
+/**
+ * A call as its outbox stores it.
+ *
+ * @param handler the name under which the caller declared it
+ * @param series drawn at random for each tenure. Unlike a shard and an epoch, it also differs
+ *     between clusters that share a provider.
+ * @param number counts the calls of that series
+ */
+record StoredCall(
+    ObjectAddress caller, String handler, long series, long number, String path, byte[] body) {
+
+  static StoredCall decode(byte[] stored) {
+    var in = new Decoder(stored);
+    return new StoredCall(
+        ObjectAddress.read(in), in.text(), in.number(), in.number(), in.text(), in.bytes());
+  }
+
+  byte[] encode() {
+    var out = new Encoder(128 + body.length);
+    caller.write(out);
+    return out.text(handler).number(series).number(number).text(path).bytes(body).toBytes();
+  }
+
+  String idempotencyKey() {
+    return Long.toUnsignedString(series, Character.MAX_RADIX) + "-" + number;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+
+/**
+ * A message from one object to another, as it is stored and sent.
+ *
+ * @param sequence how many messages this sender has sent to this receiver before
+ * @param handler the name under which the receiver declares it
+ */
+public record Envelope(
+    ObjectAddress sender,
+    ObjectAddress receiver,
+    long sequence,
+    Kind kind,
+    String handler,
+    byte[] payload) {
+
+  /** What the receiver does with the payload. Stored by position. */
+  public enum Kind {
+    MESSAGE,
+    QUESTION,
+    ANSWER
+  }
+
+  /** Reads what {@link #encode} wrote. */
+  public static Envelope decode(byte[] bytes) {
+    var in = new Decoder(bytes);
+    return new Envelope(
+        ObjectAddress.read(in),
+        ObjectAddress.read(in),
+        in.number(),
+        in.choice(Kind.values()),
+        in.text(),
+        in.bytes());
+  }
+
+  /** Returns the envelope's binary form. */
+  public byte[] encode() {
+    var out = new Encoder(128 + payload.length);
+    sender.write(out);
+    receiver.write(out);
+    return out.number(sequence).tag(kind.ordinal()).text(handler).bytes(payload).toBytes();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+
+/** Something to take to an object's owner. It has its effect once, however often it is taken. */
+public sealed interface Errand {
+  /** Returns whom it is for. */
+  ObjectAddress object();
+
+  /** Returns roughly how much memory it takes while it waits. */
+  int weightBytes();
+
+  /** Returns what to send when an earlier attempt may have run, or may yet. */
+  Errand repeated();
+
+  /** Writes what {@link #read} reads. */
+  void write(Encoder out);
+
+  /** Reads an errand from a peer. */
+  static Errand read(Decoder in) {
+    return in.flag() ? Request.read(in) : new Delivery(Envelope.decode(in.bytes()), in.flag());
+  }
+
+  /** A client's request. If it may write, it has a key. */
+  record Request(ObjectRequest request) implements Errand {
+    private static Request read(Decoder in) {
+      var request =
+          new ObjectRequest(
+              ObjectAddress.read(in),
+              in.text(),
+              in.text(),
+              in.bytes(),
+              in.flag() ? in.text() : null,
+              in.flag());
+      if (!request.readOnly() && request.idempotencyKey() == null) {
+        throw new MalformedException("a forwarded write has no key");
+      }
+      return new Request(request);
+    }
+
+    @Override
+    public ObjectAddress object() {
+      return request.object();
+    }
+
+    @Override
+    public int weightBytes() {
+      return request.weightBytes();
+    }
+
+    @Override
+    public Errand repeated() {
+      String key = request.idempotencyKey();
+      return key == null ? this : new Request(request.withKey(key, true));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      request.object().write(out.flag(true));
+      out.text(request.method()).text(request.target()).bytes(request.body());
+      String key = request.idempotencyKey();
+      out.flag(key != null);
+      if (key != null) {
+        out.text(key);
+      }
+      out.flag(request.repeat());
+    }
+  }
+
+  /**
+   * A message.
+   *
+   * @param lastChance whether the receiver should park it if its handler throws again
+   */
+  record Delivery(Envelope envelope, boolean lastChance) implements Errand {
+    @Override
+    public ObjectAddress object() {
+      return envelope.receiver();
+    }
+
+    @Override
+    public int weightBytes() {
+      return 256 + envelope.payload().length;
+    }
+
+    @Override
+    public Errand repeated() {
+      return this;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.flag(false).bytes(envelope.encode()).flag(lastChance);
+    }
+  }
+}

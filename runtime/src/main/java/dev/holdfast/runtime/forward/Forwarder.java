@@ -1,0 +1,229 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.forward.Channel.Reading;
+import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Takes errands to their objects' owners and brings back the outcomes, through lost frames and
+ * changes of owner. This node is an owner like any other, only without the frames. For the loop
+ * only.
+ */
+public final class Forwarder {
+  /** The first byte of its frames. */
+  public static final int PROTOCOL = 1;
+
+  private final Peer self;
+  private final ShardMap map;
+  private final Network network;
+  private final Reception reception;
+  private final RuntimePorts ports;
+  private final Limits limits;
+
+  private final Map<Integer, Route> routes = new LinkedHashMap<>();
+  private final Map<NodeId, Channel> channels = new HashMap<>();
+  private final List<Channel> unflushed = new ArrayList<>();
+  private long attempts;
+  private long pendingBytes;
+  private int pendingCount;
+
+  /** Makes the forwarder of the node {@code self}. */
+  public Forwarder(
+      Peer self,
+      ShardMap map,
+      Network network,
+      Reception reception,
+      RuntimePorts ports,
+      Limits limits) {
+    this.self = self;
+    this.map = map;
+    this.network = network;
+    this.reception = reception;
+    this.ports = ports;
+    this.limits = limits;
+    map.onChange(record -> withRoute(record.shard(), route -> route.onClaim(record.epoch())));
+  }
+
+  /**
+   * Carries an errand, and reports its outcome exactly once, perhaps inline. That is {@code
+   * REFUSED} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
+   * NOT_OWNER}.
+   */
+  public void carry(Errand errand, Consumer<Outcome> done) {
+    int shard = errand.object().shard(map);
+    long now = ports.clock().nanos();
+    Route route = routes.get(shard);
+    if (route == null) {
+      route = new Route(shard, this, map.record(shard), now);
+      routes.put(shard, route);
+    }
+    // A shard with no owner fills its part of the bound, and leaves the rest to the others.
+    if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes) {
+      done.accept(Miss.REFUSED);
+    } else {
+      route.add(errand, done, now);
+    }
+  }
+
+  /** Takes a frame whose first byte is {@link #PROTOCOL}. A malformed one has no effect. */
+  public void onFrame(Peer from, byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    var header = Channel.Header.read(in);
+    var notes = new ArrayList<Note>();
+    while (in.hasMore()) {
+      notes.add(checked(Note.read(in)));
+    }
+    Reading reading = channel(from.node()).receive(from.run(), header);
+    if (reading == Reading.STALE) {
+      return;
+    }
+    if (reading != Reading.IN_ORDER) {
+      onLoss(from.node());
+    }
+    for (Note note : notes) {
+      if (reading != Reading.FOR_EARLIER_RUN || !(note instanceof Note.Done)) {
+        handle(from, note);
+      }
+    }
+  }
+
+  /** Frames to or from a node may have been lost. */
+  public void onLoss(NodeId node) {
+    routes.values().forEach(route -> route.onLoss(node));
+  }
+
+  /** This node has begun to serve a shard. */
+  public void onServing(int shard) {
+    handle(self, status(shard));
+  }
+
+  /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
+  public void tick(long nowNanos) {
+    for (Route route : List.copyOf(routes.values())) {
+      route.tick(nowNanos, limits.deadlineNanos());
+    }
+    routes.values().removeIf(Route::isEmpty);
+  }
+
+  /** Sends one frame to each node for which there is news. */
+  public void flush() {
+    while (!unflushed.isEmpty()) {
+      unflushed.removeLast().flush();
+    }
+  }
+
+  /** Returns the number of errands that have no outcome yet. */
+  public int pendingCount() {
+    return pendingCount;
+  }
+
+  void probe(int shard) {
+    ShardRecord record = map.record(shard);
+    if (record != null) {
+      record.members().forEach(member -> send(member, new Note.Probe(shard)));
+    }
+  }
+
+  void send(NodeId to, Note note) {
+    if (to.equals(self.node())) {
+      handle(self, note);
+      return;
+    }
+    if (note instanceof Note.Run) {
+      count(Count.FORWARDED_REQUESTS);
+    }
+    Channel channel = channel(to);
+    if (!channel.hasUnsent()) {
+      unflushed.add(channel);
+    }
+    channel.add(note);
+  }
+
+  boolean hasRoom(NodeId node) {
+    return node.equals(self.node()) || network.hasRoom(node);
+  }
+
+  long nextAttempt() {
+    return ++attempts;
+  }
+
+  void account(long byteChange, int countChange) {
+    pendingBytes += byteChange;
+    pendingCount += countChange;
+  }
+
+  void count(Count what) {
+    ports.metrics().count(what);
+  }
+
+  private void handle(Peer from, Note note) {
+    switch (note) {
+      case Note.Run run -> run(from, run);
+      case Note.Done done ->
+          withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
+      case Note.Probe probe -> send(from.node(), status(probe.shard()));
+      case Note.Status status -> {
+        if (status.record() != null) {
+          map.learn(status.record());
+        }
+        withRoute(status.shard(), route -> route.onStatus(from.node(), status.servedEpoch()));
+      }
+    }
+  }
+
+  private void run(Peer from, Note.Run run) {
+    Consumer<Outcome> answer =
+        outcome -> {
+          if (from.equals(self) || channel(from.node()).peerRun() == from.run()) {
+            send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
+          }
+        };
+    // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
+    if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
+      answer.accept(Miss.NOT_OWNER);
+    } else if (!hasRoom(from.node())) {
+      answer.accept(Miss.REFUSED);
+    } else {
+      reception.receive(run.shard(), run.errand(), answer);
+    }
+  }
+
+  private Note checked(Note note) {
+    if (note.shard() >= map.shardCount()
+        || (note instanceof Note.Run run && run.errand().object().shard(map) != run.shard())) {
+      throw new MalformedException("a note names the wrong shard");
+    }
+    return note;
+  }
+
+  private Note.Status status(int shard) {
+    return new Note.Status(shard, reception.servedEpoch(shard), map.record(shard));
+  }
+
+  private Channel channel(NodeId node) {
+    return channels.computeIfAbsent(node, peer -> new Channel(peer, self.run(), network));
+  }
+
+  private void withRoute(int shard, Consumer<Route> action) {
+    Route route = routes.get(shard);
+    if (route != null) {
+      action.accept(route);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** One of the things that forwarders say to each other. A frame holds many. */
+sealed interface Note {
+  int shard();
+
+  /** Run this, but only in this epoch. */
+  record Run(int shard, long epoch, long attempt, Errand errand) implements Note {}
+
+  /** The answer to {@link Run}. */
+  record Done(int shard, long attempt, Outcome outcome) implements Note {}
+
+  /** Who serves this shard? */
+  record Probe(int shard) implements Note {}
+
+  /** The answer to {@link Probe}: the epoch that the sender serves, or 0, and what it has heard. */
+  record Status(int shard, long servedEpoch, @Nullable ShardRecord record) implements Note {}
+
+  static Note read(Decoder in) {
+    int shard = in.count();
+    return switch (in.tag()) {
+      case 0 -> new Run(shard, in.number(), in.number(), Errand.read(in));
+      case 1 -> new Done(shard, in.number(), Outcome.read(in));
+      case 2 -> new Probe(shard);
+      case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);
+      default -> throw new MalformedException("unknown kind of note");
+    };
+  }
+
+  default void write(Encoder out) {
+    out.number(shard());
+    switch (this) {
+      case Run run -> run.errand.write(out.tag(0).number(run.epoch).number(run.attempt));
+      case Done done -> done.outcome.write(out.tag(1).number(done.attempt));
+      case Probe _ -> out.tag(2);
+      case Status status -> {
+        out.tag(3).number(status.servedEpoch).flag(status.record != null);
+        if (status.record != null) {
+          status.record.write(out);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.port.Response;
+
+/** What became of an {@link Errand}. */
+public sealed interface Outcome {
+  /** The object's answer to a request. */
+  record Answered(Response response) implements Outcome {}
+
+  /** The object's answer to a message. Sent by position. */
+  enum Receipt implements Outcome {
+    /** Handled or parked, now or before, and saved. */
+    ACCEPTED,
+    /** A message before it has not been accepted. */
+    OUT_OF_ORDER,
+    /** Its handler threw. */
+    FAILED
+  }
+
+  /** The object gave no answer. Sent by position. */
+  enum Miss implements Outcome {
+    /** It was not run, for want of room. */
+    REFUSED,
+    /** It was not run, as the node does not serve that shard in that epoch. */
+    NOT_OWNER,
+    /** It may or may not take effect. */
+    UNKNOWN
+  }
+
+  /** Reads an outcome from a peer. */
+  static Outcome read(Decoder in) {
+    return switch (in.tag()) {
+      case 0 -> {
+        int status = in.count();
+        if (status < 200 || status > 599) {
+          throw new MalformedException("not an HTTP status: " + status);
+        }
+        yield new Answered(new Response(status, in.bytes()));
+      }
+      case 1 -> in.choice(Receipt.values());
+      case 2 -> in.choice(Miss.values());
+      default -> throw new MalformedException("unknown kind of outcome");
+    };
+  }
+
+  /** Writes what {@link #read} reads. */
+  default void write(Encoder out) {
+    switch (this) {
+      case Answered(Response response) ->
+          out.tag(0).number(response.status()).bytes(response.body());
+      case Receipt receipt -> out.tag(1).tag(receipt.ordinal());
+      case Miss miss -> out.tag(2).tag(miss.ordinal());
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.holdfast.runtime.forward;
+
+import java.util.function.Consumer;
+
+/** This node's side of an errand, whichever node it comes from. */
+public interface Reception {
+  /** Returns the epoch in which this node is serving a shard, or 0 if it is not. */
+  long servedEpoch(int shard);
+
+  /** Runs an errand whose shard is being served, and reports its outcome once, perhaps inline. */
+  void receive(int shard, Errand errand, Consumer<Outcome> done);
+}

@@ -1,0 +1,24 @@
+package dev.holdfast.runtime.index;
+
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.ShardStore;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** All that the store held of an index from {@code from} up to but not {@code to}. */
+record Page(Key from, Key to, SortedMap<Key, byte[]> rows) {
+  /** Reads about {@code bytesMax} of rows, and at least one if there is any. On a worker. */
+  static Page read(ShardStore store, Key from, Key end, long bytesMax) {
+    var rows = new TreeMap<Key, byte[]>();
+    long[] bytes = {0};
+    store.scan(
+        from,
+        end,
+        (key, value) -> {
+          rows.put(key, value);
+          bytes[0] += Row.weigh(key, value);
+          return bytes[0] <= bytesMax;
+        });
+    return new Page(from, bytes[0] > bytesMax ? rows.lastKey().successor() : end, rows);
+  }
+}

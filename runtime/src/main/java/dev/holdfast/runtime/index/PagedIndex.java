@@ -1,0 +1,221 @@
+package dev.holdfast.runtime.index;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Output;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's timers, calls or messages: rows that turns add to the log, and that the loop works
+ * through in the order of their keys, however many there are.
+ *
+ * <p>Only a {@link Window} of the first rows is in memory. While they all fit, the store is never
+ * read. Past that, the window is refilled a {@link Page} at a time, and each page is corrected by
+ * the changes that the store may not have had yet.
+ *
+ * <p>Rows are deleted soon after they are made, and a scan from the start would wade through all of
+ * their tombstones. So the shard's head keeps a <em>floor</em>, below which there is no row.
+ */
+public final class PagedIndex<R extends Row> {
+  private static final int CHANGES_PER_SAVE = 4096;
+  private static final int REVIEWS_PER_BURST = 4;
+  private static final int BURSTS_ASIDE = 3;
+
+  private final ObjectHost host;
+  private final Key prefix;
+  private final BiFunction<Key, byte[], R> rowReader;
+  private final Window<R> window;
+
+  /** In log order: all changes that are behind a gate, or that a page might not include. */
+  private final ArrayDeque<Change> recent = new ArrayDeque<>();
+
+  private Key floor;
+  private int unsavedChanges;
+  private volatile long size;
+  private boolean paging;
+  private long reviewAtNanos;
+  private long rewindAtNanos;
+
+  /** Opens the index under {@code prefix}. Its rows start to load at the first {@link #tick}. */
+  public PagedIndex(
+      ObjectHost host, Head head, Key prefix, long windowBytes, BiFunction<Key, byte[], R> reader) {
+    this.host = host;
+    this.prefix = prefix;
+    rowReader = reader;
+    Optional<Decoder> saved = head.recordOf(prefix);
+    floor = saved.map(in -> new Key(in.bytes())).orElse(prefix);
+    size = saved.map(Decoder::number).orElse(0L);
+    window = new Window<>(floor, prefix.end(), windowBytes);
+    reviewAtNanos = host.ports().clock().nanos();
+  }
+
+  /**
+   * For workers: returns the output that a turn must emit when it writes a row, or deletes one, in
+   * which case {@code value} is null.
+   */
+  public Output changed(Key key, byte @Nullable [] value) {
+    return new Change(key, value);
+  }
+
+  /** Deletes rows that no turn reads, in an entry of their own. */
+  public void delete(List<Key> keys) {
+    var entry = new Changes();
+    var changes = keys.stream().map(key -> new Change(key, null)).toList();
+    for (Change change : changes) {
+      change.appending();
+      entry.delete(change.key.bytes());
+    }
+    long position = host.tenure().append(entry.toBytes());
+    changes.forEach(change -> change.apply(position));
+  }
+
+  /**
+   * For any thread: returns the number of rows. After a takeover it may be out by a few thousand,
+   * until they all fit in memory again.
+   */
+  public long size() {
+    return size;
+  }
+
+  /** Returns the rows in memory from {@code from} up to but not {@code to}. */
+  public Collection<R> between(Key from, Key to) {
+    return window.between(from, to);
+  }
+
+  /** Keeps the window filled with rows that can make progress. */
+  public void tick(long nowNanos) {
+    while (!paging && !recent.isEmpty() && recent.peek().isSettled()) {
+      recent.remove();
+    }
+    if (nowNanos - reviewAtNanos >= 0) {
+      review(nowNanos);
+    }
+    pageIfWanted();
+  }
+
+  /** One object's or one call's trouble must not stop the rows behind it from ever being loaded. */
+  private void review(long nowNanos) {
+    long burstNanos = host.limits().burstNanos();
+    reviewAtNanos = nowNanos + burstNanos / REVIEWS_PER_BURST;
+    if (!window.hasAside()) {
+      rewindAtNanos = nowNanos + burstNanos * BURSTS_ASIDE;
+    }
+    if (!window.setAsideStuck() && nowNanos - rewindAtNanos >= 0) {
+      window.rewind();
+    }
+  }
+
+  private void pageIfWanted() {
+    if (!paging && window.wantsPage()) {
+      paging = true;
+      Key from = window.horizon();
+      long bytes = window.pageBytes();
+      host.read(store -> Page.read(store, from, prefix.end(), bytes), this::merge);
+    }
+  }
+
+  private void merge(Page page) {
+    paging = false;
+    if (page.from().equals(window.horizon())) {
+      for (Change change : recent) {
+        change.correct(page);
+      }
+      window.extendTo(page.to());
+      page.rows().forEach(this::load);
+      count(0);
+    }
+    pageIfWanted();
+  }
+
+  private void load(Key key, byte[] value) {
+    if (window.lacks(key)) {
+      R row = rowReader.apply(key, value);
+      window.add(row);
+      if (!row.isGone()) {
+        row.loaded();
+      }
+    }
+  }
+
+  private void count(int change) {
+    size = window.holdsEverything() ? window.size() : Math.max(window.size(), size + change);
+  }
+
+  private void saveHead(Key newFloor) {
+    floor = newFloor;
+    unsavedChanges = 0;
+    byte[] record = new Encoder().bytes(floor.bytes()).number(size).toBytes();
+    host.tenure().append(new Changes().put(Layout.headOf(prefix).bytes(), record).toBytes());
+  }
+
+  private final class Change implements Output {
+    private static final long UNRELEASED = Long.MAX_VALUE;
+
+    private final Key key;
+    private final byte @Nullable [] value;
+
+    /** A position at or after this change's own. */
+    private long loggedBy = UNRELEASED;
+
+    Change(Key key, byte @Nullable [] value) {
+      this.key = key;
+      this.value = value;
+    }
+
+    /** The floor is saved first, so that no prefix of the log has a row below its floor. */
+    @Override
+    public void appending() {
+      recent.add(this);
+      if (++unsavedChanges >= CHANGES_PER_SAVE) {
+        saveHead(recent.stream().map(change -> change.key).reduce(window.lowerBound(), Key::min));
+      } else if (value != null && key.isBelow(floor)) {
+        saveHead(key);
+      }
+    }
+
+    @Override
+    public void release() {
+      apply(host.tenure().durable());
+    }
+
+    @Override
+    public int weightBytes() {
+      return 64 + key.length() + (value == null ? 0 : value.length);
+    }
+
+    void apply(long position) {
+      loggedBy = position;
+      if (value == null) {
+        window.remove(key);
+        count(-1);
+        pageIfWanted();
+      } else {
+        load(key, value);
+        count(1);
+      }
+    }
+
+    boolean isSettled() {
+      return loggedBy <= host.tenure().folded();
+    }
+
+    /** G1: a row that is still behind its gate stays out, even if the store has it already. */
+    void correct(Page page) {
+      if (value == null || loggedBy == UNRELEASED) {
+        page.rows().remove(key);
+      } else if (key.isIn(page.from(), page.to())) {
+        page.rows().put(key, value);
+      }
+    }
+  }
+}

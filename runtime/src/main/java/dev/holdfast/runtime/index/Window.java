@@ -1,0 +1,108 @@
+package dev.holdfast.runtime.index;
+
+import dev.holdfast.runtime.state.Key;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of an index that are in memory: all those below the <em>horizon</em>, but for any that
+ * have been set aside. When they outgrow their bound, the horizon comes down.
+ */
+final class Window<R extends Row> {
+  private final TreeMap<Key, R> rows = new TreeMap<>();
+  private final Key end;
+  private final long bytesMax;
+  private long bytes;
+  private Key horizon;
+  private @Nullable Key firstAside;
+
+  Window(Key horizon, Key end, long bytesMax) {
+    this.horizon = horizon;
+    this.end = end;
+    this.bytesMax = bytesMax;
+  }
+
+  Key horizon() {
+    return horizon;
+  }
+
+  void extendTo(Key higher) {
+    horizon = higher;
+  }
+
+  /** Returns whether a row with this key belongs in memory and is not there yet. */
+  boolean lacks(Key key) {
+    return key.isBelow(horizon) && !rows.containsKey(key);
+  }
+
+  void add(R row) {
+    rows.put(row.key(), row);
+    bytes += row.weightBytes();
+    while (bytes > bytesMax && rows.size() > 1) {
+      horizon = rows.lastKey();
+      remove(horizon);
+    }
+  }
+
+  void remove(Key key) {
+    R row = rows.remove(key);
+    if (row != null) {
+      bytes -= row.weightBytes();
+      row.leave();
+    }
+  }
+
+  boolean wantsPage() {
+    return horizon.isBelow(end) && bytes <= bytesMax / 2;
+  }
+
+  long pageBytes() {
+    return bytesMax / 4;
+  }
+
+  /** Drops the stuck rows if they keep others out of memory, and returns whether it dropped any. */
+  boolean setAsideStuck() {
+    if (!horizon.isBelow(end) || wantsPage()) {
+      return false;
+    }
+    List<Key> stuck = rows.values().stream().filter(Row::isStuck).map(Row::key).toList();
+    for (Key key : stuck) {
+      firstAside = firstAside == null ? key : key.min(firstAside);
+      remove(key);
+    }
+    return !stuck.isEmpty();
+  }
+
+  boolean hasAside() {
+    return firstAside != null;
+  }
+
+  /** Brings the horizon down to the first row set aside, so that paging finds them all again. */
+  void rewind() {
+    if (firstAside != null) {
+      horizon = horizon.min(firstAside);
+      firstAside = null;
+      List.copyOf(rows.tailMap(horizon).keySet()).forEach(this::remove);
+    }
+  }
+
+  /** Returns a key that no row is below, in memory or not. */
+  Key lowerBound() {
+    Key bound = rows.isEmpty() ? horizon : rows.firstKey();
+    return firstAside == null ? bound : bound.min(firstAside);
+  }
+
+  boolean holdsEverything() {
+    return horizon.equals(end) && firstAside == null;
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  Collection<R> between(Key from, Key to) {
+    return rows.subMap(from, to).values();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.api.Message;
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Sender;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.forward.Envelope.Kind;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The messages that one instance declares it sends and handles.
+ *
+ * <p>A question's payload is the name of the asker's handler, and then the question. Its answer is
+ * a message back to that handler, which holds the question again, and then the answer. So the asker
+ * stores nothing while it waits.
+ */
+public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox) {
+  private record Handler(Consumer<Envelope> body) {}
+
+  /** Declares the handler of a message. */
+  public <M> void on(Message<M> message, Consumer<M> handler) {
+    requireOwnType(message.receiverType(), message.name());
+    Codec<M> codec = Codec.of(message.type());
+    register(Kind.MESSAGE, message.name(), got -> handler.accept(codec.decode(got.payload())));
+  }
+
+  /** Declares the handler of a question. */
+  public <Q, A> void on(Question<Q, A> question, Function<Q, A> handler) {
+    requireOwnType(question.receiverType(), question.name());
+    Codec<Q> questions = Codec.of(question.type());
+    Codec<A> answers = Codec.of(question.answerType());
+    register(
+        Kind.QUESTION,
+        question.name(),
+        got -> {
+          var in = new Decoder(got.payload());
+          String asker = in.text();
+          byte[] asked = in.bytes();
+          byte[] answer = answers.encode(handler.apply(questions.decode(asked)));
+          byte[] payload = new Encoder().bytes(asked).bytes(answer).toBytes();
+          outbox.post(turn, got.sender(), Kind.ANSWER, asker, payload);
+        });
+  }
+
+  /** Declares that the instance sends a message. */
+  public <M> Sender<M> sender(Message<M> message) {
+    Codec<M> codec = Codec.of(message.type());
+    return sender(message.receiverType(), Kind.MESSAGE, message.name(), codec::encode);
+  }
+
+  /** Declares that the instance asks a question, and the handler of the answers. */
+  public <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler) {
+    Codec<Q> questions = Codec.of(question.type());
+    Codec<A> answers = Codec.of(question.answerType());
+    register(
+        Kind.ANSWER,
+        name,
+        got -> {
+          var in = new Decoder(got.payload());
+          handler.accept(questions.decode(in.bytes()), answers.decode(in.bytes()));
+        });
+    return sender(
+        question.receiverType(),
+        Kind.QUESTION,
+        question.name(),
+        asked -> new Encoder().text(name).bytes(questions.encode(asked)).toBytes());
+  }
+
+  /** Within a turn of the receiver: runs the handler of a message. */
+  static void handle(Turn turn, Envelope envelope) {
+    String name = qualified(envelope.kind(), envelope.handler());
+    turn.instance().handler(Handler.class, name).body.accept(envelope);
+  }
+
+  private <M> Sender<M> sender(String type, Kind kind, String name, Function<M, byte[]> encoder) {
+    ObjectAddress.requireName(name);
+    instance.sendsTo(outbox::isFull);
+    return (to, message) ->
+        outbox.post(turn, new ObjectAddress(type, to), kind, name, encoder.apply(message));
+  }
+
+  private void register(Kind kind, String name, Consumer<Envelope> handler) {
+    String qualified = qualified(kind, ObjectAddress.requireName(name));
+    instance.register(Handler.class, qualified, new Handler(handler));
+  }
+
+  private void requireOwnType(String type, String name) {
+    if (!type.equals(turn.address().type())) {
+      throw new IllegalArgumentException(name + " is for " + type + ", not " + turn.address());
+    }
+  }
+
+  private static String qualified(Kind kind, String name) {
+    return name + " (" + kind + ")";
+  }
+}

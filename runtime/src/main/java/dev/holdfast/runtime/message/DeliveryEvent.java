@@ -1,0 +1,49 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.forward.Outcome.Receipt;
+import dev.holdfast.runtime.turn.Arrival;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.function.Consumer;
+
+/** A message, at its receiver. The receipt is gated, since the sender forgets what it covers. */
+public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done) implements Arrival {
+  @Override
+  public void run(Turn turn) {
+    var inbox = new Inbox(turn, delivery.envelope().sender());
+    long ahead = delivery.envelope().sequence() - inbox.expected();
+    if (ahead == 0) {
+      inbox.accept(delivery.envelope());
+    }
+    answer(turn, ahead > 0 ? Receipt.OUT_OF_ORDER : Receipt.ACCEPTED);
+  }
+
+  @Override
+  public void failed(Turn turn, Throwable failure) {
+    if (delivery.lastChance()) {
+      new Inbox(turn, delivery.envelope().sender()).park(delivery.envelope(), failure);
+    }
+    answer(turn, delivery.lastChance() ? Receipt.ACCEPTED : Receipt.FAILED);
+  }
+
+  @Override
+  public void refused() {
+    done.accept(Miss.REFUSED);
+  }
+
+  @Override
+  public void abandoned() {
+    done.accept(Miss.UNKNOWN);
+  }
+
+  @Override
+  public int weightBytes() {
+    return delivery.weightBytes();
+  }
+
+  private void answer(Turn turn, Receipt receipt) {
+    turn.emit(() -> done.accept(receipt));
+  }
+}

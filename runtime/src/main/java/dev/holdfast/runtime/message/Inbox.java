@@ -1,0 +1,144 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What an object remembers of one sender, for the length of one turn. The count of messages it has
+ * accepted is written in the same entry as the handler's changes, which is what makes "exactly
+ * once". The last few of those messages may be parked, and not handled yet.
+ */
+public final class Inbox {
+  private static final int FAILURE_LENGTH_MAX = 500;
+  private static final int LISTED_PER_SHARD_MAX = 1000;
+
+  private final Turn turn;
+  private final ObjectAddress sender;
+  private final Key key;
+  private long accepted;
+  private long parked;
+
+  Inbox(Turn turn, ObjectAddress sender) {
+    this.turn = turn;
+    this.sender = sender;
+    key = Layout.Part.INBOX.of(turn.address()).address(sender);
+    byte[] stored = turn.state().get(key);
+    if (stored != null) {
+      var in = new Decoder(stored);
+      accepted = in.number();
+      parked = in.number();
+    }
+  }
+
+  /** On a worker: lists the first parked message of each pair, up to a bound. */
+  public static List<ParkedMessage> listParked(ShardStore store) {
+    var found = new ArrayList<ParkedMessage>();
+    store.scan(
+        Layout.PARKED,
+        Layout.PARKED.end(),
+        (key, value) -> {
+          found.add(readNotice(key, value));
+          return found.size() < LISTED_PER_SHARD_MAX;
+        });
+    return found;
+  }
+
+  /** Returns the sequence number of the next message. */
+  long expected() {
+    return accepted;
+  }
+
+  boolean hasParked() {
+    return parked > 0;
+  }
+
+  /** Handles the next message, or puts it behind those that are parked. */
+  void accept(Envelope envelope) {
+    if (hasParked()) {
+      ParkedMessage notice = readNotice(noticeKey(), stored(noticeKey()));
+      keep(envelope);
+      writeNotice(notice.message(), notice.failure());
+    } else {
+      accepted++;
+      save();
+      Correspondence.handle(turn, envelope);
+    }
+  }
+
+  /** Accepts the next message without handling it. */
+  void park(Envelope envelope, Throwable failure) {
+    keep(envelope);
+    stillFailing(failure);
+  }
+
+  /** Handles the first parked message. */
+  void unpark() {
+    Envelope first = firstParked();
+    turn.state().write(parkedKey(first.sequence()), null);
+    parked--;
+    save();
+    if (hasParked()) {
+      writeNotice(firstParked().handler(), "It waited behind another, and has not been tried yet.");
+    } else {
+      turn.state().write(noticeKey(), null);
+    }
+    Correspondence.handle(turn, first);
+  }
+
+  /** Tells the operator why the first parked message is where it is. */
+  void stillFailing(Throwable failure) {
+    String reason = failure.toString();
+    writeNotice(
+        firstParked().handler(),
+        reason.substring(0, Math.min(reason.length(), FAILURE_LENGTH_MAX)));
+  }
+
+  private void keep(Envelope envelope) {
+    turn.state().write(parkedKey(envelope.sequence()), envelope.encode());
+    accepted++;
+    parked++;
+    save();
+  }
+
+  private Envelope firstParked() {
+    return Envelope.decode(stored(parkedKey(accepted - parked)));
+  }
+
+  private void save() {
+    turn.state().write(key, new Encoder(20).number(accepted).number(parked).toBytes());
+  }
+
+  private void writeNotice(String message, String failure) {
+    byte[] notice = new Encoder().text(message).number(parked).text(failure).toBytes();
+    turn.state().write(noticeKey(), notice);
+  }
+
+  private static ParkedMessage readNotice(Key key, byte[] notice) {
+    Decoder pair = key.after(Layout.PARKED);
+    var in = new Decoder(notice);
+    return new ParkedMessage(
+        ObjectAddress.read(pair), ObjectAddress.read(pair), in.text(), in.number(), in.text());
+  }
+
+  private Key noticeKey() {
+    return Layout.PARKED.address(turn.address()).address(sender);
+  }
+
+  private Key parkedKey(long sequence) {
+    return Layout.Part.PARKED.of(turn.address()).address(sender).number(sequence);
+  }
+
+  private byte[] stored(Key key) {
+    return Objects.requireNonNull(turn.state().get(key), "a parked message is missing");
+  }
+}

@@ -1,0 +1,48 @@
+package dev.holdfast.runtime.port;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The runtime's bounds and timings. No promise but the life of a key depends on them.
+ *
+ * @param deadlineNanos how long a request may look for an answer before it gets 503
+ * @param burstNanos how long an object may be busy without a break before it sheds requests
+ * @param queueDelayNanos the wait in its mailbox to which it then sheds
+ * @param objectWaitingBytes what one object may hold in its mailbox and behind its gate
+ * @param nodeWaitingBytes the same for all of a node's objects, and again for what it forwards
+ * @param objectCacheBytes what one object may keep of the state that it has read or written
+ * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
+ * @param idleNanos how long an unused object stays in memory
+ * @param windowBytes what a shard keeps in memory of its calls to one destination; it keeps a
+ *     quarter as much of its timers, and of its messages
+ * @param messageBacklog how many undelivered messages a shard may have before senders refuse writes
+ * @param keyLifeNanos the least time for which an idempotency key is remembered
+ */
+public record Limits(
+    long deadlineNanos,
+    long burstNanos,
+    long queueDelayNanos,
+    long objectWaitingBytes,
+    long nodeWaitingBytes,
+    long objectCacheBytes,
+    long nodeCacheBytes,
+    long idleNanos,
+    long windowBytes,
+    long messageBacklog,
+    long keyLifeNanos) {
+
+  /** Keys are promised for an hour; the rest is slack for the wait at the gate and clock drift. */
+  public static final Limits DEFAULTS =
+      new Limits(
+          TimeUnit.SECONDS.toNanos(10),
+          TimeUnit.SECONDS.toNanos(1),
+          TimeUnit.MILLISECONDS.toNanos(50),
+          32 << 20,
+          128 << 20,
+          8 << 20,
+          256 << 20,
+          TimeUnit.MINUTES.toNanos(10),
+          8 << 20,
+          1_000_000,
+          TimeUnit.MINUTES.toNanos(65));
+}

@@ -1,0 +1,45 @@
+package dev.holdfast.runtime.request;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.function.Consumer;
+
+/** Takes the requests of this node's own clients, and makes them safe to forward more than once. */
+public final class FrontDesk {
+  private final Forwarder forwarder;
+  private final RuntimePorts ports;
+  private final String keyPrefix;
+  private long keysMade;
+
+  /** Makes a desk for one run of a node. */
+  public FrontDesk(Forwarder forwarder, RuntimePorts ports) {
+    this.forwarder = forwarder;
+    this.ports = ports;
+    // No HTTP header can hold a line feed, so no client's key can be one of these.
+    keyPrefix = Long.toUnsignedString(ports.random().nextLong(), Character.MAX_RADIX) + "\n";
+  }
+
+  /** Answers a request exactly once, perhaps inline. */
+  public void submit(ObjectRequest request, Consumer<Response> done) {
+    ObjectRequest keyed =
+        request.readOnly() || request.idempotencyKey() != null
+            ? request
+            : request.withKey(keyPrefix + Long.toString(++keysMade, Character.MAX_RADIX), false);
+    forwarder.carry(new Errand.Request(keyed), outcome -> done.accept(responseTo(outcome)));
+  }
+
+  private Response responseTo(Outcome outcome) {
+    if (outcome instanceof Outcome.Answered answered) {
+      return answered.response();
+    }
+    boolean neverRuns = outcome == Outcome.Miss.REFUSED;
+    ports.metrics().count(neverRuns ? Count.OVERLOADED_REQUESTS : Count.UNAVAILABLE_REQUESTS);
+    return neverRuns ? Problems.OVERLOADED : Problems.UNAVAILABLE;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.holdfast.runtime.request;
+
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.app.BadRequest;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.app.Router;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.turn.Arrival;
+import dev.holdfast.runtime.turn.Output;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.function.Consumer;
+
+/** A client's request, at its object's owner. */
+public record RequestEvent(
+    ObjectRequest request,
+    Router router,
+    RequestKeys keys,
+    RuntimeMetrics metrics,
+    Consumer<Outcome> done)
+    implements Arrival {
+
+  private static final int REPLY_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
+
+  @Override
+  public void run(Turn turn) {
+    String key = request.idempotencyKey();
+    Response kept = key == null ? null : keys.find(turn, request, key);
+    if (kept != null) {
+      turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
+      turn.emit(new Answer(kept, done));
+    } else if (!request.readOnly() && turn.instance().isBacklogged()) {
+      turn.emit(this::refused);
+    } else {
+      answer(turn, handle(turn));
+    }
+  }
+
+  @Override
+  public void failed(Turn turn, Throwable failure) {
+    answer(turn, Problems.HANDLER_FAILED);
+  }
+
+  @Override
+  public void refused() {
+    done.accept(Miss.REFUSED);
+  }
+
+  @Override
+  public void abandoned() {
+    done.accept(Miss.UNKNOWN);
+  }
+
+  @Override
+  public int weightBytes() {
+    return request.weightBytes();
+  }
+
+  private Response handle(Turn turn) {
+    Object object = turn.instance().object();
+    if (request.readOnly()) {
+      turn.state().banWrites("the handler of a GET");
+    }
+    try {
+      return router.invoke(object, request);
+    } catch (BadRequest e) {
+      turn.undo();
+      return Problems.badRequest(e.detail());
+    }
+  }
+
+  private void answer(Turn turn, Response response) {
+    if (response.body().length > REPLY_BYTES_MAX) {
+      throw new IllegalStateException("a reply may have at most " + REPLY_BYTES_MAX + " bytes");
+    }
+    String key = request.idempotencyKey();
+    // A repeat's answer is kept even if it is a refusal or a failure. An earlier attempt may still
+    // be on its way, and must not succeed after the client has been told that it did not.
+    if (key != null && (turn.state().hasWrites() || request.repeat())) {
+      keys.remember(turn, request, key, response);
+    }
+    turn.emit(new Answer(response, done));
+  }
+
+  private record Answer(Response response, Consumer<Outcome> done) implements Output {
+    @Override
+    public void release() {
+      done.accept(new Outcome.Answered(response));
+    }
+
+    @Override
+    public int weightBytes() {
+      return 64 + response.body().length;
+    }
+  }
+}

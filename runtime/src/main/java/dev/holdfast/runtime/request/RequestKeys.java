@@ -1,0 +1,121 @@
+package dev.holdfast.runtime.request;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's idempotency keys, and the replies that they stand for.
+ *
+ * <p>Keys are written into the present <em>generation</em>, and looked up in that and the one
+ * before. When the present one is as old as a key must live, another begins, and the one before
+ * goes in a single range deletion. Age is time that some owner has seen pass on its monotonic
+ * clock, so no setting of a wall clock can shorten it.
+ */
+public final class RequestKeys {
+  private static final int GENERATIONS_KEPT = 2;
+
+  /** A takeover forgets the age gained since the last save, which only lengthens a key's life. */
+  private static final int SAVES_PER_GENERATION = 16;
+
+  private final ObjectHost host;
+  private volatile long generation;
+  private volatile boolean written;
+  private int generationsUntilEmpty;
+  private long savedAgeNanos;
+  private long savedAtNanos;
+
+  /** Opens the keys that the shard's earlier owners left. */
+  public RequestKeys(ObjectHost host, Head head) {
+    this.host = host;
+    Optional<Decoder> saved = head.recordOf(Layout.REQUEST_KEYS);
+    generation = saved.map(Decoder::number).orElse(0L);
+    savedAgeNanos = saved.map(Decoder::number).orElse(0L);
+    savedAtNanos = host.ports().clock().nanos();
+    written = head.hasRequestKeys();
+  }
+
+  /** Ages the present generation. A shard with no keys writes nothing. */
+  public void tick(long nowNanos) {
+    if (written) {
+      written = false;
+      generationsUntilEmpty = GENERATIONS_KEPT;
+    }
+    long lifeNanos = host.limits().keyLifeNanos();
+    if (generationsUntilEmpty == 0) {
+      savedAtNanos = nowNanos;
+    } else if (nowNanos - savedAtNanos >= lifeNanos / SAVES_PER_GENERATION) {
+      savedAgeNanos += nowNanos - savedAtNanos;
+      savedAtNanos = nowNanos;
+      save(savedAgeNanos >= lifeNanos);
+    }
+  }
+
+  /** Within a turn: returns the answer that the request's key stands for, if it has one. */
+  @Nullable Response find(Turn turn, ObjectRequest request, String key) {
+    long newest = generation;
+    for (long each = newest; each >= 0 && each > newest - GENERATIONS_KEPT; each--) {
+      byte[] stored = turn.state().get(storedKey(each, turn, key));
+      if (stored != null) {
+        var in = new Decoder(stored);
+        return in.number() == fingerprint(request)
+            ? new Response(in.count(), in.bytes())
+            : Problems.KEY_REUSED;
+      }
+    }
+    return null;
+  }
+
+  /** Within a turn: keeps its answer, in the same entry as its changes. */
+  void remember(Turn turn, ObjectRequest request, String key, Response response) {
+    var out = new Encoder(32 + response.body().length);
+    out.number(fingerprint(request)).number(response.status()).bytes(response.body());
+    turn.state().write(storedKey(generation, turn, key), out.toBytes());
+    written = true;
+  }
+
+  private void save(boolean beginNext) {
+    var entry = new Changes();
+    long saved = generation;
+    if (beginNext) {
+      entry.deleteRange(Layout.REQUEST_KEYS.bytes(), Layout.REQUEST_KEYS.number(saved).bytes());
+      saved++;
+      savedAgeNanos = 0;
+      generationsUntilEmpty--;
+    }
+    byte[] record = new Encoder().number(saved).number(savedAgeNanos).toBytes();
+    host.tenure().append(entry.put(Layout.headOf(Layout.REQUEST_KEYS).bytes(), record).toBytes());
+    // Only now: a key of the new generation must not come before this record in the log.
+    generation = saved;
+  }
+
+  private static Key storedKey(long generation, Turn turn, String key) {
+    return Layout.REQUEST_KEYS.number(generation).address(turn.address()).text(key);
+  }
+
+  /** Two checksums that processors compute directly. It guards against mistakes, not attacks. */
+  private static long fingerprint(ObjectRequest request) {
+    byte[] line =
+        (request.method() + " " + request.target() + "\n").getBytes(StandardCharsets.UTF_8);
+    var high = new CRC32C();
+    high.update(line);
+    high.update(request.body());
+    var low = new CRC32();
+    low.update(line);
+    low.update(request.body());
+    return high.getValue() << Integer.SIZE | low.getValue();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Feed;
+import dev.holdfast.api.Message;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.Publisher;
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Sender;
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.message.Correspondence;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout.Part;
+import dev.holdfast.runtime.state.StoredCell;
+import dev.holdfast.runtime.state.StoredCounter;
+import dev.holdfast.runtime.state.StoredMap;
+import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.Turn;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What an author's constructor is given: it ties each declaration to the object and its shard. */
+final class ObjectContext implements Context {
+  private final ShardTenant shard;
+  private final Turn turn;
+  private final Instance instance;
+  private final Correspondence messages;
+
+  ObjectContext(ShardTenant shard, Turn turn, Instance instance) {
+    this.shard = shard;
+    this.turn = turn;
+    this.instance = instance;
+    messages = new Correspondence(turn, instance, shard.messages());
+  }
+
+  @Override
+  public String id() {
+    return turn.address().id();
+  }
+
+  @Override
+  public Instant now() {
+    turn.state().requireTurn();
+    return Instant.ofEpochMilli(turn.wallMillis());
+  }
+
+  @Override
+  public <V> Cell<V> cell(String name, Class<V> type) {
+    return new StoredCell<>(turn.state(), declareState(Part.CELL, name), type);
+  }
+
+  @Override
+  public Counter counter(String name) {
+    return new StoredCounter(cell(name, Long.class));
+  }
+
+  @Override
+  public <K, V> OrderedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType) {
+    return new StoredMap<>(turn.state(), declareState(Part.MAP, name), keyType, valueType);
+  }
+
+  @Override
+  public Timers timers(String name, Consumer<String> handler) {
+    return shard.timers().declare(turn, instance, ObjectAddress.requireName(name), handler);
+  }
+
+  @Override
+  public <Q, A> Calls<Q> calls(
+      String name,
+      String destination,
+      Class<Q> requestType,
+      Class<A> answerType,
+      BiConsumer<Q, A> handler) {
+    return shard
+        .calls(destination)
+        .declare(turn, instance, ObjectAddress.requireName(name), requestType, answerType, handler);
+  }
+
+  @Override
+  public <M> void on(Message<M> message, Consumer<M> handler) {
+    messages.on(message, handler);
+  }
+
+  @Override
+  public <Q, A> void on(Question<Q, A> question, Function<Q, A> handler) {
+    messages.on(question, handler);
+  }
+
+  @Override
+  public <M> Sender<M> sender(Message<M> message) {
+    return messages.sender(message);
+  }
+
+  @Override
+  public <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler) {
+    return messages.asker(name, question, handler);
+  }
+
+  @Override
+  public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
+    Counter version = counter(feed.name());
+    return new Publisher<>() {
+      @Override
+      public long version() {
+        return version.get();
+      }
+
+      @Override
+      public long publish(C change) {
+        return version.next();
+      }
+    };
+  }
+
+  private Key declareState(Part part, String name) {
+    Key key = part.of(turn.address()).name(ObjectAddress.requireName(name));
+    return instance.register(Key.class, name, key);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.call.CallOutbox;
+import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.message.DeliveryEvent;
+import dev.holdfast.runtime.message.MessageOutbox;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.request.RequestEvent;
+import dev.holdfast.runtime.request.RequestKeys;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.timer.ShardTimers;
+import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One shard in one tenure: its objects, and the keys, timers and outboxes that they share. */
+public final class ShardTenant {
+  private final Blueprint application;
+  private final ObjectHost objects;
+  private final RequestKeys keys;
+  private final ShardTimers timers;
+  private final MessageOutbox messages;
+  private final Map<String, CallOutbox> calls = new TreeMap<>();
+
+  ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
+    application = node.application();
+    objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
+    keys = new RequestKeys(objects, head);
+    timers = new ShardTimers(objects, head);
+    messages = new MessageOutbox(objects, head, node.forwarder());
+    for (Dispatcher dispatcher : node.dispatchers()) {
+      calls.put(dispatcher.destination().name(), new CallOutbox(objects, head, dispatcher));
+    }
+  }
+
+  /** Returns what runs the shard's objects. */
+  public ObjectHost objects() {
+    return objects;
+  }
+
+  void receive(Errand errand, Consumer<Outcome> done) {
+    RuntimeMetrics metrics = objects.ports().metrics();
+    objects.offer(
+        errand.object(),
+        switch (errand) {
+          case Errand.Request(var request) ->
+              new RequestEvent(request, application.router(), keys, metrics, done);
+          case Errand.Delivery delivery -> new DeliveryEvent(delivery, done);
+        });
+  }
+
+  void tick(long nowNanos) {
+    keys.tick(nowNanos);
+    timers.tick(nowNanos);
+    messages.tick(nowNanos);
+    calls.values().forEach(outbox -> outbox.tick(nowNanos));
+  }
+
+  void flush() {
+    messages.flush();
+  }
+
+  long pendingCalls() {
+    return calls.values().stream().mapToLong(CallOutbox::size).sum();
+  }
+
+  ShardTimers timers() {
+    return timers;
+  }
+
+  MessageOutbox messages() {
+    return messages;
+  }
+
+  CallOutbox calls(String destination) {
+    CallOutbox outbox = calls.get(destination);
+    if (outbox == null) {
+      throw new IllegalArgumentException("the application has no destination " + destination);
+    }
+    return outbox;
+  }
+
+  private Instance construct(Turn turn) {
+    var instance = new Instance();
+    var context = new ObjectContext(this, turn, instance);
+    instance.constructed(application.construct(turn.address().type(), context));
+    return instance;
+  }
+}

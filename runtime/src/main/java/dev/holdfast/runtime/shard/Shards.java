@@ -1,0 +1,194 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.forward.Reception;
+import dev.holdfast.runtime.message.Inbox;
+import dev.holdfast.runtime.message.RetryEvent;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Residents;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that a node is serving, and what they have in common. For the loop only. */
+public final class Shards implements Tenant.Factory, Reception {
+  private final ShardMap map;
+  private final StoreReader store;
+  private final Blueprint application;
+  private final RuntimePorts ports;
+  private final Residents residents;
+  private final Forwarder forwarder;
+  private final List<Dispatcher> dispatchers;
+  private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
+
+  /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
+  public Shards(
+      Peer self,
+      ShardMap map,
+      Network network,
+      StoreReader store,
+      Blueprint application,
+      RuntimePorts ports,
+      Limits limits) {
+    this.map = map;
+    this.store = store;
+    this.application = application;
+    this.ports = ports;
+    residents = new Residents(limits);
+    forwarder = new Forwarder(self, map, network, this, ports, limits);
+    dispatchers = application.destinations().stream().map(to -> new Dispatcher(to, ports)).toList();
+  }
+
+  @Override
+  public Tenant open(Tenure tenure) {
+    var opening = new Opening(tenure);
+    ports.workers().execute(opening::readHead);
+    return opening;
+  }
+
+  @Override
+  public long servedEpoch(int shard) {
+    ShardTenant tenant = serving(shard);
+    return tenant == null ? 0 : tenant.objects().tenure().epoch();
+  }
+
+  @Override
+  public void receive(int shard, Errand errand, Consumer<Outcome> done) {
+    Objects.requireNonNull(serving(shard)).receive(errand, done);
+  }
+
+  /** Returns a shard's tenant, if this node is serving it. */
+  public @Nullable ShardTenant serving(int shard) {
+    return served.get(shard);
+  }
+
+  /** Does whatever has come due. */
+  public void tick() {
+    long now = ports.clock().nanos();
+    forwarder.tick(now);
+    served.values().forEach(tenant -> tenant.tick(now));
+    residents.evict(now);
+  }
+
+  /** Sends what the last burst of events has made ready. */
+  public void flush() {
+    served.values().forEach(ShardTenant::flush);
+    forwarder.flush();
+    dispatchers.forEach(Dispatcher::flush);
+    ports.calls().flush();
+  }
+
+  /** Lists the messages that are parked in this node's shards, as far as its store has them. */
+  public void parked(Consumer<List<ParkedMessage>> done) {
+    var stores = served.keySet().stream().map(shard -> new ShardStore(store, shard)).toList();
+    ports
+        .workers()
+        .execute(() -> {
+          var found = stores.stream().flatMap(each -> Inbox.listParked(each).stream()).toList();
+          ports.loop().execute(() -> done.accept(found));
+        });
+  }
+
+  /** Has a pair's parked messages tried again, and returns false if the receiver is elsewhere. */
+  public boolean retryParked(ObjectAddress receiver, ObjectAddress sender) {
+    ShardTenant tenant = serving(receiver.shard(map));
+    if (tenant != null) {
+      new RetryEvent(tenant.objects(), receiver, sender).start();
+    }
+    return tenant != null;
+  }
+
+  /** Returns how much is held now. */
+  public RuntimeStats stats() {
+    return new RuntimeStats(
+        served.size(),
+        residents.count(),
+        residents.cachedBytes(),
+        residents.waitingBytes(),
+        forwarder.pendingCount(),
+        served.values().stream().mapToLong(ShardTenant::pendingCalls).sum(),
+        dispatchers.stream().mapToInt(Dispatcher::inFlight).sum());
+  }
+
+  /** Returns the way to any object, on this node or another. */
+  public Forwarder forwarder() {
+    return forwarder;
+  }
+
+  Blueprint application() {
+    return application;
+  }
+
+  RuntimePorts ports() {
+    return ports;
+  }
+
+  Residents residents() {
+    return residents;
+  }
+
+  List<Dispatcher> dispatchers() {
+    return dispatchers;
+  }
+
+  /** A tenure from its start, when the shard's head has yet to be read, to its end. */
+  private final class Opening implements Tenant {
+    private final Tenure tenure;
+    private final ShardStore shardStore;
+    private @Nullable ShardTenant tenant;
+    private boolean fenced;
+
+    Opening(Tenure tenure) {
+      this.tenure = tenure;
+      shardStore = new ShardStore(store, tenure.shard());
+    }
+
+    void readHead() {
+      Head head = Head.read(shardStore);
+      ports.loop().execute(() -> serve(head));
+    }
+
+    private void serve(Head head) {
+      if (!fenced) {
+        tenant = new ShardTenant(tenure, shardStore, head, Shards.this);
+        served.put(shardStore.shard(), tenant);
+        forwarder.onServing(shardStore.shard());
+      }
+    }
+
+    @Override
+    public void advanced() {
+      if (tenant != null) {
+        tenant.objects().advanced();
+      }
+    }
+
+    @Override
+    public void fenced() {
+      fenced = true;
+      if (tenant != null) {
+        served.remove(shardStore.shard());
+        tenant.objects().fence();
+      }
+    }
+  }
+}

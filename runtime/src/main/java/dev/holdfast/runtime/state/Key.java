@@ -1,0 +1,158 @@
+package dev.holdfast.runtime.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** A key in a shard's store, or the prefix of many. Immutable, and ordered as the store is. */
+public final class Key implements Comparable<Key> {
+  private static final int TEXT_BYTES_MAX = 1024;
+  private static final int ZERO = 0x80;
+
+  private final byte[] bytes;
+  private int hash;
+
+  /** Wraps {@code bytes}, which no one may change afterwards. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Returns the key's own array, which no one may change. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Returns the number of bytes. */
+  public int length() {
+    return bytes.length;
+  }
+
+  /** Appends one byte. */
+  public Key tag(int tag) {
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + 1);
+    longer[bytes.length] = (byte) tag;
+    return new Key(longer);
+  }
+
+  /** Appends a name with its length, so that more can follow. */
+  public Key name(String name) {
+    return raw(new Encoder(name.length() + 10).text(name).toBytes());
+  }
+
+  /** Appends an object's address, so that more can follow. */
+  public Key address(ObjectAddress address) {
+    var out = new Encoder();
+    address.write(out);
+    return raw(out.toBytes());
+  }
+
+  /** Appends text that keeps its order, and ends the key. */
+  public Key text(String text) {
+    byte[] encoded = text.getBytes(UTF_8);
+    if (encoded.length > TEXT_BYTES_MAX) {
+      throw new IllegalArgumentException("a key may have at most " + TEXT_BYTES_MAX + " bytes");
+    }
+    return raw(encoded);
+  }
+
+  /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */
+  public Key number(long value) {
+    int size = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / 8;
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + 1 + size);
+    longer[bytes.length] = (byte) (value < 0 ? ZERO - 1 - size : ZERO + size);
+    for (int i = 0; i < size; i++) {
+      longer[longer.length - 1 - i] = (byte) (value >> (8 * i));
+    }
+    return new Key(longer);
+  }
+
+  /** Appends bytes as they are. */
+  public Key raw(byte[] more) {
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + more.length);
+    System.arraycopy(more, 0, longer, bytes.length, more.length);
+    return new Key(longer);
+  }
+
+  /** Returns a decoder of what follows {@code prefix} in this key. */
+  public Decoder after(Key prefix) {
+    return new Decoder(Arrays.copyOfRange(bytes, prefix.length(), bytes.length));
+  }
+
+  /** Reads what {@link #number} appended. */
+  public static long readNumber(Decoder in) {
+    int head = in.tag();
+    long value = head < ZERO ? -1 : 0;
+    for (int left = head < ZERO ? ZERO - 1 - head : head - ZERO; left > 0; left--) {
+      value = value << 8 | in.tag();
+    }
+    return value;
+  }
+
+  /** Reads what {@link #text} appended. */
+  public static String readText(Decoder in) {
+    return new String(in.raw(in.remaining()), UTF_8);
+  }
+
+  /** Returns the least key above this one. */
+  public Key successor() {
+    return tag(0);
+  }
+
+  /** Returns the least key above all that start with this one. */
+  public Key end() {
+    int last = bytes.length - 1;
+    while (bytes[last] == (byte) 0xFF) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(bytes, last + 1);
+    end[last]++;
+    return new Key(end);
+  }
+
+  /** Returns whether this key comes before {@code other}. */
+  public boolean isBelow(Key other) {
+    return compareTo(other) < 0;
+  }
+
+  /** Returns whether this key is in the range from {@code from} up to but not {@code to}. */
+  public boolean isIn(Key from, Key to) {
+    return !isBelow(from) && isBelow(to);
+  }
+
+  /** Returns the lower of this key and {@code other}. */
+  public Key min(Key other) {
+    return isBelow(other) ? this : other;
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    if (hash == 0) {
+      // FNV-1a. Arrays.hashCode multiplies by 31, so keys that end in a counter would collide.
+      int mixed = 0x811c9dc5;
+      for (byte next : bytes) {
+        mixed = (mixed ^ next) * 0x01000193;
+      }
+      hash = mixed;
+    }
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(bytes);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+
+/**
+ * Where everything lies among a shard's keys. Stored data depends on these bytes.
+ *
+ * <pre>
+ * 0 head           index prefix, or 2                  what a new owner reads before it serves
+ * 1 objects        object, part, ...                   see {@link Part}
+ * 2 request keys   generation, object, key             fingerprint, reply
+ * 3 timers         due, object, family, name           nothing
+ * 4 calls          destination, epoch, number          the call
+ * 5 messages       epoch, number                       the envelope
+ * 6 parked         receiver, sender                    what an operator sees
+ * </pre>
+ */
+public final class Layout {
+  public static final Key HEAD = space(0);
+  public static final Key REQUEST_KEYS = space(2);
+  public static final Key TIMERS = space(3);
+  public static final Key CALLS = space(4);
+  public static final Key MESSAGES = space(5);
+  public static final Key PARKED = space(6);
+  private static final Key OBJECTS = space(1);
+
+  /** The parts of one object's keys. */
+  public enum Part {
+    /** name: the value. */
+    CELL('c'),
+    /** name, key: the value. */
+    MAP('m'),
+    /** family, name: when it is due. */
+    TIMER('t'),
+    /** receiver: how many messages were sent to it. */
+    SENT('s'),
+    /** sender: how many of its messages were accepted, and how many of those are parked. */
+    INBOX('i'),
+    /** sender, sequence: the envelope. */
+    PARKED('p');
+
+    private final char tag;
+
+    Part(char tag) {
+      this.tag = tag;
+    }
+
+    /** Returns the prefix of this part of an object. */
+    public Key of(ObjectAddress object) {
+      return OBJECTS.address(object).tag(tag);
+    }
+  }
+
+  private Layout() {}
+
+  /** Returns the key of the head record that describes the keys under {@code prefix}. */
+  public static Key headOf(Key prefix) {
+    return HEAD.raw(prefix.bytes());
+  }
+
+  /** Nearly every request key is new, and is never asked for again. */
+  static boolean isWorthCaching(Key key) {
+    return key.bytes()[0] != REQUEST_KEYS.bytes()[0];
+  }
+
+  private static Key space(int tag) {
+    return new Key(new byte[] {(byte) tag});
+  }
+}

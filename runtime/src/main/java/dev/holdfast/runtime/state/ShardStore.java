@@ -1,0 +1,34 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.replication.port.StoreReader;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's folded state. It may block, so only workers use it. */
+public record ShardStore(StoreReader reader, int shard) {
+  /** The store could not be read. It is no handler's fault, and no handler may carry on from it. */
+  public static final class Failure extends Error {
+    Failure(RuntimeException cause) {
+      super("the state store cannot be read", cause);
+    }
+  }
+
+  /** Returns the value of a key, or null. */
+  public byte @Nullable [] get(Key key) {
+    try {
+      return reader.get(shard, key.bytes());
+    } catch (RuntimeException e) {
+      throw new Failure(e);
+    }
+  }
+
+  /** Visits the keys from {@code from} up to but not {@code to}, until {@code visitor} says no. */
+  public void scan(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
+    try {
+      reader.scan(
+          shard, from.bytes(), to.bytes(), (key, value) -> visitor.test(new Key(key), value));
+    } catch (RuntimeException e) {
+      throw new Failure(e);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Counter;
+
+/** A counter, which is a cell of a long. */
+public record StoredCounter(Cell<Long> cell) implements Counter {
+  @Override
+  public long get() {
+    return cell.get().orElse(0L);
+  }
+
+  @Override
+  public long add(long amount) {
+    long sum = Math.addExact(get(), amount);
+    cell.set(sum);
+    return sum;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.timer.TimerId.Setting;
+import dev.holdfast.runtime.turn.Turn;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What turns do with the timers of one object that share a handler. */
+final class TimerFamily implements Timers {
+  private static final byte[] NOTHING = {};
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long LONGEST_RETRY_MILLIS = 60_000;
+
+  private final Turn turn;
+  private final PagedIndex<?> index;
+  private final String family;
+
+  record Handler(Consumer<String> body) {}
+
+  TimerFamily(Turn turn, PagedIndex<?> index, String family) {
+    this.turn = turn;
+    this.index = index;
+    this.family = family;
+  }
+
+  @Override
+  public void set(String name, Duration delay) {
+    long millis = delay.isNegative() ? 0 : delay.plusNanos(999_999).toMillis();
+    schedule(id(name), new Setting(Math.addExact(turn.wallMillis(), millis), 0));
+  }
+
+  @Override
+  public void cancel(String name) {
+    turn.state().requireWritable();
+    TimerId id = id(name);
+    Key settingKey = id.settingKey();
+    byte[] stored = turn.state().get(settingKey);
+    if (stored != null) {
+      turn.state().write(settingKey, null);
+      writeRow(id, Setting.decode(stored).dueMillis(), null);
+    }
+  }
+
+  /** Takes a row out of the index, and runs the handler unless the timer has changed since. */
+  void fire(String name, long dueMillis) {
+    TimerId id = id(name);
+    writeRow(id, dueMillis, null);
+    if (settingIfDue(id, dueMillis) != null) {
+      turn.state().write(id.settingKey(), null);
+      turn.instance().handler(Handler.class, family).body.accept(name);
+    }
+  }
+
+  /** Moves a timer whose handler threw to a later time, out of the way of the others. */
+  void postpone(String name, long dueMillis) {
+    TimerId id = id(name);
+    Setting setting = settingIfDue(id, dueMillis);
+    writeRow(id, dueMillis, null);
+    if (setting != null) {
+      int doublings = Math.min(setting.failures(), 16);
+      long delay = Math.min(LONGEST_RETRY_MILLIS, FIRST_RETRY_MILLIS << doublings);
+      turn.state().write(id.settingKey(), null);
+      schedule(id, new Setting(turn.wallMillis() + delay, doublings + 1));
+    }
+  }
+
+  private void schedule(TimerId id, Setting setting) {
+    Key settingKey = id.settingKey();
+    // Most names are new, so a read of the store would be wasted. A row that this misses does no
+    // harm: when it comes due it no longer matches the setting, and is only deleted.
+    byte[] replaced = turn.state().peek(settingKey);
+    if (replaced != null) {
+      writeRow(id, Setting.decode(replaced).dueMillis(), null);
+    }
+    turn.state().write(settingKey, setting.encode());
+    writeRow(id, setting.dueMillis(), NOTHING);
+  }
+
+  private @Nullable Setting settingIfDue(TimerId id, long dueMillis) {
+    byte[] stored = turn.state().get(id.settingKey());
+    Setting setting = stored == null ? null : Setting.decode(stored);
+    return setting != null && setting.dueMillis() == dueMillis ? setting : null;
+  }
+
+  private void writeRow(TimerId id, long dueMillis, byte @Nullable [] value) {
+    Key key = id.rowKey(dueMillis);
+    turn.state().writeUnread(key, value);
+    turn.emit(index.changed(key, value));
+  }
+
+  private TimerId id(String name) {
+    return new TimerId(turn.address(), family, name);
+  }
+}

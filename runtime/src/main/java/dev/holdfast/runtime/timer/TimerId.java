@@ -1,0 +1,43 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+
+/**
+ * Names a timer. Each is stored twice: with its object, which has the last word on whether it is
+ * set, and in its shard's index, by when it is due.
+ */
+record TimerId(ObjectAddress object, String family, String name) {
+  /** What the object stores. {@code failures} counts the times that the handler has thrown. */
+  record Setting(long dueMillis, int failures) {
+    static Setting decode(byte[] stored) {
+      var in = new Decoder(stored);
+      return new Setting(in.number(), in.count());
+    }
+
+    byte[] encode() {
+      return new Encoder(24).number(dueMillis).number(failures).toBytes();
+    }
+  }
+
+  static TimerId ofRow(Key row) {
+    Decoder in = row.after(Layout.TIMERS);
+    Key.readNumber(in);
+    return new TimerId(ObjectAddress.read(in), in.text(), Key.readText(in));
+  }
+
+  static long dueOfRow(Key row) {
+    return Key.readNumber(row.after(Layout.TIMERS));
+  }
+
+  Key settingKey() {
+    return Layout.Part.TIMER.of(object).name(family).text(name);
+  }
+
+  Key rowKey(long dueMillis) {
+    return Layout.TIMERS.number(dueMillis).address(object).name(family).text(name);
+  }
+}

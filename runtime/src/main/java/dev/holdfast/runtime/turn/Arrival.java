@@ -1,0 +1,19 @@
+package dev.holdfast.runtime.turn;
+
+/**
+ * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
+ * refused, and someone is waiting to hear what became of it.
+ */
+public interface Arrival extends Event {
+  /** Called on the loop in place of a turn, because there is no room for one. */
+  void refused();
+
+  /**
+   * G4: called on the loop if the shard is fenced before the turn's outputs are released. The turn
+   * may or may not have run, and may or may not survive.
+   */
+  void abandoned();
+
+  /** Returns roughly how much memory this keeps alive while it waits. */
+  int weightBytes();
+}

@@ -1,0 +1,13 @@
+package dev.holdfast.runtime.turn;
+
+/** Something for an object to handle in one turn. */
+public interface Event {
+  /** Handles the event, on a worker. */
+  void run(Turn turn);
+
+  /**
+   * Called on the same worker if {@link #run} threw, with all that it did undone. What this writes
+   * and emits takes its place. It must not throw, and so must not run the application's code.
+   */
+  void failed(Turn turn, Throwable failure);
+}

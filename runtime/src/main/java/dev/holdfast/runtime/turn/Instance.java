@@ -1,0 +1,65 @@
+package dev.holdfast.runtime.turn;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** An instance of an author's class, and what its constructor declared. */
+public final class Instance {
+  private final Map<Name, Object> declared = new HashMap<>();
+  private final List<BooleanSupplier> backlogs = new ArrayList<>();
+  private @Nullable Object object;
+
+  private record Name(Class<?> kind, String name) {}
+
+  /** Records something that the constructor declares, under a name that is unique in its kind. */
+  public <D> D register(Class<? super D> kind, String name, D declaration) {
+    if (object != null) {
+      throw new IllegalStateException(name + " must be declared in the object's constructor");
+    }
+    if (declared.putIfAbsent(new Name(kind, name), declaration) != null) {
+      throw new IllegalArgumentException(name + " is declared twice");
+    }
+    return declaration;
+  }
+
+  /** Records that the object adds to an outbox, and how to tell whether that one is full. */
+  public void sendsTo(BooleanSupplier backlogged) {
+    backlogs.add(backlogged);
+  }
+
+  /** Ends the declarations. */
+  public void constructed(Object object) {
+    this.object = object;
+  }
+
+  /** Returns the author's object. */
+  public Object object() {
+    if (object == null) {
+      throw new IllegalStateException("the object is not constructed");
+    }
+    return object;
+  }
+
+  /** Returns what was registered, or throws if this version of the class does not declare it. */
+  public <D> D handler(Class<D> kind, String name) {
+    Object declaration = declared.get(new Name(kind, name));
+    if (declaration == null) {
+      throw new IllegalStateException("the object declares no handler called " + name);
+    }
+    return kind.cast(declaration);
+  }
+
+  /** Returns whether any outbox that the object adds to is full. */
+  public boolean isBacklogged() {
+    for (BooleanSupplier backlog : backlogs) {
+      if (backlog.getAsBoolean()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.ObjectState;
+import dev.holdfast.runtime.state.ShardStore;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs the objects of one shard, for one tenure. For the loop only. */
+public final class ObjectHost {
+  private final Tenure tenure;
+  private final ShardStore store;
+  private final Residents residents;
+  private final RuntimePorts ports;
+  private final Function<Turn, Instance> loader;
+
+  private final ArrayDeque<Resident> waitingAtGates = new ArrayDeque<>();
+  private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
+  private volatile boolean logHasRoom = true;
+  private boolean fenced;
+
+  private record Unfolded(long position, Resident author) {}
+
+  /** Makes a host whose workers construct instances with {@code loader}. */
+  public ObjectHost(
+      Tenure tenure,
+      ShardStore store,
+      Residents residents,
+      RuntimePorts ports,
+      Function<Turn, Instance> loader) {
+    this.tenure = tenure;
+    this.store = store;
+    this.residents = residents;
+    this.ports = ports;
+    this.loader = loader;
+  }
+
+  /** Gives an object an event from outside, or refuses it at once if there is no room. */
+  public void offer(ObjectAddress object, Arrival arrival) {
+    long now = ports.clock().nanos();
+    Resident resident = residents.get(object);
+    refreshRoom();
+    if (resident != null ? resident.admits(now) : logHasRoom && residents.hasRoomBeside(0)) {
+      (resident != null ? resident : load(object)).post(arrival, now);
+    } else {
+      arrival.refused();
+    }
+  }
+
+  /** Gives an object an event that it is owed. The caller bounds how many of them wait. */
+  public void deliver(ObjectAddress object, Event event) {
+    Resident resident = residents.get(object);
+    (resident != null ? resident : load(object)).post(event, ports.clock().nanos());
+  }
+
+  /** Returns whether an object has been in one turn for so long that its work should stand back. */
+  public boolean isStuck(ObjectAddress object) {
+    Resident resident = residents.get(object);
+    return resident != null && resident.isStuck(ports.clock().nanos(), limits());
+  }
+
+  /** Reads the store on a worker, and hands the result to the loop unless fenced by then. */
+  public <R> void read(Function<ShardStore, R> reader, Consumer<R> done) {
+    ports
+        .workers()
+        .execute(() -> {
+          R result = reader.apply(store);
+          ports.loop().execute(() -> unlessFenced(done, result));
+        });
+  }
+
+  /** Opens the gates as far as the tenure now allows. */
+  public void advanced() {
+    while (!unfolded.isEmpty() && unfolded.peek().position <= tenure.folded()) {
+      unfolded.remove().author.entryFolded();
+    }
+    refreshRoom();
+    long now = ports.clock().nanos();
+    for (int left = waitingAtGates.size(); left > 0; left--) {
+      Resident resident = waitingAtGates.remove();
+      if (!resident.release(now)) {
+        waitingAtGates.add(resident);
+      }
+    }
+  }
+
+  /** G4: fails all that is waiting, and throws the objects away. */
+  public void fence() {
+    fenced = true;
+    waitingAtGates.clear();
+    unfolded.clear();
+    residents.removeAllOf(this).forEach(Resident::fence);
+  }
+
+  /** Returns whether the tenure is over. */
+  public boolean isFenced() {
+    return fenced;
+  }
+
+  /** Returns the tenure, which must not be used once it is fenced. */
+  public Tenure tenure() {
+    return tenure;
+  }
+
+  /** Returns the node's ports. */
+  public RuntimePorts ports() {
+    return ports;
+  }
+
+  /** Returns the node's limits. */
+  public Limits limits() {
+    return residents.limits();
+  }
+
+  /** Workers ask this too. */
+  boolean logHasRoom() {
+    return logHasRoom;
+  }
+
+  /** Notes that an object's gate has taken a turn. */
+  void held(Resident resident, boolean wasWaiting, boolean wrote) {
+    if (!wasWaiting) {
+      waitingAtGates.add(resident);
+    }
+    if (wrote) {
+      unfolded.add(new Unfolded(resident.lastWrite(), resident));
+      refreshRoom();
+    }
+  }
+
+  private Resident load(ObjectAddress object) {
+    Invariant.check(!fenced, "an event reached a fenced shard");
+    var resident = new Resident(this, residents, new Turn(object, new ObjectState(store), loader));
+    residents.add(resident);
+    ports.metrics().count(Count.LOADED_OBJECTS);
+    return resident;
+  }
+
+  private void refreshRoom() {
+    logHasRoom = tenure.hasRoom();
+  }
+
+  private <R> void unlessFenced(Consumer<R> done, R result) {
+    if (!fenced) {
+      done.accept(result);
+    }
+  }
+}

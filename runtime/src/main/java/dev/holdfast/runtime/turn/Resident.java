@@ -1,0 +1,180 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The loop's side of an object in memory: it admits events, takes back the results of their turns,
+ * and accounts for both. A worker calls only the three methods that say so.
+ */
+final class Resident {
+  private static final int EMPTY_BYTES = 2048;
+
+  private final ObjectHost host;
+  private final ObjectAddress address;
+  private final Residents node;
+  private final RuntimePorts ports;
+  private final Mailbox mailbox = new Mailbox();
+  private final OutputGate gate;
+  private final TurnRunner runner;
+
+  private int unfinishedEvents;
+  private long mailboxBytes;
+  private long gateBytes;
+  private long objectBytes;
+  private long usedAtNanos;
+  private volatile long foldedEntries;
+  private volatile boolean gateFull;
+
+  Resident(ObjectHost host, Residents node, Turn turn) {
+    this.host = host;
+    this.node = node;
+    address = turn.address();
+    ports = host.ports();
+    gate = new OutputGate(host.tenure());
+    runner = new TurnRunner(this, mailbox, turn, ports);
+    resize(0);
+  }
+
+  /** For workers: whether another turn may add to the log and to the gate. */
+  boolean hasRoom() {
+    return !gateFull && host.logHasRoom();
+  }
+
+  /** For workers: how many of the object's entries the store has. */
+  long foldedEntries() {
+    return foldedEntries;
+  }
+
+  /** For workers: how much the object may cache. */
+  long cacheBytesMax() {
+    return node.objectCacheBytesMax();
+  }
+
+  boolean admits(long nowNanos) {
+    return hasRoom()
+        && node.hasRoomBeside(mailboxBytes + gateBytes)
+        && !mailbox.isCongested(nowNanos, node.limits());
+  }
+
+  void post(Event event, long nowNanos) {
+    usedAtNanos = nowNanos;
+    unfinishedEvents++;
+    account(weightOf(event), 0);
+    if (mailbox.add(event, nowNanos)) {
+      ports.workers().execute(runner);
+    }
+  }
+
+  void shed(Arrival arrival) {
+    if (!host.isFenced()) {
+      unfinishedEvents--;
+      account(-arrival.weightBytes(), 0);
+    }
+    arrival.refused();
+  }
+
+  void commit(TurnResult turn) {
+    if (host.isFenced()) {
+      abandon(turn.event());
+      return;
+    }
+    boolean wasWaiting = !gate.isEmpty();
+    gate.hold(turn);
+    host.held(this, wasWaiting, turn.entry() != null);
+    account(-weightOf(turn.event()), weightOf(turn.event(), turn.outputs()));
+    resize(turn.objectBytes());
+    ports.metrics().queueWait(turn.queuedNanos());
+    ports.metrics().count(turn.entry() != null ? Count.WRITE_TURNS : Count.READ_TURNS);
+    if (turn.failed()) {
+      ports.metrics().count(Count.FAILED_TURNS);
+    }
+  }
+
+  /** Releases what the gate allows, and returns whether nothing is left behind it. */
+  boolean release(long nowNanos) {
+    gate.release(turn -> {
+      unfinishedEvents--;
+      account(0, -weightOf(turn.event(), turn.outputs()));
+      ports.metrics().gateWait(nowNanos - turn.endedAtNanos());
+    });
+    return gate.isEmpty();
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+  void entryFolded() {
+    foldedEntries++;
+  }
+
+  /** G4: fails all that waits, on either side of the object. */
+  void fence() {
+    var events = new ArrayList<>(gate.fence());
+    events.addAll(mailbox.clear());
+    account(-mailboxBytes, -gateBytes);
+    events.forEach(Resident::abandon);
+  }
+
+  /** Until the store has all of an object's writes, its overlay is the only place to read them. */
+  boolean isEvictable() {
+    return unfinishedEvents == 0 && gate.lastWrite() <= host.tenure().folded();
+  }
+
+  boolean isStuck(long nowNanos, Limits limits) {
+    return mailbox.stalledNanos(nowNanos) > limits.burstNanos();
+  }
+
+  ObjectHost host() {
+    return host;
+  }
+
+  ObjectAddress address() {
+    return address;
+  }
+
+  long lastWrite() {
+    return gate.lastWrite();
+  }
+
+  long usedAtNanos() {
+    return usedAtNanos;
+  }
+
+  long objectBytes() {
+    return objectBytes;
+  }
+
+  private void account(long mailboxChange, long gateChange) {
+    mailboxBytes += mailboxChange;
+    gateBytes += gateChange;
+    node.addWaitingBytes(mailboxChange + gateChange);
+    gateFull = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
+  }
+
+  private void resize(long stateBytes) {
+    node.addCachedBytes(EMPTY_BYTES + stateBytes - objectBytes);
+    objectBytes = EMPTY_BYTES + stateBytes;
+  }
+
+  private static void abandon(Event event) {
+    if (event instanceof Arrival arrival) {
+      arrival.abandoned();
+    }
+  }
+
+  /** Other events are bounded by the indexes that they come from. */
+  private static long weightOf(Event event) {
+    return event instanceof Arrival arrival ? arrival.weightBytes() : 0;
+  }
+
+  private static long weightOf(Event event, List<Output> outputs) {
+    long bytes = weightOf(event);
+    for (Output output : outputs) {
+      bytes += output.weightBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a node's objects that are in memory, and the bounds on what they hold together. An object
+ * that is not here costs nothing. For the loop only.
+ */
+public final class Residents {
+  private static final int EVICTION_VISITS_MAX = 4096;
+
+  /** An object that holds no more than this part of its bound is not what has filled the node. */
+  private static final int MODEST_SHARE = 256;
+
+  private final Limits limits;
+  private final Map<ObjectAddress, Resident> leastUsedFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private long waitingBytes;
+  private long cachedBytes;
+  private volatile long objectCacheBytesMax;
+
+  /** Makes an empty set. */
+  public Residents(Limits limits) {
+    this.limits = limits;
+    objectCacheBytesMax = limits.objectCacheBytes();
+  }
+
+  /** Evicts objects that have been idle for long, and more if memory is short. */
+  public void evict(long nowNanos) {
+    Iterator<Resident> residents = leastUsedFirst.values().iterator();
+    for (int visits = 0; visits < EVICTION_VISITS_MAX && residents.hasNext(); visits++) {
+      Resident resident = residents.next();
+      if (!isOverBudget() && nowNanos - resident.usedAtNanos() < limits.idleNanos()) {
+        break;
+      }
+      if (resident.isEvictable()) {
+        residents.remove();
+        cachedBytes -= resident.objectBytes();
+      }
+    }
+    // Busy objects cannot be evicted, so they give up their caches instead.
+    objectCacheBytesMax = limits.objectCacheBytes() / (isOverBudget() ? MODEST_SHARE : 1);
+  }
+
+  /** Returns how many objects are in memory. */
+  public int count() {
+    return leastUsedFirst.size();
+  }
+
+  /** Returns roughly how much memory the objects hold. */
+  public long cachedBytes() {
+    return cachedBytes;
+  }
+
+  /** Returns how much is in mailboxes and behind gates. */
+  public long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /**
+   * Returns whether an object that has {@code objectBytes} waiting may take on more. The second
+   * half of the node's bound is kept for modest objects, so that a few crowds cannot shut out the
+   * rest.
+   */
+  boolean hasRoomBeside(long objectBytes) {
+    boolean modest = objectBytes <= limits.objectWaitingBytes() / MODEST_SHARE;
+    return objectBytes < limits.objectWaitingBytes()
+        && waitingBytes < limits.nodeWaitingBytes() / (modest ? 1 : 2);
+  }
+
+  @Nullable Resident get(ObjectAddress address) {
+    return leastUsedFirst.get(address);
+  }
+
+  void add(Resident resident) {
+    leastUsedFirst.put(resident.address(), resident);
+  }
+
+  List<Resident> removeAllOf(ObjectHost host) {
+    List<Resident> removed =
+        leastUsedFirst.values().stream().filter(r -> r.host() == host).toList();
+    for (Resident resident : removed) {
+      leastUsedFirst.remove(resident.address());
+      cachedBytes -= resident.objectBytes();
+    }
+    return removed;
+  }
+
+  void addWaitingBytes(long change) {
+    waitingBytes += change;
+  }
+
+  void addCachedBytes(long change) {
+    cachedBytes += change;
+  }
+
+  /** Any thread may ask. */
+  long objectCacheBytesMax() {
+    return objectCacheBytesMax;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  private boolean isOverBudget() {
+    return cachedBytes > limits.nodeCacheBytes();
+  }
+}

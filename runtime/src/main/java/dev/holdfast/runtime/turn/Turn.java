@@ -1,0 +1,90 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.ObjectState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whichever turn one object is now running: all that a handler can see or do. Only the worker that
+ * is running the object may use it.
+ */
+public final class Turn {
+  private final ObjectAddress address;
+  private final ObjectState state;
+  private final Function<Turn, Instance> loader;
+  private final List<Output> outputs = new ArrayList<>();
+  private @Nullable Instance instance;
+  private long instanceBytes;
+  private long wallMillis;
+
+  Turn(ObjectAddress address, ObjectState state, Function<Turn, Instance> loader) {
+    this.address = address;
+    this.state = state;
+    this.loader = loader;
+  }
+
+  /** Returns whose turn it is. */
+  public ObjectAddress address() {
+    return address;
+  }
+
+  /** Returns the object's keys. */
+  public ObjectState state() {
+    return state;
+  }
+
+  /** Returns the time at which the turn began. */
+  public long wallMillis() {
+    return wallMillis;
+  }
+
+  /** Returns the object's instance, running its constructor if need be. */
+  public Instance instance() {
+    if (instance == null) {
+      long readBefore = state.storeBytesRead();
+      String ban = state.banWrites("a constructor");
+      instance = loader.apply(this);
+      state.banWrites(ban);
+      // The instance's own fields cannot be measured. What it read to build them stands in.
+      instanceBytes = state.storeBytesRead() - readBefore;
+    }
+    return instance;
+  }
+
+  /** Puts an effect behind the output gate. */
+  public void emit(Output output) {
+    state.requireTurn();
+    outputs.add(output);
+  }
+
+  /** Undoes the turn so far. If there was anything to undo, the instance has seen it, and goes. */
+  public void undo() {
+    if (state.hasWrites() || !outputs.isEmpty()) {
+      discardInstance();
+    }
+    state.rollBack();
+    outputs.clear();
+  }
+
+  void begin(long wallMillis) {
+    this.wallMillis = wallMillis;
+  }
+
+  void discardInstance() {
+    instance = null;
+    instanceBytes = 0;
+  }
+
+  List<Output> takeOutputs() {
+    List<Output> taken = List.copyOf(outputs);
+    outputs.clear();
+    return taken;
+  }
+
+  long weightBytes() {
+    return state.weightBytes() + instanceBytes;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.holdfast.runtime.turn;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker hands back to the loop after a turn.
+ *
+ * @param entry the log entry, or null if the turn wrote nothing
+ * @param failed whether the handler threw
+ * @param objectBytes roughly how much memory the object now holds
+ */
+record TurnResult(
+    Event event,
+    byte @Nullable [] entry,
+    List<Output> outputs,
+    boolean failed,
+    long queuedNanos,
+    long endedAtNanos,
+    long objectBytes) {}

@@ -1,0 +1,85 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.ShardStore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The worker's side of an object. It runs turns for as long as the mailbox has any, and posts each
+ * result to the loop without waiting for it, so that no turn delays the answer to the one before.
+ */
+final class TurnRunner implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(TurnRunner.class);
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Resident resident;
+  private final Mailbox mailbox;
+  private final Turn turn;
+  private final RuntimePorts ports;
+  private long quietUntilNanos;
+
+  TurnRunner(Resident resident, Mailbox mailbox, Turn turn, RuntimePorts ports) {
+    this.resident = resident;
+    this.mailbox = mailbox;
+    this.turn = turn;
+    this.ports = ports;
+    quietUntilNanos = ports.clock().nanos();
+  }
+
+  @Override
+  public void run() {
+    Clock clock = ports.clock();
+    long startedNanos = clock.nanos();
+    for (long now = startedNanos; now - startedNanos < SLICE_NANOS; now = clock.nanos()) {
+      Mailbox.Letter letter = mailbox.take(now);
+      if (letter == null) {
+        return;
+      }
+      // The turns ahead of it may have used up the room that there was when it was admitted.
+      if (letter.event() instanceof Arrival arrival && !resident.hasRoom()) {
+        ports.loop().execute(() -> resident.shed(arrival));
+      } else {
+        TurnResult result = runTurn(letter.event(), Math.max(0, now - letter.postedAtNanos()));
+        ports.loop().execute(() -> resident.commit(result));
+      }
+    }
+    // Objects that are waiting for a worker go first.
+    ports.workers().execute(this);
+  }
+
+  private TurnResult runTurn(Event event, long queuedNanos) {
+    turn.state().begin(resident.foldedEntries(), resident.cacheBytesMax());
+    turn.begin(ports.clock().wallMillis());
+    byte[] entry;
+    boolean failed = false;
+    try {
+      event.run(turn);
+      entry = turn.state().commit();
+    } catch (ShardStore.Failure | Invariant.Violation fatal) {
+      throw fatal;
+    } catch (Throwable failure) {
+      failed = true;
+      report(failure);
+      turn.undo();
+      turn.discardInstance();
+      event.failed(turn, failure);
+      entry = turn.state().commit();
+    }
+    long endedAtNanos = ports.clock().nanos();
+    return new TurnResult(
+        event, entry, turn.takeOutputs(), failed, queuedNanos, endedAtNanos, turn.weightBytes());
+  }
+
+  private void report(Throwable failure) {
+    long now = ports.clock().nanos();
+    if (now - quietUntilNanos >= 0) {
+      quietUntilNanos = now + LOG_INTERVAL_NANOS;
+      LOG.warn("A turn of {} threw, and was undone", turn.address(), failure);
+    }
+  }
+}
