@@ -118,6 +118,7 @@ function showFigures() {
 }
 
 function showConnection(state, text) {
+  if (element("connection").dataset.state === state) return;
   element("connection").dataset.state = state;
   element("connection").textContent = text;
 }
