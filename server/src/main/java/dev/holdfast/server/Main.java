@@ -1,14 +1,12 @@
 package dev.holdfast.server;
 
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
+import dev.holdfast.server.cli.Commands;
 
-/** The command line of a node, a coordinator and a local cluster. */
-@Command(name = "holdfast", mixinStandardHelpOptions = true)
+/** The entry point of a node, of a member of the coordinator, and of a local cluster. */
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(Commands.commandLine().execute(args));
   }
 }

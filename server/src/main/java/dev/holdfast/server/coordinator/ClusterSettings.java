@@ -12,10 +12,15 @@ import java.util.HexFormat;
  * @param firstNodes the shards are placed once this many nodes have registered
  */
 public record ClusterSettings(String id, int shards, int replicas, int firstNodes) {
-  public static final int SHARDS_PER_NODE = 16;
+  private static final int SHARDS_PER_NODE = 16;
+  private static final int DEFAULT_SHARDS_MIN = 64;
   private static final int SHARDS_MAX = 65_536;
 
   public ClusterSettings {
+    checkShape(shards, replicas, firstNodes);
+  }
+
+  public static void checkShape(int shards, int replicas, int firstNodes) {
     if (replicas != 3 && replicas != 5) {
       throw new IllegalArgumentException("a shard has 3 or 5 replicas, not " + replicas);
     }
@@ -29,6 +34,11 @@ public record ClusterSettings(String id, int shards, int replicas, int firstNode
     }
   }
 
+  /** Enough to spread evenly, and to let a very small cluster grow. */
+  public static int defaultShards(int nodes) {
+    return Math.clamp((long) nodes * SHARDS_PER_NODE, DEFAULT_SHARDS_MIN, SHARDS_MAX);
+  }
+
   /** Settings with an id of their own. */
   public static ClusterSettings ofNewCluster(int shards, int replicas, int firstNodes) {
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
@@ -36,7 +46,7 @@ public record ClusterSettings(String id, int shards, int replicas, int firstNode
   }
 
   /** Whether the two differ in nothing but their ids. */
-  public boolean hasShapeOf(ClusterSettings other) {
+  boolean hasShapeOf(ClusterSettings other) {
     return shards == other.shards && replicas == other.replicas && firstNodes == other.firstNodes;
   }
 

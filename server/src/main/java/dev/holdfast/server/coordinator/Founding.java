@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -25,15 +26,16 @@ public final class Founding {
   /**
    * Writes a new cluster's settings, waiting for the ensemble if need be.
    *
-   * @return the settings in force: {@code wanted}, unless there was a cluster already
+   * @return the settings in force, whose id is not {@code wanted}'s if the cluster was there
+   * @throws IOException if the ensemble holds a cluster of another shape
    */
   public static ClusterSettings initialise(String servers, ClusterSettings wanted)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     var writes = new ArrayList<Op>();
     writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
     new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
     try (var connection = new Connection(servers)) {
-      return connection.retry(znodes -> {
+      ClusterSettings found = connection.retry(znodes -> {
         znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
         znodes.commit(writes);
         return znodes.read(Layout.SETTINGS, ClusterSettings::read);

@@ -13,7 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.KeeperException;
 
@@ -33,6 +33,8 @@ final class Publisher {
 
   private final Znodes znodes;
   private final Layout layout;
+  private final ShardRecords shardRecords;
+  private final Registry registry;
   private final SortedMap<Integer, ShardRecord> shards = new TreeMap<>();
   private final SortedMap<NodeId, Listing> nodes = new TreeMap<>();
   private final SortedSet<Integer> shardsInNews = new TreeSet<>();
@@ -42,6 +44,8 @@ final class Publisher {
   Publisher(Znodes znodes, Layout layout) {
     this.znodes = znodes;
     this.layout = layout;
+    shardRecords = new ShardRecords(layout);
+    registry = new Registry(layout);
   }
 
   /** Publishes until something happens to the publisher's znode, which {@code watch} is on. */
@@ -49,15 +53,17 @@ final class Publisher {
     for (String folder : List.of(layout.shards(), layout.nodes(), layout.sessions())) {
       znodes.zooKeeper().addWatch(folder, watch, AddWatchMode.PERSISTENT_RECURSIVE);
     }
-    readShards(IntStream.range(0, layout.settings().shards()).boxed().toList());
-    readNodes(znodes.children(layout.nodes(), null).stream().map(NodeId::new).toList());
+    noteShards(shardRecords.readAll(znodes));
+    noteNodes(registry.readAll(znodes));
     publishPages();
     for (Set<String> changed = watch.await();
         !changed.contains(layout.publisher());
         changed = watch.await()) {
-      readShards(namesIn(changed, layout.shards()).stream().map(Integer::valueOf).toList());
-      readNodes(namesIn(changed, layout.nodes()).stream().map(NodeId::new).toList());
-      readNodes(namesIn(changed, layout.sessions()).stream().map(NodeId::new).toList());
+      var shardNumbers = namesIn(changed, layout.shards()).map(Integer::valueOf);
+      var nodeNames =
+          Stream.concat(namesIn(changed, layout.nodes()), namesIn(changed, layout.sessions()));
+      noteShards(shardRecords.readAll(znodes, shardNumbers.toList()));
+      noteNodes(registry.readAll(znodes, nodeNames.distinct().map(NodeId::new).toList()));
       if (shardsInNews.size() + nodesInNews.size() > NEWS_ITEMS_MAX) {
         publishPages();
       } else {
@@ -66,19 +72,19 @@ final class Publisher {
     }
   }
 
-  private void readShards(List<Integer> changed) throws KeeperException, InterruptedException {
-    for (ShardRecord record : new ShardRecords(layout).readAll(znodes, changed)) {
+  private void noteShards(List<ShardRecord> changed) {
+    for (ShardRecord record : changed) {
       shards.put(record.shard(), record);
       shardsInNews.add(record.shard());
     }
   }
 
-  private void readNodes(List<NodeId> changed) throws KeeperException, InterruptedException {
+  private void noteNodes(List<Registrant> changed) throws KeeperException, InterruptedException {
     if (changed.isEmpty()) {
       return;
     }
     var sessions = new HashSet<>(znodes.children(layout.sessions(), null));
-    for (Registrant registrant : new Registry(layout).readAll(znodes, changed)) {
+    for (Registrant registrant : changed) {
       NodeId node = registrant.node();
       nodes.put(node, new Listing(registrant, sessions.contains(node.name())));
       nodesInNews.add(node);
@@ -112,7 +118,7 @@ final class Publisher {
     Thread.sleep(PAUSE_MIN.plus(PAUSE_PER_READ.multipliedBy((long) readsPerNode * nodes.size())));
   }
 
-  private static List<String> namesIn(Set<String> paths, String folder) {
-    return paths.stream().filter(p -> Layout.isChild(p, folder)).map(Layout::lastPart).toList();
+  private static Stream<String> namesIn(Set<String> paths, String folder) {
+    return paths.stream().filter(p -> Layout.isChild(p, folder)).map(Layout::lastPart);
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -15,6 +16,11 @@ import dev.holdfast.replication.wire.Encoder;
 public record Registrant(Member member, Addresses addresses, long run, int version, long token) {
   public NodeId node() {
     return member.node();
+  }
+
+  /** The node's latest run. */
+  Peer peer() {
+    return new Peer(node(), member.replica().disk(), run);
   }
 
   Registrant in(Member.State state) {

@@ -71,6 +71,11 @@ record Registry(Layout layout) {
     }
   }
 
+  List<Registrant> readAll(Znodes znodes) throws KeeperException, InterruptedException {
+    return readAll(
+        znodes, znodes.children(layout.nodes(), null).stream().map(NodeId::new).toList());
+  }
+
   List<Registrant> readAll(Znodes znodes, Collection<NodeId> nodes)
       throws KeeperException, InterruptedException {
     return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);

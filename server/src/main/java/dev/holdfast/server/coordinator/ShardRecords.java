@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
@@ -59,6 +60,10 @@ record ShardRecords(Layout layout) {
   ShardRecord readFresh(Znodes znodes, int shard) throws KeeperException, InterruptedException {
     znodes.barrier(layout);
     return znodes.read(layout.shard(shard), ShardRecord::read);
+  }
+
+  List<ShardRecord> readAll(Znodes znodes) throws KeeperException, InterruptedException {
+    return readAll(znodes, IntStream.range(0, layout.settings().shards()).boxed().toList());
   }
 
   List<ShardRecord> readAll(Znodes znodes, Collection<Integer> shards)

@@ -9,12 +9,14 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.port.Coordinator;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,12 +99,10 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
 
   /** Starts the hints: the whole map and roster at once, and changes from then on. */
   public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
+    NodeId node = Objects.requireNonNull(joined, "join comes first");
     var hints = new Hints(layout, directory, loop, onRecord, onRoster);
     connection.keep(hints::followBulletins);
-    NodeId node = joined;
-    if (node != null) {
-      connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
-    }
+    connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
   }
 
   @Override
@@ -110,6 +110,14 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     connection.spawn(() -> {
       ShardRecord outcome = connection.retry(z -> shardRecords.compareAndSet(z, proposed));
       loop.execute(() -> settled.accept(outcome));
+    });
+  }
+
+  @Override
+  public void readFresh(int shard, Consumer<ShardRecord> done) {
+    connection.spawn(() -> {
+      ShardRecord record = connection.retry(znodes -> shardRecords.readFresh(znodes, shard));
+      loop.execute(() -> done.accept(record));
     });
   }
 
@@ -133,6 +141,19 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
    */
   public Optional<Member> setState(NodeId node, Member.State state) throws InterruptedException {
     return connection.retry(z -> registry.setState(z, node, state)).map(Registrant::member);
+  }
+
+  /** Whether every shard has been claimed by the latest run of some node. This reads them all. */
+  public boolean isEveryShardOwned() throws InterruptedException {
+    return connection.retry(znodes -> {
+      znodes.barrier(layout);
+      if (!znodes.exists(layout.news(), null)) {
+        return false;
+      }
+      Set<Peer> runs =
+          registry.readAll(znodes).stream().map(Registrant::peer).collect(Collectors.toSet());
+      return shardRecords.readAll(znodes).stream().allMatch(r -> runs.contains(r.owner()));
+    });
   }
 
   @Override

@@ -1,0 +1,125 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.server.coordinator.ClusterSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    description = {
+      "Start a whole cluster on this machine, a process for each node, and stay in the foreground.",
+      "Run again on the same folder, it brings the same cluster back. Without --app and --payments,"
+          + " it starts a stand-in payment provider and makes a show to try."
+    })
+final class ClusterCommand implements Callable<Integer> {
+  @Option(names = "--dir", paramLabel = "DIR", description = "Holds data, logs and cluster.json.")
+  Path dir = Path.of(".holdfast", "cluster");
+
+  @Option(names = "--nodes", paramLabel = "N", description = "By default, as many as replicas.")
+  @Nullable Integer nodes;
+
+  @Option(names = "--replicas", paramLabel = "3|5", description = "Copies of each shard: 3.")
+  @Nullable Integer replicas;
+
+  @Option(names = "--shards", paramLabel = "N", description = "16 for each node, and at least 64.")
+  @Nullable Integer shards;
+
+  @Option(names = "--coordinators", paramLabel = "1|3|5", description = "ZooKeeper's members: 1.")
+  @Nullable Integer coordinators;
+
+  @Option(names = "--zones", paramLabel = "N", description = "Nodes are dealt out to zones: 1.")
+  @Nullable Integer zones;
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "The lowest port used: 7000.")
+  @Nullable Integer basePort;
+
+  @Mixin ApplicationOptions application;
+
+  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's largest heap.")
+  String heap = "2g";
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      showDefaultValue = Visibility.NEVER,
+      description = "For each node's JVM, as in --jvm-option=-Xlog:gc. {name} is the node's name.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--node-option",
+      paramLabel = "OPTION",
+      showDefaultValue = Visibility.NEVER,
+      description = "For each node's own command line: see holdfast node --help.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!heap.matches("[1-9][0-9]*[mMgG]")) {
+      throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
+    }
+    Path jar = application.jar();
+    Map<String, String> settings = application.settings();
+    boolean demo = application.isLarkfield() && !settings.containsKey(LarkfieldDemo.PAYMENTS);
+    try (var folder = new ClusterFolder(dir)) {
+      Shape shape = shape(folder.savedShape());
+      shape.check();
+      Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
+      folder.save(shape);
+      if (demo) {
+        settings.put(LarkfieldDemo.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
+      }
+      var recipe = new Recipes(folder, shape, jar, settings, heap, jvmOptions, nodeOptions);
+      try (var cluster = new LocalCluster(folder, shape, recipe)) {
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
+        ClusterFile running = cluster.start();
+        String invitation = demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http()) : "";
+        folder.publish(running);
+        System.out.println(running.describe());
+        System.out.println("Logs and cluster.json are in " + folder.path() + ". Ctrl-C stops it.");
+        System.out.print(invitation);
+        cluster.reportDeaths();
+      }
+    }
+    return 0;
+  }
+
+  private Shape shape(@Nullable Shape saved) {
+    if (saved != null) {
+      return new Shape(
+          same("--nodes", nodes, saved.nodes()),
+          same("--shards", shards, saved.shards()),
+          same("--replicas", replicas, saved.replicas()),
+          same("--coordinators", coordinators, saved.coordinators()),
+          same("--zones", zones, saved.zones()),
+          Objects.requireNonNullElse(basePort, saved.basePort()));
+    }
+    int replicaCount = Objects.requireNonNullElse(replicas, 3);
+    int nodeCount = Objects.requireNonNullElse(nodes, replicaCount);
+    return new Shape(
+        nodeCount,
+        Objects.requireNonNullElse(shards, ClusterSettings.defaultShards(nodeCount)),
+        replicaCount,
+        Objects.requireNonNullElse(coordinators, 1),
+        Objects.requireNonNullElse(zones, 1),
+        Objects.requireNonNullElse(basePort, 7000));
+  }
+
+  private int same(String flag, @Nullable Integer asked, int saved) {
+    if (asked != null && asked != saved) {
+      throw new IllegalArgumentException(
+          "the cluster in %s was made with %s %d: leave the flag out, or choose another --dir"
+              .formatted(dir, flag, saved));
+    }
+    return saved;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.holdfast.server.cli;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystemException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The commands, and how their failures are told to an operator. */
+@Command(
+    name = "holdfast",
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    showDefaultValues = true,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      CoordinatorCommand.class,
+      InitCommand.class
+    })
+public final class Commands {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Commands() {}
+
+  public static CommandLine commandLine() {
+    return new CommandLine(new Commands())
+        .registerConverter(InetSocketAddress.class, Commands::address)
+        .setOverwrittenOptionsAllowed(true)
+        .setParameterExceptionHandler((failure, _) -> badUsage(failure))
+        .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
+  }
+
+  /** Parses {@code host:port}, and leaves it unresolved. */
+  static InetSocketAddress address(String text) {
+    try {
+      var uri = new URI("tcp://" + text).parseServerAuthority();
+      if (uri.getPort() > 0 && uri.getPath().isEmpty()) {
+        String host = uri.getHost().replaceAll("[\\[\\]]", "");
+        return InetSocketAddress.createUnresolved(host, uri.getPort());
+      }
+    } catch (URISyntaxException | IllegalArgumentException e) {
+      throw new TypeConversionException("'" + text + "' is not HOST:PORT: " + e.getMessage());
+    }
+    throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+  }
+
+  private static int badUsage(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    complain(command, failure.getMessage());
+    command.getErr().println("See " + command.getCommandSpec().qualifiedName() + " --help");
+    return ExitCode.USAGE;
+  }
+
+  /** A stack trace is for a bug, and not for a port in use or a bad value. */
+  private static int failed(Exception failure, CommandLine command) throws Exception {
+    switch (failure) {
+      case IllegalArgumentException e -> {
+        return badUsage(new ParameterException(command, e.getMessage()));
+      }
+      // Its message is often only a path; its name says what is wrong.
+      case FileSystemException e -> complain(command, e);
+      case IOException e -> complain(command, e.getMessage());
+      default -> throw failure;
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  private static void complain(CommandLine command, @Nullable Object complaint) {
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + complaint);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.server.coordinator.ClusterSettings;
+import dev.holdfast.server.coordinator.Founding;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = {
+      "Make a new cluster on a running coordinator, which may be any ZooKeeper ensemble.",
+      "Its shards are placed when the first nodes have all started. Repeating this does no harm."
+    })
+final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--coordinator",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "A ZooKeeper connect string.")
+  String coordinator;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      paramLabel = "N",
+      description = "How many nodes the cluster starts with.")
+  int nodes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Fixed for good: take 16 for each node that the cluster may grow to.")
+  @Nullable Integer shards;
+
+  @Option(names = "--replicas", paramLabel = "3|5", description = "Copies of each shard.")
+  int replicas = 3;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int shardCount = shards != null ? shards : ClusterSettings.defaultShards(nodes);
+    ClusterSettings made =
+        Founding.initialise(coordinator, ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
+    System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
+    return 0;
+  }
+}

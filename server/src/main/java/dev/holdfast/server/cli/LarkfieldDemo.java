@@ -1,0 +1,85 @@
+package dev.holdfast.server.cli;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * All that the command line knows of the example application: where its jar is built, a stand-in
+ * for its payment provider, and a show to try. A node knows none of it.
+ */
+final class LarkfieldDemo {
+  /** The setting that names the provider. */
+  static final String PAYMENTS = "payments";
+
+  /** Long enough to see a seat held before it is sold. */
+  private static final Duration CHARGE_TIME = Duration.ofMillis(400);
+
+  private static final int DECLINES_ONE_IN = 10;
+  private static final int BACKLOG = 1_024;
+  private static final int SHOW_ATTEMPTS_MAX = 20;
+
+  private LarkfieldDemo() {}
+
+  static Path jar() {
+    return Recipes.serverJar()
+        .resolveSibling("../../examples/larkfield/target/holdfast-larkfield.jar");
+  }
+
+  /** Starts a provider that lasts as long as this process, and returns its base URL. */
+  static String startProvider(int port) throws IOException {
+    // The JDK's server takes these only as properties. Its defaults suit a handful of clients.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
+    var server = HttpServer.create(new InetSocketAddress(Ports.LOOPBACK, port), BACKLOG);
+    server.createContext("/charges", call -> answer(call, charge(call)));
+    server.createContext("/refunds", call -> answer(call, "refunded"));
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+    return Http.onLoopback(port);
+  }
+
+  /** Makes the demo show unless it is there, and returns words on how to try it. */
+  static String openShow(String node) throws IOException, InterruptedException {
+    String show = node + "/shows/demo";
+    for (int attempt = 1; Http.status("PUT", show, "{\"seats\":600}") >= 429; attempt++) {
+      if (attempt == SHOW_ATTEMPTS_MAX) {
+        throw new IOException("the cluster does not answer PUT " + show);
+      }
+      Thread.sleep(CHARGE_TIME);
+    }
+    return """
+
+    Pick a seat at %s/?show=demo, or hold one from here:
+
+      curl %s/holds -H 'Content-Type: application/json' -d '{"buyer":"me","seats":[14]}'
+    """
+        .formatted(node, show);
+  }
+
+  /** Decided by the call's key, so that a repeat gets the same answer. */
+  private static String charge(HttpExchange call) {
+    LockSupport.parkNanos(CHARGE_TIME.toNanos());
+    int lot = Objects.hashCode(call.getRequestHeaders().getFirst("Idempotency-Key"));
+    return Math.floorMod(lot, DECLINES_ONE_IN) == 1 ? "declined" : "approved";
+  }
+
+  private static void answer(HttpExchange call, String status) throws IOException {
+    try (call) {
+      byte[] body = ("{\"status\":\"" + status + "\"}").getBytes(UTF_8);
+      call.getResponseHeaders().set("Content-Type", "application/json");
+      call.sendResponseHeaders(HTTP_OK, body.length);
+      call.getResponseBody().write(body);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.server.coordinator.Applicant;
+import dev.holdfast.server.disk.Boot;
+import dev.holdfast.server.node.NodeConfig;
+import dev.holdfast.server.node.NodeServer;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Run one node. It waits for the coordinator, and for the cluster's other first nodes.",
+      "On SIGTERM it hands its shards over before it stops."
+    })
+final class NodeCommand implements Callable<Integer> {
+  static final int PORTS = 3;
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "HOST:PORT,...",
+      description = "A ZooKeeper connect string.")
+  String coordinator = "127.0.0.1:2181";
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Unique in the cluster, and kept across restarts. The default is the host name.")
+  @Nullable String name;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Nodes that may fail together. A shard's replicas are spread over zones.")
+  String zone = "default";
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Holds all that the node stores. The default is .holdfast/NAME.")
+  @Nullable Path data;
+
+  @Option(
+      names = "--run-dir",
+      paramLabel = "DIR",
+      description = "A folder that a reboot empties, and that is never backed up with the data.")
+  Path runFolder = Boot.defaultRunFolder();
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "Where others reach this node. The default is its address on the way to the coordinator.")
+  @Nullable String host;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "The address to listen on, if that is not --host.")
+  @Nullable String bind;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Serves clients. The next port serves operators, and the third other nodes.")
+  int port = 7000;
+
+  @Mixin ApplicationOptions application;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeServer node = NodeServer.start(config());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    node.awaitStopped();
+    return 0;
+  }
+
+  private NodeConfig config() throws IOException {
+    String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
+    Applicant.checkName(nodeName);
+    Applicant.checkName(zone);
+    Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
+    Boot.checkRunFolder(runFolder, dataFolder);
+    Ports.checkRange(port, PORTS);
+    String advertised = host != null ? host : addressTowardsCoordinator();
+    InetAddress local = resolve(bind != null ? bind : advertised);
+    return new NodeConfig(
+        new NodeId(nodeName),
+        zone,
+        dataFolder,
+        runFolder,
+        coordinator,
+        new InetSocketAddress(local, port),
+        new InetSocketAddress(local, port + 1),
+        new InetSocketAddress(local, port + 2),
+        InetSocketAddress.createUnresolved(advertised, port + 2),
+        application.jar(),
+        application.settings());
+  }
+
+  /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */
+  private String addressTowardsCoordinator() throws IOException {
+    var first = new ConnectStringParser(coordinator).getServerAddresses().getFirst();
+    try (var socket = new DatagramSocket()) {
+      socket.connect(new InetSocketAddress(resolve(first.getHostString()), first.getPort()));
+      return socket.getLocalAddress().getHostAddress();
+    }
+  }
+
+  private static InetAddress resolve(String host) throws IOException {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      throw new IOException("cannot find the address of " + host, e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The command line: {@code node}, {@code coordinator}, {@code init} and {@code cluster}. */
+package dev.holdfast.server.cli;

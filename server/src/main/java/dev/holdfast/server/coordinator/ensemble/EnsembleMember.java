@@ -1,0 +1,172 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import dev.holdfast.server.coordinator.ensemble.Activity.State;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of the coordinator. ZooKeeper lets a member vote with whatever is on its disk, so an
+ * old disk and a lagging member could elect a leader that has forgotten a claim. Here (D6) a member
+ * starts in one of three ways:
+ *
+ * <ul>
+ *   <li>Its disk has reached its {@link PositionMark}: it votes at once.
+ *   <li>The others have a quorum: it starts empty, which gives it no vote, and is filled by them.
+ *   <li>They have none: it waits for all of them, and starts from the newest copy. That is also how
+ *       a new ensemble starts.
+ * </ul>
+ */
+public final class EnsembleMember {
+  private static final Logger LOG = LoggerFactory.getLogger(EnsembleMember.class);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final MemberConfig config;
+  private final Activity activity = new Activity();
+  private volatile @Nullable MarkingPeer voting;
+
+  public EnsembleMember(MemberConfig config) {
+    this.config = config;
+    MarkingPeer.configureProcess();
+  }
+
+  /** Whether it votes, and is part of a quorum. */
+  public boolean isServing() {
+    MarkingPeer peer = voting;
+    return peer != null && peer.isServing();
+  }
+
+  /** Runs the member until the thread is interrupted. */
+  public void run() throws IOException, InterruptedException {
+    int port = config.ensemble().port(config.id(), Ensemble.Port.CLIENT);
+    try (var disk = new MemberDisk(config.data());
+        var mark = new PositionMark(config.runFolder().resolve("coordinator-" + port + ".mark"));
+        var recovery = new RecoveryPort(config, disk.current, activity)) {
+      MarkingPeer peer = start(disk, mark, recovery);
+      voting = peer;
+      try {
+        peer.join();
+        throw new IOException("ZooKeeper has stopped by itself");
+      } finally {
+        stop(peer);
+      }
+    }
+  }
+
+  private MarkingPeer start(MemberDisk disk, PositionMark mark, RecoveryPort recovery)
+      throws IOException, InterruptedException {
+    Position own = disk.settle();
+    Optional<Position> proof = mark.read();
+    if (proof.isPresent() && own.covers(proof.get())) {
+      LOG.info("The disk is current, at {}", own);
+      return startVoting(disk, own, mark);
+    }
+    proof.ifPresent(reached -> LOG.warn("The disk is back at {}, from {}", own, reached));
+    mark.erase();
+    LOG.info(
+        "Nothing shows that the disk is current: waiting for a quorum, or else for all of members"
+            + " {}",
+        config.fellows());
+    while (true) {
+      activity.enter(State.IDLE);
+      List<Optional<State>> states = statesOfFellows(recovery);
+      if (states.contains(Optional.of(State.LEADING))) {
+        MarkingPeer peer = refill(disk, mark, recovery);
+        if (peer != null) {
+          return peer;
+        }
+      } else if (states.stream().allMatch(Optional.of(State.IDLE)::equals)) {
+        Position newest = adoptNewest(disk, recovery);
+        if (newest != null) {
+          return startVoting(disk, newest, mark);
+        }
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private MarkingPeer startVoting(MemberDisk disk, Position position, PositionMark mark)
+      throws IOException {
+    // What is found may so far be only in the page cache (D5).
+    disk.current.sync();
+    mark.move(_ -> position);
+    mark.vouch();
+    var peer = new MarkingPeer(config, disk.current, mark);
+    peer.reportTo(activity);
+    peer.start();
+    return peer;
+  }
+
+  /** Joins the quorum empty. Returns null, with the disk as it was, if the quorum ends first. */
+  private @Nullable MarkingPeer refill(MemberDisk disk, PositionMark mark, RecoveryPort recovery)
+      throws IOException, InterruptedException {
+    LOG.info("Setting this disk's data aside, to be filled by the quorum");
+    activity.enter(State.BUSY);
+    disk.setAside();
+    mark.move(_ -> Position.NONE);
+    var peer = new MarkingPeer(config, disk.current, mark);
+    boolean filled = false;
+    try {
+      peer.start();
+      while (!peer.isServing() && statesOfFellows(recovery).contains(Optional.of(State.LEADING))) {
+        Thread.sleep(POLL);
+      }
+      filled = peer.isServing();
+    } finally {
+      if (!filled) {
+        stop(peer);
+      }
+    }
+    if (!filled) {
+      disk.settle();
+      return null;
+    }
+    disk.keepCurrent();
+    mark.vouch();
+    peer.reportTo(activity);
+    return peer;
+  }
+
+  /**
+   * Takes the newest of all members' copies, and the highest of their promises. No member had a
+   * leader when its copy was read, so none still counts on an acknowledgment of an earlier run
+   * here.
+   *
+   * @return where the disk now stands, or null if that must be tried again
+   */
+  private @Nullable Position adoptNewest(MemberDisk disk, RecoveryPort recovery)
+      throws IOException {
+    var downloads = new ArrayList<Copy>();
+    try {
+      for (int fellow : config.fellows()) {
+        downloads.add(disk.scratchFor(fellow));
+        try {
+          recovery.download(fellow, downloads.getLast());
+        } catch (IOException e) {
+          LOG.debug("No copy from member {}", fellow, e);
+          return null;
+        }
+      }
+      activity.enter(State.BUSY);
+      return disk.adoptNewest(downloads);
+    } finally {
+      for (Copy download : downloads) {
+        download.delete();
+      }
+    }
+  }
+
+  private List<Optional<State>> statesOfFellows(RecoveryPort recovery) {
+    return config.fellows().stream().map(recovery::stateOf).toList();
+  }
+
+  private static void stop(MarkingPeer peer) throws InterruptedException {
+    peer.shutdown();
+    peer.join();
+  }
+}

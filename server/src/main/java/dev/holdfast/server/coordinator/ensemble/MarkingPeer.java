@@ -1,0 +1,174 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import dev.holdfast.server.coordinator.ensemble.Ensemble.Port;
+import java.io.File;
+import java.io.IOException;
+import java.net.BindException;
+import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+
+/**
+ * ZooKeeper's server, tuned for quick failover, which moves a {@link PositionMark} between each
+ * sync and its acknowledgment.
+ */
+final class MarkingPeer extends QuorumPeer {
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  private final PositionMark mark;
+  private Activity activity = new Activity();
+
+  /** Sets what ZooKeeper takes only from system properties. It must run before any of ZooKeeper. */
+  static void configureProcess() {
+    // With this, a member that has no data has no vote either.
+    System.setProperty("zookeeper.db.autocreate", "false");
+    System.setProperty("zookeeper.admin.enableServer", "false");
+    System.setProperty("zookeeper.cnxTimeout", "500");
+    System.setProperty("zookeeper.fastleader.maxNotificationInterval", "1000");
+    System.setProperty("zookeeper.preAllocSize", "4096");
+    System.setProperty("zookeeper.snapSizeLimitInKb", "65536");
+  }
+
+  MarkingPeer(MemberConfig config, Copy copy, PositionMark mark) throws IOException {
+    this.mark = mark;
+    var log = new MarkingLog(copy.folder().toFile(), mark);
+    setTxnFactory(log);
+    setZKDatabase(new ZKDatabase(log));
+    setMyid(config.id());
+    setQuorumVerifier(votersOf(config.ensemble()), false);
+    setElectionType(3);
+    setTickTime(200);
+    setSyncLimit(5);
+    setInitLimit(50);
+    setMinSessionTimeout(2_000);
+    setMaxSessionTimeout(60_000);
+    setClientPortListenBacklog(2_048);
+    initConfigInZKDatabase();
+    setCnxnFactory(listen(config));
+    initialize();
+  }
+
+  /** Whether it is part of a quorum, and its disk holds all that the quorum had when it joined. */
+  boolean isServing() {
+    return getZabState() == ZabState.BROADCAST;
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    mark.move(position -> position.withAcceptedEpoch(epoch));
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    mark.move(position -> position.withCurrentEpoch(epoch));
+  }
+
+  @Override
+  public synchronized void setZabState(ZabState state) {
+    super.setZabState(state);
+    report();
+  }
+
+  @Override
+  public synchronized void setPeerState(ServerState state) {
+    super.setPeerState(state);
+    report();
+  }
+
+  /** Keeps {@code listener} current from now on. */
+  synchronized void reportTo(Activity listener) {
+    activity = listener;
+    report();
+  }
+
+  private void report() {
+    activity.enter(
+        switch (getPeerState()) {
+          case LOOKING -> Activity.State.IDLE;
+          case LEADING -> isServing() ? Activity.State.LEADING : Activity.State.BUSY;
+          case FOLLOWING, OBSERVING -> Activity.State.BUSY;
+        });
+  }
+
+  private static QuorumMaj votersOf(Ensemble ensemble) {
+    var voters = new HashMap<Long, QuorumServer>();
+    for (int id : ensemble.ids()) {
+      String address = ensemble.authority(id, Port.QUORUM) + ":" + ensemble.port(id, Port.ELECTION);
+      try {
+        voters.put((long) id, new QuorumServer(id, address));
+      } catch (QuorumPeerConfig.ConfigException e) {
+        throw new IllegalArgumentException("not a member's address: " + address, e);
+      }
+    }
+    return new QuorumMaj(voters);
+  }
+
+  private ServerCnxnFactory listen(MemberConfig config) throws IOException {
+    var factory = ServerCnxnFactory.createFactory();
+    try {
+      int unlimited = 0;
+      var address = config.ensemble().resolve(config.id(), Port.CLIENT);
+      factory.configure(address, unlimited, getClientPortListenBacklog());
+      return factory;
+    } catch (BindException e) {
+      String address = config.ensemble().authority(config.id(), Port.CLIENT);
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * A log that was cut back leaves the mark ahead of the disk until the next commit. That errs on
+   * the safe side: a restart in between is merely doubted.
+   */
+  private static final class MarkingLog extends FileTxnSnapLog {
+    private final File folder;
+    private final PositionMark mark;
+    private volatile long appended = -1;
+
+    MarkingLog(File folder, PositionMark mark) throws IOException {
+      super(folder, folder);
+      this.folder = folder;
+      this.mark = mark;
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+      boolean logged = super.append(request);
+      if (logged) {
+        appended = request.getHdr().getZxid();
+      }
+      return logged;
+    }
+
+    @Override
+    public void commit() throws IOException {
+      long zxid = appended;
+      super.commit();
+      reach(zxid);
+    }
+
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+        throws IOException {
+      long zxid = tree.lastProcessedZxid;
+      File snapshot = super.save(tree, sessions, true);
+      reach(zxid);
+      PurgeTxnLog.purge(folder, folder, SNAPSHOTS_KEPT);
+      return snapshot;
+    }
+
+    private void reach(long zxid) throws IOException {
+      mark.move(position -> position.withZxid(Math.max(position.zxid(), zxid)));
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A member's data folder. ZooKeeper runs on {@code current}. While another copy is being made
+ * there, the member's own waits in {@code aside}, because it may yet turn out to be the newest. The
+ * last copy to lose is kept in {@code replaced}, for an operator.
+ */
+final class MemberDisk implements AutoCloseable {
+  final Copy current;
+  private final Copy aside;
+  private final Copy replaced;
+  private final Path folder;
+  private final FileChannel lock;
+
+  MemberDisk(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    current = new Copy(folder.resolve("current"));
+    aside = new Copy(folder.resolve("aside"));
+    replaced = new Copy(folder.resolve("replaced"));
+    lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    if (!tryLock()) {
+      lock.close();
+      throw new IOException(folder + " is in use by another coordinator");
+    }
+  }
+
+  /** A place for another member's copy. */
+  Copy scratchFor(int member) {
+    return new Copy(folder.resolve("from-" + member));
+  }
+
+  void setAside() throws IOException {
+    current.moveTo(aside);
+  }
+
+  /** The copy in {@code current} is the one to go on with. */
+  void keepCurrent() throws IOException {
+    if (Files.exists(aside.folder())) {
+      aside.moveTo(replaced);
+    }
+  }
+
+  /** Ends an unfinished replacement: leaves the newer copy in {@code current}, and inspects it. */
+  Position settle() throws IOException {
+    Position found = current.inspect();
+    if (!Files.exists(aside.folder())) {
+      return found;
+    }
+    Position earlier = aside.inspect();
+    if (Position.BY_LOG.compare(found, earlier) > 0) {
+      keepCurrent();
+      return found;
+    }
+    aside.moveTo(current);
+    return earlier;
+  }
+
+  /** Leaves the newest of its own copy and {@code others} in {@code current}, and inspects it. */
+  Position adoptNewest(List<Copy> others) throws IOException {
+    Copy newest = current;
+    Position reached = current.inspect();
+    long promised = reached.acceptedEpoch();
+    boolean anyHistory = current.hasHistory();
+    for (Copy other : others) {
+      Position position = other.inspect();
+      promised = Math.max(promised, position.acceptedEpoch());
+      anyHistory |= other.hasHistory();
+      if (Position.BY_LOG.compare(position, reached) > 0) {
+        newest = other;
+        reached = position;
+      }
+    }
+    if (reached.equals(Position.NONE)) {
+      if (anyHistory) {
+        throw new IOException("no member of the coordinator has an undamaged copy of its data");
+      }
+      current.initialise();
+    } else {
+      newest.promise(promised);
+      if (!newest.equals(current)) {
+        newest.sync();
+        setAside();
+        newest.moveTo(current);
+        keepCurrent();
+      }
+    }
+    return current.inspect();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+}
