@@ -1,0 +1,77 @@
+package dev.holdfast.replication.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CopysetsTest {
+  @ParameterizedTest
+  @CsvSource({"3,1,3", "4,1,3", "5,1,3", "5,1,5", "12,3,3", "16,4,3", "30,3,5", "300,3,3", "1000,5,5"})
+  void replicasAndOwnersAreSpreadEvenly(int nodes, int zones, int replicas) {
+    List<ShardRecord> records = Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas);
+
+    assertThat(records.stream().map(ShardRecord::shard))
+        .containsExactlyElementsOf(IntStream.range(0, 16 * nodes).boxed().toList());
+    assertThat(records).allSatisfy(record -> assertThat(record.members()).hasSize(replicas));
+    assertEven(records.stream().flatMap(r -> r.members().stream()), nodes, 16 * replicas);
+    assertEven(records.stream().map(r -> r.members().getFirst()), nodes, 16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30,3,3", "300,3,3", "1000,3,3", "1000,1,3", "300,5,5", "1000,3,5"})
+  void eachNodeSharesShardsWithTenToThirtyOthers(int nodes, int zones, int replicas) {
+    var neighbours = Fleets.neighbours(Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas));
+
+    assertThat(neighbours.getMin()).isGreaterThanOrEqualTo(10);
+    assertThat(neighbours.getMax()).isLessThanOrEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,3,3,1", "100,3,3,1", "100,7,3,1", "7,3,5,2", "100,5,5,1", "10,2,3,2"})
+  void noZoneHoldsMoreOfAShardThanItMust(int nodes, int zones, int replicas, long mostInAZone) {
+    List<Member> fleet = Fleets.of(nodes, zones);
+    Map<NodeId, String> zoneOf = fleet.stream().collect(toMap(Member::node, Member::zone));
+
+    for (ShardRecord record : Copysets.place(fleet, 16 * nodes, replicas)) {
+      var seats = record.members().stream().collect(groupingBy(zoneOf::get, counting()));
+      assertThat(seats.values()).allMatch(count -> count <= mostInAZone);
+    }
+  }
+
+  @Test
+  void theOrderOfTheNodesMakesNoDifference() {
+    List<Member> fleet = Fleets.of(20, 3);
+
+    assertThat(Copysets.place(fleet.reversed(), 100, 3)).isEqualTo(Copysets.place(fleet, 100, 3));
+  }
+
+  @Test
+  void thereMayBeFewerShardsThanNodes() {
+    assertThat(Copysets.place(Fleets.of(9, 3), 1, 3)).hasSize(1);
+  }
+
+  @Test
+  void tooFewNodesAreRefused() {
+    assertThatIllegalArgumentException().isThrownBy(() -> Copysets.place(Fleets.of(4, 1), 64, 5));
+  }
+
+  private static void assertEven(Stream<NodeId> seats, int nodes, double mean) {
+    var counts = seats.collect(groupingBy(node -> node, counting()));
+    assertThat(counts).hasSize(nodes);
+    assertThat(counts.values())
+        .allSatisfy(count -> assertThat((double) count).isBetween(0.85 * mean, 1.15 * mean));
+  }
+}

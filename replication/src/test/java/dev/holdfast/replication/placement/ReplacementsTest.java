@@ -1,0 +1,77 @@
+package dev.holdfast.replication.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplacementsTest {
+  private static final NodeId LOST = new NodeId("n0");
+
+  @Test
+  void ownersThatChooseApartSpreadALostNodesShardsWithinItsZone() {
+    List<Member> fleet = Fleets.of(300, 3);
+    Roster roster = Roster.of(fleet);
+    List<ShardRecord> records = new ArrayList<>(Copysets.place(fleet, 4_800, 3));
+    ShardMap map = mapOf(records);
+
+    var newcomers = new ArrayList<NodeId>();
+    for (ShardRecord record : List.copyOf(records)) {
+      if (record.members().contains(LOST)) {
+        ReplicaId newcomer =
+            new Replacements(roster, map).choose(record, LOST, n -> !n.equals(LOST)).orElseThrow();
+        newcomers.add(newcomer.node());
+        var voters = record.voters().stream().map(v -> v.node().equals(LOST) ? newcomer : v);
+        records.set(record.shard(), ShardRecord.initial(record.shard(), voters.toList()));
+      }
+    }
+
+    assertThat(newcomers).allMatch(node -> roster.members().get(node).zone().equals("z0"));
+    assertThat(newcomers.stream().collect(groupingBy(node -> node, counting())).values())
+        .allMatch(count -> count <= newcomers.size() / 4);
+    assertThat(Fleets.neighbours(records).getMax()).isLessThanOrEqualTo(30);
+  }
+
+  @Test
+  void anEmptyNodeIsPreferredToOverloadedOnes() {
+    var fleet = new ArrayList<>(Fleets.of(4, 1));
+    List<ShardRecord> records = Copysets.place(fleet, 64, 3);
+    Member empty = Fleets.member("empty", "z0");
+    fleet.add(empty);
+    ShardRecord record = records.getFirst();
+
+    var replacements = new Replacements(Roster.of(fleet), mapOf(records));
+
+    assertThat(replacements.choose(record, record.members().getLast(), _ -> true))
+        .contains(empty.replica());
+  }
+
+  @Test
+  void drainingBarredAndAbsentNodesAreNeverChosen() {
+    var fleet = new ArrayList<>(Fleets.of(3, 1));
+    List<ShardRecord> records = Copysets.place(fleet, 4, 3);
+    fleet.add(new Member(new ReplicaId(new NodeId("draining"), 1), "z1", Member.State.DRAINING));
+    fleet.add(new Member(new ReplicaId(new NodeId("barred"), 1), "z1", Member.State.BARRED));
+    fleet.add(Fleets.member("absent", "z1"));
+
+    var replacements = new Replacements(Roster.of(fleet), mapOf(records));
+
+    assertThat(replacements.choose(records.getFirst(), LOST, n -> !n.name().equals("absent")))
+        .isEmpty();
+  }
+
+  private static ShardMap mapOf(List<ShardRecord> records) {
+    var map = new ShardMap(records.size());
+    records.forEach(map::learn);
+    return map;
+  }
+}

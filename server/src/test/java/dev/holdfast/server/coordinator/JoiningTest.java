@@ -1,0 +1,120 @@
+package dev.holdfast.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.placement.Copysets;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class JoiningTest extends CoordinatorFixture {
+  @Test
+  void nodesWaitForTheSettingsAndThenForEachOther() throws Exception {
+    var first = meanwhile(() -> join("a"));
+    var second = meanwhile(() -> join("b"));
+    initialise(8, 3);
+    staysUndone(first);
+
+    TestNode third = join("c");
+
+    for (TestNode node : List.of(first.get(), second.get(), third)) {
+      assertThat(node.registration.self().run()).isEqualTo(1);
+      assertThat(node.registration.previousRun()).isZero();
+      assertThat(node.registration.records()).hasSize(8);
+      assertThat(node.registration.roster().members()).hasSize(3);
+    }
+  }
+
+  @Test
+  void settingsAreWrittenOnce() throws Exception {
+    ClusterSettings made = initialise(8, 3);
+
+    assertThat(initialise(8, 3)).isEqualTo(made);
+    assertThatIOException().isThrownBy(() -> initialise(9, 3)).withMessageContaining("8 shards");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void placingThatIsCutShortIsFinished(Relay.Loss loss) throws Exception {
+    initialise(1_000, 5);
+    relay.lose(loss, "/shards/500");
+
+    TestNode node = joinAll(relay.connectString(), 5).getFirst();
+
+    assertThat(relay.sprungTraps).hasValue(1);
+    List<ShardRecord> placed = Copysets.place(node.roster.members().values(), 1_000, 3);
+    assertThat(node.registration.records())
+        .isEqualTo(placed.stream().filter(r -> r.members().contains(node.id())).toList());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStartCountsAsOneRunEvenIfItsOutcomeIsUnknown(Relay.Loss loss) throws Exception {
+    form(8, 3).getFirst().close();
+    relay.lose(loss, "/nodes/n0");
+
+    TestNode again = join(relay.connectString(), "n0");
+
+    assertThat(relay.sprungTraps).hasValue(1);
+    assertThat(again.registration.self().run()).isEqualTo(2);
+    assertThat(again.registration.previousRun()).isEqualTo(1);
+  }
+
+  @Test
+  void aStartingNodeReadsTheShardsThatItIsAMemberOfAndThoseThatItHolds() throws Exception {
+    TestNode owner = form(8, 3).getFirst();
+    TestNode spare = join("spare");
+    assertThat(spare.registration.records()).isEmpty();
+    ShardRecord record = owner.firstRecord();
+    var plan = List.of(record.voters().get(0), record.voters().get(1), spare.registration.self().replica());
+    String leaver = record.members().get(2).name();
+
+    ShardRecord planned = owner.compareAndSet(record.planning(plan)).get();
+    assertThat(join("spare").registration.records()).containsExactly(planned);
+
+    ShardRecord settled = owner.compareAndSet(owner.compareAndSet(planned.joint()).get().settled()).get();
+    assertThat(join(leaver).registration.records()).hasSize(7).doesNotContain(settled);
+    var holding = TestNode.applicant(leaver, 2, Set.of(record.shard()));
+    assertThat(join(ensemble.connectString(), holding).registration.records()).contains(settled);
+  }
+
+  @Test
+  void aBarredNodeIsRefusedForGood() throws Exception {
+    TestNode operator = form(8, 3).getFirst();
+    var lost = new NodeId("n2");
+
+    operator.coordinator.setState(lost, Member.State.BARRED);
+    operator.coordinator.setState(lost, Member.State.ACTIVE);
+
+    assertThatThrownBy(() -> join("n2"))
+        .isInstanceOf(JoinRefusedException.class)
+        .hasMessageContaining("declared lost");
+    eventually().until(() -> operator.roster.isBarred(lost));
+  }
+
+  @Test
+  void aNodeRefusesACoordinatorThatHasForgottenItsLastRun() throws Exception {
+    form(8, 3);
+
+    assertThatThrownBy(() -> join(ensemble.connectString(), TestNode.applicant("n0", 2, Set.of())))
+        .isInstanceOf(JoinRefusedException.class)
+        .hasMessageContaining("out of date");
+  }
+
+  @Test
+  void aShardOwnedByAnEarlierRunCountsAsUnowned() throws Exception {
+    TestNode owner = form(1, 3).getFirst();
+    assertThat(owner.coordinator.isEveryShardOwned()).isFalse();
+    owner.claim(owner.firstRecord()).get();
+    assertThat(owner.coordinator.isEveryShardOwned()).isTrue();
+
+    assertThat(join("n0").coordinator.isEveryShardOwned()).isFalse();
+  }
+}

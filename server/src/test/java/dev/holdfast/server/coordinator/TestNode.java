@@ -1,0 +1,62 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One run of a node, as far as the coordinator sees it, with all the hints that it has had. */
+final class TestNode implements AutoCloseable {
+  final ZooKeeperCoordinator coordinator;
+  final Registration registration;
+  final Map<Integer, ShardRecord> map = new ConcurrentHashMap<>();
+  volatile Roster roster;
+
+  TestNode(String servers, Applicant applicant) throws JoinRefusedException, InterruptedException {
+    coordinator = ZooKeeperCoordinator.connect(servers, Runnable::run);
+    try {
+      registration = coordinator.join(applicant);
+    } catch (JoinRefusedException e) {
+      coordinator.close();
+      throw e;
+    }
+    roster = registration.roster();
+    coordinator.follow(
+        record -> map.merge(record.shard(), record, (a, b) -> a.version() > b.version() ? a : b),
+        latest -> roster = latest);
+  }
+
+  static Applicant applicant(String name, long lastRun, Set<Integer> shardsHeld) {
+    var address = InetSocketAddress.createUnresolved(name + ".example", 7000);
+    return new Applicant(
+        new NodeId(name), "z", name.hashCode() * 0x9E3779B97F4A7C15L, lastRun, new Addresses(address, address, address), shardsHeld);
+  }
+
+  NodeId id() {
+    return registration.self().node();
+  }
+
+  ShardRecord firstRecord() {
+    return registration.records().getFirst();
+  }
+
+  CompletableFuture<ShardRecord> compareAndSet(ShardRecord proposed) {
+    var outcome = new CompletableFuture<ShardRecord>();
+    coordinator.compareAndSet(proposed, outcome::complete);
+    return outcome;
+  }
+
+  CompletableFuture<ShardRecord> claim(ShardRecord record) {
+    return compareAndSet(record.claimedBy(registration.self()));
+  }
+
+  @Override
+  public void close() {
+    coordinator.close();
+  }
+}

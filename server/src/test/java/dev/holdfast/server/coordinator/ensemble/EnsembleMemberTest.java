@@ -1,0 +1,175 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryUntilElapsed;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rule D6, against real ZooKeeper servers. */
+@Timeout(180)
+class EnsembleMemberTest {
+  @TempDir Path folder;
+  private TestEnsemble ensemble;
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    ensemble.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aBareMajorityWhoseDisksAreCurrentRestartsByItself(int size) throws Exception {
+    ensemble = new TestEnsemble(folder, size);
+    write("claim");
+    ensemble.close();
+
+    for (int id = 1; id <= size / 2 + 1; id++) {
+      ensemble.start(id);
+    }
+
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rolled back", "wiped", "damaged"})
+  void aBadDiskAndALaggingMemberWaitForTheOneThatHasTheWrite(String fate) throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    ensemble.stop(3);
+    write("early");
+    // Taken while it runs, so that only the mark's last moves can tell the two disks apart.
+    ensemble.backUp(2);
+    write("late");
+    ensemble.stop(1, 2);
+    switch (fate) {
+      case "rolled back" -> ensemble.restore(2);
+      case "wiped" -> ensemble.wipe(2);
+      default -> damage(2);
+    }
+
+    ensemble.start(2, 3);
+    assertNoQuorumForms();
+    ensemble.start(1);
+
+    ensemble.awaitServing();
+    ensemble.stop(1);
+    assertThat(written()).containsExactlyInAnyOrder("early", "late");
+  }
+
+  @Test
+  void aDoubtedMemberIsFilledByTheQuorumAndIsThenTrusted() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    ensemble.stop(1);
+    ensemble.wipe(1);
+    write("claim");
+
+    ensemble.start(1);
+    ensemble.awaitServing();
+    ensemble.close();
+    ensemble.start(1, 2);
+
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @Test
+  void afterAPowerCutTheyWaitForAllAndStartFromTheNewest() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    ensemble.stop(3);
+    write("early");
+    ensemble.backUp(2);
+    write("late");
+    ensemble.stop(1, 2);
+    ensemble.restore(2);
+    ensemble.reboot(1, 2, 3);
+
+    ensemble.start(2, 3);
+    assertNoQuorumForms();
+    ensemble.start(1);
+
+    ensemble.awaitServing();
+    assertThat(written()).containsExactlyInAnyOrder("early", "late");
+  }
+
+  @Test
+  void aLoneMemberKeepsItsDataThroughAReboot() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    write("claim");
+    ensemble.stop(1);
+    ensemble.reboot(1);
+
+    ensemble.start(1);
+
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @Test
+  void anOperatorCanSayThatAMemberWillNotReturn() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    write("claim");
+    ensemble.close();
+    ensemble.reboot(1, 2);
+
+    ensemble.startPresumingLost(1, Set.of(3));
+    ensemble.startPresumingLost(2, Set.of(3));
+
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @Test
+  void damagedDataIsNeverMistakenForANewEnsemble() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    write("claim");
+    ensemble.stop(1);
+    damage(1);
+
+    ensemble.start(1);
+
+    assertThat(ensemble.failureOf(1)).hasMessageContaining("undamaged copy");
+  }
+
+  private void assertNoQuorumForms() {
+    await()
+        .during(Duration.ofSeconds(3))
+        .pollInSameThread()
+        .untilAsserted(() -> assertThat(ensemble.isAnyServing()).isFalse());
+  }
+
+  private void damage(int id) throws Exception {
+    try (var files = Files.list(ensemble.data(id).resolve("current/version-2"))) {
+      for (Path file : files.filter(path -> path.toString().contains("snapshot")).toList()) {
+        Files.writeString(file, "not a snapshot");
+      }
+    }
+  }
+
+  private void write(String name) throws Exception {
+    try (var client = connect()) {
+      client.create().idempotent().creatingParentsIfNeeded().forPath("/test/" + name);
+    }
+  }
+
+  private List<String> written() throws Exception {
+    try (var client = connect()) {
+      client.setData().forPath("/test");
+      return client.getChildren().forPath("/test");
+    }
+  }
+
+  private CuratorFramework connect() {
+    var client = CuratorFrameworkFactory.newClient(ensemble.connectString(), new RetryUntilElapsed(60_000, 50));
+    client.start();
+    return client;
+  }
+}
