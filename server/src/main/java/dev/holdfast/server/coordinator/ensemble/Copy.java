@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator.ensemble;
 
+import dev.holdfast.server.disk.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,28 +67,22 @@ record Copy(Path folder) {
 
   void sync() throws IOException {
     for (Path file : files()) {
-      sync(file);
+      Folders.sync(file);
     }
-    sync(dataFolder());
-    sync(folder);
+    Folders.sync(dataFolder());
+    Folders.sync(folder);
   }
 
   void moveTo(Copy target) throws IOException {
     target.delete();
     if (Files.exists(folder)) {
       Files.move(folder, target.folder);
-      sync(folder.resolveSibling("."));
+      Folders.sync(folder.resolveSibling("."));
     }
   }
 
   void delete() throws IOException {
-    if (Files.exists(folder)) {
-      try (Stream<Path> paths = Files.walk(folder)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
+    Folders.deleteTree(folder);
   }
 
   void pack(OutputStream out) throws IOException {
@@ -126,17 +121,6 @@ record Copy(Path folder) {
   }
 
   private List<Path> files() throws IOException {
-    if (!Files.isDirectory(dataFolder())) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(dataFolder())) {
-      return files.toList();
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    return Files.isDirectory(dataFolder()) ? Folders.list(dataFolder()) : List.of();
   }
 }

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator.ensemble;
 
+import dev.holdfast.server.disk.Boot;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +22,7 @@ public record MemberConfig(
     if (presumedLost.contains(id) || presumedLost.size() > ids.size() / 2) {
       throw new IllegalArgumentException("only a minority of the others can be presumed lost");
     }
-    if (runFolder.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
-      throw new IllegalArgumentException("the run folder must lie outside the data folder");
-    }
+    Boot.checkRunFolder(runFolder, data);
   }
 
   /** The members whose disks a recovery must see. */

@@ -3,6 +3,8 @@ package dev.holdfast.server.coordinator.ensemble;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.disk.FolderLock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -20,18 +22,15 @@ final class MemberDisk implements AutoCloseable {
   private final Copy aside;
   private final Copy replaced;
   private final Path folder;
-  private final FileChannel lock;
+  private final FolderLock lock;
 
   MemberDisk(Path folder) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = folder;
+    Folders.create(folder);
     current = new Copy(folder.resolve("current"));
     aside = new Copy(folder.resolve("aside"));
     replaced = new Copy(folder.resolve("replaced"));
-    lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
-    if (!tryLock()) {
-      lock.close();
-      throw new IOException(folder + " is in use by another coordinator");
-    }
+    lock = FolderLock.acquire(folder);
   }
 
   /** A place for another member's copy. */
@@ -100,13 +99,5 @@ final class MemberDisk implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.holdfast.server.coordinator.ensemble;
 
+import dev.holdfast.server.disk.Boot;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -15,17 +17,14 @@ import org.jspecify.annotations.Nullable;
  * does not reach and a reboot wipes it. It moves after each sync and before the acknowledgment.
  */
 final class PositionMark implements AutoCloseable {
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-
   private final Path path;
-  private final byte[] bootId;
+  private final byte[] bootId = Boot.id().getBytes(StandardCharsets.UTF_8);
   private Position position = Position.NONE;
   private @Nullable RandomAccessFile file;
 
   PositionMark(Path path) throws IOException {
     this.path = path;
     Files.createDirectories(path.toAbsolutePath().getParent());
-    bootId = Files.exists(BOOT_ID) ? Files.readAllBytes(BOOT_ID) : new byte[0];
   }
 
   /** What the last trusted run left, if the machine has not rebooted since. */

@@ -1,0 +1,20 @@
+<!-- Replace this with -Dlogback.configurationFile=FILE, or set -Dholdfast.log.level=DEBUG. -->
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level %logger{0}: %msg %kvp%n</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="dev.holdfast" level="${holdfast.log.level:-INFO}"/>
+
+  <!-- These print a stack trace at each attempt to reach an absent member, many times a second.
+       The connection's changes of state are logged by Holdfast itself. -->
+  <logger name="org.apache.zookeeper" level="ERROR"/>
+  <logger name="org.apache.curator" level="OFF"/>
+
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
