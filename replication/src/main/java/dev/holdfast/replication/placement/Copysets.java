@@ -8,7 +8,9 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Places a new cluster's shards on a small number of replica sets that span zones.
@@ -24,25 +26,36 @@ public final class Copysets {
   private final int replicas;
   private final int seatsPerZoneMax;
 
+  private static final class Zone {
+    int hosts;
+    int seats;
+  }
+
   private static final class Host {
     final int index;
     final Member member;
+    final Zone zone;
     final BitSet neighbours = new BitSet();
+    int sets;
     int shards;
     int owned;
 
-    Host(int index, Member member) {
+    Host(int index, Member member, Zone zone) {
       this.index = index;
       this.member = member;
+      this.zone = zone;
     }
   }
 
   private Copysets(Collection<Member> members, int replicas) {
     this.replicas = replicas;
-    members.stream()
-        .sorted(Comparator.comparing(Member::node))
-        .forEachOrdered(member -> hosts.add(new Host(hosts.size(), member)));
-    seatsPerZoneMax = leastSeatsPerZone(members, replicas);
+    var zones = new HashMap<String, Zone>();
+    for (Member member : members.stream().sorted(Comparator.comparing(Member::node)).toList()) {
+      Zone zone = zones.computeIfAbsent(member.zone(), _ -> new Zone());
+      zone.hosts++;
+      hosts.add(new Host(hosts.size(), member, zone));
+    }
+    seatsPerZoneMax = leastSeatsPerZone(zones.values(), replicas);
   }
 
   /** Every shard's first record, in order. Its first voter is the preferred owner. */
@@ -72,10 +85,13 @@ public final class Copysets {
   private List<Host> nextCopyset(int shards) {
     var chosen = new ArrayList<Host>();
     Comparator<Host> best =
-        Comparator.<Host>comparingInt(host -> host.shards)
+        Comparator.<Host>comparingInt(host -> host.sets)
             .thenComparingInt(host -> inZoneOf(host, chosen))
+            .thenComparingDouble(host -> (double) host.zone.seats / host.zone.hosts)
             .thenComparingInt(host -> neighboursAmong(host, chosen))
-            .thenComparingInt(host -> host.owned);
+            // The last to be chosen in a round have no choice, so the lonely go first.
+            .thenComparingInt(host -> host.neighbours.cardinality())
+            .thenComparingInt(host -> host.shards);
     while (chosen.size() < replicas) {
       chosen.add(
           hosts.stream()
@@ -84,6 +100,8 @@ public final class Copysets {
               .orElseThrow());
     }
     for (Host host : chosen) {
+      host.sets++;
+      host.zone.seats++;
       host.shards += shards;
       chosen.forEach(other -> host.neighbours.set(other.index));
     }
@@ -103,7 +121,7 @@ public final class Copysets {
   private static int inZoneOf(Host host, List<Host> others) {
     int count = 0;
     for (Host other : others) {
-      count += other.member.zone().equals(host.member.zone()) ? 1 : 0;
+      count += other.zone == host.zone ? 1 : 0;
     }
     return count;
   }
@@ -117,18 +135,10 @@ public final class Copysets {
   }
 
   /** The widest spread that these zones allow. It outranks an even load. */
-  private static int leastSeatsPerZone(Collection<Member> members, int replicas) {
-    var seated = new ArrayList<String>();
-    int seatsPerZone = 0;
-    while (seated.size() < replicas) {
-      seatsPerZone++;
-      seated.clear();
-      for (Member member : members) {
-        if (Collections.frequency(seated, member.zone()) < seatsPerZone) {
-          seated.add(member.zone());
-        }
-      }
-    }
-    return seatsPerZone;
+  private static int leastSeatsPerZone(Collection<Zone> zones, int replicas) {
+    return IntStream.rangeClosed(1, replicas)
+        .filter(each -> zones.stream().mapToInt(z -> Math.min(z.hosts, each)).sum() >= replicas)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -19,7 +19,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CopysetsTest {
   @ParameterizedTest
-  @CsvSource({"3,1,3", "4,1,3", "5,1,3", "5,1,5", "12,3,3", "16,4,3", "30,3,5", "300,3,3", "1000,5,5"})
+  @CsvSource({
+    "3,1,3",
+    "4,1,3",
+    "5,1,3",
+    "5,1,5",
+    "12,3,3",
+    "16,4,3",
+    "30,3,5",
+    "300,3,3",
+    "1000,5,5"
+  })
   void replicasAndOwnersAreSpreadEvenly(int nodes, int zones, int replicas) {
     List<ShardRecord> records = Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas);
 
@@ -33,7 +43,8 @@ class CopysetsTest {
   @ParameterizedTest
   @CsvSource({"30,3,3", "300,3,3", "1000,3,3", "1000,1,3", "300,5,5", "1000,3,5"})
   void eachNodeSharesShardsWithTenToThirtyOthers(int nodes, int zones, int replicas) {
-    var neighbours = Fleets.neighbours(Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas));
+    var neighbours =
+        Fleets.neighbours(Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas));
 
     assertThat(neighbours.getMin()).isGreaterThanOrEqualTo(10);
     assertThat(neighbours.getMax()).isLessThanOrEqualTo(30);
