@@ -26,8 +26,10 @@ final class Children {
     }
 
     String lastWords() throws IOException {
-      List<String> lines = new String(Files.readAllBytes(log), StandardCharsets.UTF_8).lines().toList();
-      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
+      List<String> lines =
+          new String(Files.readAllBytes(log), StandardCharsets.UTF_8).lines().toList();
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
     }
   }
 
@@ -52,12 +54,11 @@ final class Children {
     children.add(child);
     process
         .onExit()
-        .thenRun(
-            () -> {
-              if (!stopped) {
-                onDeath.accept(child);
-              }
-            });
+        .thenRun(() -> {
+          if (!stopped) {
+            onDeath.accept(child);
+          }
+        });
     return process.pid();
   }
 

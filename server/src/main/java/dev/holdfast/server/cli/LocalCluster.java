@@ -43,9 +43,12 @@ final class LocalCluster implements AutoCloseable {
     var running = new ClusterFile(startNodes(), servers, members);
     await("the coordinator", () -> Founding.initialise(servers, shape.newSettings()));
     for (ClusterFile.Node node : running.nodes()) {
-      await(node.name(), () -> poll(() -> Http.status("GET", node.admin() + "/health/ready", "") == HTTP_OK));
+      await(
+          node.name(),
+          () -> poll(() -> Http.status("GET", node.admin() + "/health/ready", "") == HTTP_OK));
     }
-    try (var coordinator = await("the coordinator", () -> ZooKeeperCoordinator.connect(servers, Runnable::run))) {
+    try (var coordinator =
+        await("the coordinator", () -> ZooKeeperCoordinator.connect(servers, Runnable::run))) {
       await("the shards' owners", () -> poll(coordinator::isEveryShardOwned));
     }
     return running;

@@ -36,7 +36,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "Unique in the cluster, and kept across restarts. The default is the host name.")
+      description =
+          "Unique in the cluster, and kept across restarts. The default is the host name.")
   @Nullable String name;
 
   @Option(

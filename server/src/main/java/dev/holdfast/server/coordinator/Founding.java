@@ -35,11 +35,12 @@ public final class Founding {
     writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
     new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
     try (var connection = new Connection(servers)) {
-      ClusterSettings found = connection.retry(znodes -> {
-        znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
-        znodes.commit(writes);
-        return znodes.read(Layout.SETTINGS, ClusterSettings::read);
-      });
+      ClusterSettings found =
+          connection.retry(znodes -> {
+            znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
+            znodes.commit(writes);
+            return znodes.read(Layout.SETTINGS, ClusterSettings::read);
+          });
     }
   }
 

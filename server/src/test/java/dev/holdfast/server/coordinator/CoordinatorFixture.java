@@ -49,7 +49,8 @@ abstract class CoordinatorFixture {
   }
 
   List<TestNode> joinAll(String servers, int count) throws Exception {
-    var joining = IntStream.range(0, count).mapToObj(i -> meanwhile(() -> join(servers, "n" + i))).toList();
+    var joining =
+        IntStream.range(0, count).mapToObj(i -> meanwhile(() -> join(servers, "n" + i))).toList();
     for (Future<TestNode> node : joining) {
       node.get();
     }

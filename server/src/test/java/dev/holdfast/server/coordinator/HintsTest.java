@@ -22,7 +22,8 @@ class HintsTest extends CoordinatorFixture {
     List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
     TestNode newcomer = join("newcomer");
 
-    eventually().until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
+    eventually()
+        .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
     eventually().until(() -> bystander.roster.members().containsKey(newcomer.id()));
     assertThat(bystander.coordinator.directory().find(newcomer.id()))
         .map(registrant -> registrant.addresses().peer().getHostString())
@@ -100,7 +101,8 @@ class HintsTest extends CoordinatorFixture {
 
     var claims = owner.registration.records().stream().limit(16).map(owner::claim).toList();
     List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
-    eventually().until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
+    eventually()
+        .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
     System.out.println("MEASURE takeover " + relay.requests + " " + relay.replyBytes);
     assertThat(relay.requests.get()).isLessThan(20);
     assertThat(relay.replyBytes.get()).isLessThan(10 << 10);

@@ -73,13 +73,16 @@ class JoiningTest extends CoordinatorFixture {
     TestNode spare = join("spare");
     assertThat(spare.registration.records()).isEmpty();
     ShardRecord record = owner.firstRecord();
-    var plan = List.of(record.voters().get(0), record.voters().get(1), spare.registration.self().replica());
+    var plan =
+        List.of(
+            record.voters().get(0), record.voters().get(1), spare.registration.self().replica());
     String leaver = record.members().get(2).name();
 
     ShardRecord planned = owner.compareAndSet(record.planning(plan)).get();
     assertThat(join("spare").registration.records()).containsExactly(planned);
 
-    ShardRecord settled = owner.compareAndSet(owner.compareAndSet(planned.joint()).get().settled()).get();
+    ShardRecord settled =
+        owner.compareAndSet(owner.compareAndSet(planned.joint()).get().settled()).get();
     assertThat(join(leaver).registration.records()).hasSize(7).doesNotContain(settled);
     var holding = TestNode.applicant(leaver, 2, Set.of(record.shard()));
     assertThat(join(ensemble.connectString(), holding).registration.records()).contains(settled);

@@ -34,13 +34,12 @@ final class Relay implements AutoCloseable {
   private volatile boolean cut;
 
   Relay(int serverPort) throws IOException {
-    quietly(
-        () -> {
-          while (true) {
-            Socket client = listener.accept();
-            quietly(() -> carry(client, serverPort));
-          }
-        });
+    quietly(() -> {
+      while (true) {
+        Socket client = listener.accept();
+        quietly(() -> carry(client, serverPort));
+      }
+    });
   }
 
   String connectString() {
@@ -76,7 +75,9 @@ final class Relay implements AutoCloseable {
       while (!cut) {
         ByteBuffer request = readFrame(client);
         Trap armed = trap.get();
-        if (armed != null && isTransactionOn(armed.path(), request) && trap.compareAndSet(armed, null)) {
+        if (armed != null
+            && isTransactionOn(armed.path(), request)
+            && trap.compareAndSet(armed, null)) {
           sprungTraps.incrementAndGet();
           if (armed.loss() == Loss.REQUEST) {
             return;
@@ -102,7 +103,8 @@ final class Relay implements AutoCloseable {
   }
 
   private static boolean isTransactionOn(String path, ByteBuffer request) {
-    return request.getInt(8) == OpCode.multi && new String(request.array(), ISO_8859_1).contains(path);
+    return request.getInt(8) == OpCode.multi
+        && new String(request.array(), ISO_8859_1).contains(path);
   }
 
   /** A length, then a call's number, and in a request its kind. */
@@ -119,13 +121,12 @@ final class Relay implements AutoCloseable {
   }
 
   private static void quietly(Work work) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            work.run();
-          } catch (IOException _) {
-            // A closed socket is how each of these ends.
-          }
-        });
+    Thread.startVirtualThread(() -> {
+      try {
+        work.run();
+      } catch (IOException _) {
+        // A closed socket is how each of these ends.
+      }
+    });
   }
 }

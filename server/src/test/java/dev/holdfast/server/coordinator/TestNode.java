@@ -34,7 +34,12 @@ final class TestNode implements AutoCloseable {
   static Applicant applicant(String name, long lastRun, Set<Integer> shardsHeld) {
     var address = InetSocketAddress.createUnresolved(name + ".example", 7000);
     return new Applicant(
-        new NodeId(name), "z", name.hashCode() * 0x9E3779B97F4A7C15L, lastRun, new Addresses(address, address, address), shardsHeld);
+        new NodeId(name),
+        "z",
+        name.hashCode() * 0x9E3779B97F4A7C15L,
+        lastRun,
+        new Addresses(address, address, address),
+        shardsHeld);
   }
 
   NodeId id() {

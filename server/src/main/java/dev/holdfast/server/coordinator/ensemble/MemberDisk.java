@@ -1,13 +1,8 @@
 package dev.holdfast.server.coordinator.ensemble;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.disk.FolderLock;
+import dev.holdfast.server.disk.Folders;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import dev.holdfast.server.disk.Boot;
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

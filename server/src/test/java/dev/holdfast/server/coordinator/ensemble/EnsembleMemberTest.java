@@ -168,7 +168,9 @@ class EnsembleMemberTest {
   }
 
   private CuratorFramework connect() {
-    var client = CuratorFrameworkFactory.newClient(ensemble.connectString(), new RetryUntilElapsed(60_000, 50));
+    var client =
+        CuratorFrameworkFactory.newClient(
+            ensemble.connectString(), new RetryUntilElapsed(60_000, 50));
     client.start();
     return client;
   }

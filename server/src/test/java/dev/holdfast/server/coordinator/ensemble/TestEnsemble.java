@@ -48,11 +48,10 @@ public final class TestEnsemble implements AutoCloseable {
   void startPresumingLost(int id, Set<Integer> lost) {
     var member = new EnsembleMember(new MemberConfig(ensemble, id, data(id), runFolder(id), lost));
     var outcome =
-        new FutureTask<Void>(
-            () -> {
-              member.run();
-              return null;
-            });
+        new FutureTask<Void>(() -> {
+          member.run();
+          return null;
+        });
     running.put(id, new Running(member, Thread.ofPlatform().daemon().start(outcome), outcome));
   }
 
