@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** Keeps a second process out of a data folder. The kernel lets go of it if the holder dies. */
-final class FolderLock implements AutoCloseable {
+public final class FolderLock implements AutoCloseable {
   /** A killed process holds its locks until its memory is unmapped, and a restart may be faster. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -24,7 +24,7 @@ final class FolderLock implements AutoCloseable {
     this.file = file;
   }
 
-  static FolderLock acquire(Path folder) throws IOException {
+  public static FolderLock acquire(Path folder) throws IOException {
     var file = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     long start = System.nanoTime();
     while (!tryLock(file)) {

@@ -15,17 +15,17 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** File operations that survive a power cut. */
-final class Folders {
+public final class Folders {
   private Folders() {}
 
   /** Syncs a file's contents, or a folder's names. */
-  static void sync(Path path) throws IOException {
+  public static void sync(Path path) throws IOException {
     try (var channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }
   }
 
-  static void create(Path folder) throws IOException {
+  public static void create(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       create(parent);
@@ -35,7 +35,7 @@ final class Folders {
   }
 
   /** Makes {@code name} appear in {@code folder} whole, or not at all. */
-  static Path publish(Path folder, String name, ByteBuffer contents) throws IOException {
+  public static Path publish(Path folder, String name, ByteBuffer contents) throws IOException {
     Path draft = folder.resolve("draft");
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
       while (contents.hasRemaining()) {
@@ -48,13 +48,13 @@ final class Folders {
     return file;
   }
 
-  static List<Path> list(Path folder) throws IOException {
+  public static List<Path> list(Path folder) throws IOException {
     try (var files = Files.list(folder)) {
       return files.sorted().toList();
     }
   }
 
-  static void deleteTree(Path path) throws IOException {
+  public static void deleteTree(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       for (Path child : list(path)) {
         deleteTree(child);

@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * D2's mark in a memory-mapped file, so that moving it costs three stores and no system call.
@@ -49,16 +48,9 @@ public final class MappedMarkFile implements MarkFile {
     this.context = context.chars().asLongStream().reduce(MAGIC, Hashes::stir);
   }
 
-  /** A folder in memory, which does not depend on the environment that the node is started from. */
-  public static Path defaultRunFolder() {
-    Path memory = Path.of("/dev/shm");
-    Path parent = Files.isWritable(memory) ? memory : Path.of("/tmp");
-    return parent.resolve("holdfast-" + System.getProperty("user.name"));
-  }
-
   public static MappedMarkFile open(Path runFolder, String clusterId, NodeId node)
       throws IOException {
-    return open(runFolder, clusterId, node, bootId());
+    return open(runFolder, clusterId, node, Boot.id());
   }
 
   static MappedMarkFile open(Path runFolder, String clusterId, NodeId node, String bootId)
@@ -98,23 +90,5 @@ public final class MappedMarkFile implements MarkFile {
 
   private long sealOf(Mark mark) {
     return stir(stir(context, mark.run()), mark.syncedEnd());
-  }
-
-  /** Where the system does not say which boot this is, every start counts as a reboot. */
-  private static String bootId() {
-    try {
-      Path linux = Path.of("/proc/sys/kernel/random/boot_id");
-      String id = Files.exists(linux) ? Files.readString(linux) : bootIdOfMacOs();
-      return id.isBlank() ? UUID.randomUUID().toString() : id;
-    } catch (IOException unknown) {
-      return UUID.randomUUID().toString();
-    }
-  }
-
-  private static String bootIdOfMacOs() throws IOException {
-    var sysctl = new ProcessBuilder("/usr/sbin/sysctl", "-n", "kern.bootsessionuuid").start();
-    try (var out = sysctl.getInputStream()) {
-      return new String(out.readAllBytes(), UTF_8);
-    }
   }
 }
