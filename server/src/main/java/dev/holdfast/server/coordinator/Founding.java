@@ -41,6 +41,12 @@ public final class Founding {
             znodes.commit(writes);
             return znodes.read(Layout.SETTINGS, ClusterSettings::read);
           });
+      if (!found.hasShapeOf(wanted)) {
+        throw new IOException(
+            "the coordinator already holds cluster %s, which has %s"
+                .formatted(found.id(), found.shape()));
+      }
+      return found;
     }
   }
 

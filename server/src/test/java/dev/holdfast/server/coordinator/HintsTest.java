@@ -95,7 +95,6 @@ class HintsTest extends CoordinatorFixture {
     TestNode bystander = join(relay.connectString(), "bystander");
     eventually().until(() -> bystander.map.size() == 16_000);
     assertThat(bystander.roster.members()).hasSizeGreaterThanOrEqualTo(1_000);
-    System.out.println("MEASURE join " + relay.requests + " " + relay.replyBytes);
     assertThat(relay.requests.getAndSet(0)).isLessThan(100);
     assertThat(relay.replyBytes.getAndSet(0)).isLessThan(1 << 20);
 
@@ -103,7 +102,6 @@ class HintsTest extends CoordinatorFixture {
     List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
     eventually()
         .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
-    System.out.println("MEASURE takeover " + relay.requests + " " + relay.replyBytes);
     assertThat(relay.requests.get()).isLessThan(20);
     assertThat(relay.replyBytes.get()).isLessThan(10 << 10);
   }
