@@ -26,7 +26,7 @@ final class MarkingPeer extends QuorumPeer {
   private final PositionMark mark;
   private Activity activity = new Activity();
 
-  /** Sets what ZooKeeper takes only from system properties. It must run before any of ZooKeeper. */
+  /** Sets what ZooKeeper keeps for a whole process. It must run before a server is made. */
   static void configureProcess() {
     // With this, a member that has no data has no vote either.
     System.setProperty("zookeeper.db.autocreate", "false");
@@ -35,6 +35,7 @@ final class MarkingPeer extends QuorumPeer {
     System.setProperty("zookeeper.fastleader.maxNotificationInterval", "1000");
     System.setProperty("zookeeper.preAllocSize", "4096");
     System.setProperty("zookeeper.snapSizeLimitInKb", "65536");
+    QuorumPeerConfig.setStandaloneEnabled(false);
   }
 
   MarkingPeer(MemberConfig config, Copy copy, PositionMark mark) throws IOException {
