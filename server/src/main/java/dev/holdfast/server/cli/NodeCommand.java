@@ -4,14 +4,12 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.node.NodeConfig;
-import dev.holdfast.server.node.NodeServer;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +22,7 @@ import picocli.CommandLine.Option;
       "Run one node. It waits for the coordinator, and for the cluster's other first nodes.",
       "On SIGTERM it hands its shards over before it stops."
     })
-final class NodeCommand implements Callable<Integer> {
+final class NodeCommand {
   static final int PORTS = 3;
 
   @Option(
@@ -79,15 +77,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin ApplicationOptions application;
 
-  @Override
-  public Integer call() throws IOException, InterruptedException {
-    NodeServer node = NodeServer.start(config());
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-    node.awaitStopped();
-    return 0;
-  }
-
-  private NodeConfig config() throws IOException {
+  NodeConfig config() throws IOException {
     String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
     Applicant.checkName(nodeName);
     Applicant.checkName(zone);
