@@ -12,6 +12,9 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.feed.Feeds;
+import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -36,6 +39,7 @@ public final class Node {
   private final Replicator replicator;
   private final Shards shards;
   private final FrontDesk desk;
+  private final Feeds feeds;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
   public Node(
@@ -49,6 +53,13 @@ public final class Node {
     replicator =
         new Replicator(
             registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
+    feeds =
+        new Feeds(
+            replicator.self().node(),
+            replicator.map(),
+            ports.network(),
+            runtimePorts.clock(),
+            this::submit);
     shards =
         new Shards(
             replicator.self(),
@@ -56,6 +67,7 @@ public final class Node {
             ports.network(),
             ports.store(),
             application,
+            feeds.subscribers(),
             runtimePorts,
             limits);
     desk = new FrontDesk(shards.forwarder(), runtimePorts);
@@ -71,6 +83,11 @@ public final class Node {
     desk.submit(request, done);
   }
 
+  /** Lets a client watch a feed through this node, wherever its object is. */
+  public void watch(Routed.ToFeed request, Joiner joiner) {
+    feeds.watch(request.object(), request.feed(), joiner);
+  }
+
   /**
    * Takes a frame from a peer.
    *
@@ -80,6 +97,7 @@ public final class Node {
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
+      case Feeds.PROTOCOL -> feeds.onFrame(frame);
       default -> throw new MalformedException("unknown protocol");
     }
   }
@@ -94,6 +112,7 @@ public final class Node {
   public void tick() {
     replicator.tick();
     shards.tick();
+    feeds.tick();
   }
 
   /** Call this after each burst of events, ticks and posted tasks. */

@@ -4,6 +4,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.BadRequest;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Router;
+import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -63,6 +64,9 @@ public record RequestEvent(
     Object object = turn.instance().object();
     if (request.readOnly()) {
       turn.state().banWrites("the handler of a GET");
+    }
+    if (request.method().equals(ObjectRequest.PROBE)) {
+      return turn.instance().handler(ObjectFeed.class, request.target()).answer(request);
     }
     try {
       return router.invoke(object, request);

@@ -11,6 +11,7 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.message.Correspondence;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
@@ -107,17 +108,9 @@ final class ObjectContext implements Context {
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
     Counter version = counter(feed.name());
-    return new Publisher<>() {
-      @Override
-      public long version() {
-        return version.get();
-      }
-
-      @Override
-      public long publish(C change) {
-        return version.next();
-      }
-    };
+    var publisher =
+        new ObjectFeed<>(turn.address(), feed, view, version, turn::emit, shard.subscribers());
+    return instance.register(ObjectFeed.class, feed.name(), publisher);
   }
 
   private Key declareState(Part part, String name) {

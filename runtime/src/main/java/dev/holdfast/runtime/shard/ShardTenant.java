@@ -4,6 +4,7 @@ import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
 import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.message.DeliveryEvent;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 /** One shard in one tenure: its objects, and the keys, timers and outboxes that they share. */
 public final class ShardTenant {
   private final Blueprint application;
+  private final Subscribers subscribers;
   private final ObjectHost objects;
   private final RequestKeys keys;
   private final ShardTimers timers;
@@ -32,6 +34,7 @@ public final class ShardTenant {
 
   ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
+    subscribers = node.subscribers();
     objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
     keys = new RequestKeys(objects, head);
     timers = new ShardTimers(objects, head);
@@ -70,6 +73,10 @@ public final class ShardTenant {
 
   long pendingCalls() {
     return calls.values().stream().mapToLong(CallOutbox::size).sum();
+  }
+
+  Subscribers subscribers() {
+    return subscribers;
   }
 
   ShardTimers timers() {

@@ -8,6 +8,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Outcome;
@@ -34,6 +35,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final ShardMap map;
   private final StoreReader store;
   private final Blueprint application;
+  private final Subscribers subscribers;
   private final RuntimePorts ports;
   private final Residents residents;
   private final Forwarder forwarder;
@@ -47,11 +49,13 @@ public final class Shards implements Tenant.Factory, Reception {
       Network network,
       StoreReader store,
       Blueprint application,
+      Subscribers subscribers,
       RuntimePorts ports,
       Limits limits) {
     this.map = map;
     this.store = store;
     this.application = application;
+    this.subscribers = subscribers;
     this.ports = ports;
     residents = new Residents(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
@@ -136,6 +140,10 @@ public final class Shards implements Tenant.Factory, Reception {
 
   Blueprint application() {
     return application;
+  }
+
+  Subscribers subscribers() {
+    return subscribers;
   }
 
   RuntimePorts ports() {
