@@ -1,15 +1,19 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.node.NodeConfig;
+import dev.holdfast.server.node.NodeServer;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +26,7 @@ import picocli.CommandLine.Option;
       "Run one node. It waits for the coordinator, and for the cluster's other first nodes.",
       "On SIGTERM it hands its shards over before it stops."
     })
-final class NodeCommand {
+final class NodeCommand implements Callable<Integer> {
   static final int PORTS = 3;
 
   @Option(
@@ -77,7 +81,15 @@ final class NodeCommand {
 
   @Mixin ApplicationOptions application;
 
-  NodeConfig config() throws IOException {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeServer node = NodeServer.start(config());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    node.awaitStopped();
+    return 0;
+  }
+
+  private NodeConfig config() throws IOException {
     String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
     Applicant.checkName(nodeName);
     Applicant.checkName(zone);
@@ -97,7 +109,9 @@ final class NodeCommand {
         new InetSocketAddress(local, port + 2),
         InetSocketAddress.createUnresolved(advertised, port + 2),
         application.jar(),
-        application.settings());
+        application.settings(),
+        Settings.DEFAULTS,
+        Limits.DEFAULTS);
   }
 
   /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */

@@ -1,6 +1,8 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.Limits;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -18,6 +20,8 @@ import java.util.Map;
  * @param advertisedPeer where other nodes are told to find {@code peer}; it may be unresolved
  * @param application the application's jar
  * @param settings for the application
+ * @param replication the protocol's timings and bounds
+ * @param limits the runtime's timings and bounds
  */
 public record NodeConfig(
     NodeId name,
@@ -30,4 +34,6 @@ public record NodeConfig(
     InetSocketAddress peer,
     InetSocketAddress advertisedPeer,
     Path application,
-    Map<String, String> settings) {}
+    Map<String, String> settings,
+    Settings replication,
+    Limits limits) {}

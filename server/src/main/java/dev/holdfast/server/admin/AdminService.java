@@ -1,0 +1,111 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.http.Answer;
+import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.http.Service;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes of the admin port. It is open from the start, long before the node is ready. */
+public final class AdminService implements Service {
+  private static final Logger log = LoggerFactory.getLogger(AdminService.class);
+  private static final int PATIENCE_SECONDS = 10;
+  private static final String OBJECT = "/([^/]*)/([^/]*)";
+  private static final Response READY = Inspector.ok(Map.of("ready", true));
+  private static final Response NOT_READY =
+      Problems.of(503, "unavailable", "The node is starting or stopping.");
+  private static final Response NO_ANSWER =
+      Problems.of(503, "unavailable", "The node could not find out in time.");
+
+  private final Loop loop;
+  private final Supplier<@Nullable Inspector> inspector;
+  private final List<Route> routes;
+
+  private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {
+    Route(String method, String path, BiConsumer<Exchange, MatchResult> handler) {
+      this(method, Pattern.compile(path), handler);
+    }
+  }
+
+  /**
+   * @param loop the admin port's own thread
+   * @param inspector gives null until the node has started
+   */
+  public AdminService(
+      Loop loop, Metrics metrics, BooleanSupplier ready, Supplier<@Nullable Inspector> inspector) {
+    this.loop = loop;
+    this.inspector = inspector;
+    routes =
+        List.of(
+            new Route(
+                "GET",
+                "/health/ready",
+                (e, _) -> e.respond(ready.getAsBoolean() ? READY : NOT_READY)),
+            new Route(
+                "GET",
+                "/metrics",
+                (e, _) -> e.respond(new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()))),
+            new Route("GET", "/cluster", (e, _) -> inspect(e, Inspector::cluster)),
+            new Route(
+                "GET",
+                "/objects" + OBJECT,
+                (e, path) -> inspect(e, it -> it.object(path.group(1), path.group(2)))),
+            new Route("GET", "/parked", (e, _) -> inspect(e, Inspector::parked)),
+            new Route(
+                "POST",
+                "/parked" + OBJECT + "/retry",
+                (e, path) -> inspect(e, it -> it.retryParked(path.group(1), path.group(2)))));
+  }
+
+  @Override
+  public void serve(Exchange exchange) {
+    String path = exchange.target().split("\\?", -1)[0];
+    for (Route route : routes) {
+      Matcher match = route.path().matcher(path);
+      if (!match.matches()) {
+        continue;
+      }
+      if (route.method().equals(exchange.method())) {
+        route.handler().accept(exchange, match);
+      } else {
+        exchange.respond(
+            Problems.of(405, "method_not_allowed", "This path takes " + route.method() + "."));
+      }
+      return;
+    }
+    exchange.respond(Problems.NO_ROUTE);
+  }
+
+  private void inspect(
+      Exchange exchange, Function<Inspector, CompletableFuture<Response>> question) {
+    Inspector started = inspector.get();
+    if (started == null) {
+      exchange.respond(NOT_READY);
+      return;
+    }
+    question
+        .apply(started)
+        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(failure -> {
+          log.warn("Could not answer {}", exchange.target(), failure);
+          return NO_ANSWER;
+        })
+        .thenAcceptAsync(exchange::respond, loop);
+  }
+}

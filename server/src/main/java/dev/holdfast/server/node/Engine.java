@@ -1,0 +1,99 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.Replicator;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.server.admin.Census;
+import dev.holdfast.server.coordinator.Directory;
+import dev.holdfast.server.coordinator.Registrant;
+import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.link.LinkTimings;
+import dev.holdfast.server.link.Links;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.ShardMonitor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** All that runs on a node's loop: its links, the {@link Node} that they feed, and the census. */
+final class Engine implements Links.Receiver {
+  private final Loop loop;
+  private final ZooKeeperCoordinator coordinator;
+  private final Links links;
+  private final Node node;
+  private final Census census;
+
+  Engine(
+      Loop loop,
+      ZooKeeperCoordinator coordinator,
+      Registration registration,
+      Function<Network, Node> nodeOn) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    Directory directory = coordinator.directory();
+    links =
+        new Links(
+            loop,
+            coordinator.settings().id(),
+            registration.self(),
+            name -> directory.find(name).map(found -> found.addresses().peer()).orElse(null),
+            this,
+            LinkTimings.DEFAULTS);
+    node = nodeOn.apply(links);
+    census =
+        new Census(
+            loop,
+            links,
+            registration.self(),
+            registration.shardCount(),
+            () -> directory.all().stream().map(Registrant::member).toList(),
+            node.replicator()::status);
+  }
+
+  /** Completes once the node may answer peers and clients. */
+  CompletableFuture<Void> start(ShardMonitor monitor) {
+    var ready = new CompletableFuture<Void>();
+    loop.execute(() -> {
+      Replicator replicator = node.replicator();
+      replicator.observe(monitor::onEvent);
+      node.start(() -> ready.complete(null));
+      coordinator.follow(replicator.map()::learn, replicator::onRoster);
+      // Appends leave before anything else that a burst produced, as every reply waits for them.
+      loop.afterEachBurst(node::flush);
+      loop.afterEachBurst(links::flush);
+      loop.every(Settings.TICK_NANOS, node::tick);
+      loop.every(10 * Settings.TICK_NANOS, monitor::logEvents);
+    });
+    return ready;
+  }
+
+  Links links() {
+    return links;
+  }
+
+  Node node() {
+    return node;
+  }
+
+  Census census() {
+    return census;
+  }
+
+  @Override
+  public void onFrame(Peer from, byte[] frame) {
+    if (frame[0] == Census.PROTOCOL) {
+      census.onFrame(from, frame);
+    } else {
+      node.onFrame(from, frame);
+    }
+  }
+
+  @Override
+  public void onLinkClosed(NodeId peer) {
+    node.onLinkClosed(peer);
+    census.onLinkClosed(peer);
+  }
+}

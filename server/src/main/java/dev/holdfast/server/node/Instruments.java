@@ -1,0 +1,100 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.server.disk.SegmentedLog;
+import dev.holdfast.server.feed.Watchers;
+import dev.holdfast.server.http.HttpServer;
+import dev.holdfast.server.link.Links;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.store.RocksStore;
+import dev.holdfast.server.turn.Workers;
+import java.time.Duration;
+
+/** Says which of each part's numbers become metrics, and under what names. */
+final class Instruments {
+  private static final long SAMPLE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final Metrics metrics;
+  private volatile RuntimeStats stats = new RuntimeStats(0, 0, 0, 0, 0, 0, 0);
+  private volatile long entriesWritten;
+
+  Instruments(Metrics metrics) {
+    this.metrics = metrics;
+  }
+
+  /** A node's state belongs to its loop, so the loop leaves samples for the scrapes. */
+  void watch(Node node, Loop loop, ShardMonitor shards) {
+    loop.every(
+        SAMPLE_NANOS,
+        () -> {
+          stats = node.stats();
+          entriesWritten = node.replicator().entriesWritten();
+          shards.onStatus(node.replicator().status());
+        });
+    metrics.counter("log_entries", "Entries written to the log.", () -> entriesWritten);
+    metrics.gauge("objects", "Objects in memory.", () -> stats.objects());
+    metrics.gauge("object_bytes", "Estimated size of those objects.", () -> stats.cachedBytes());
+    metrics.gauge("waiting_bytes", "In mailboxes and behind gates.", () -> stats.waitingBytes());
+    metrics.gauge("open_requests", "Taken and not yet answered.", () -> stats.forwarding());
+    metrics.gauge("pending_calls", "Outside calls not yet answered.", () -> stats.pendingCalls());
+    metrics.gauge("calls_in_flight", "Attempts at outside calls.", () -> stats.callsInFlight());
+  }
+
+  void watch(SegmentedLog log) {
+    metrics.counter("log_syncs", "Syncs of the write-ahead log.", () -> log.counters().syncs());
+    metrics.counter("log_bytes", "Bytes written to the log.", () -> log.counters().bytes());
+    metrics.counter(
+        "log_sync_seconds",
+        "Time spent syncing the log.",
+        () -> log.counters().syncNanos() / NANOS_PER_SECOND);
+    metrics.gauge("log_disk_bytes", "The log's segments.", () -> log.counters().segmentBytes());
+    metrics.gauge(
+        "log_stall_seconds",
+        "The age of the sync in progress.",
+        () -> log.stalledNanos() / NANOS_PER_SECOND);
+  }
+
+  void watch(RocksStore store) {
+    metrics.counter("store_folds", "Folds into the store.", () -> store.counters().folds());
+    metrics.counter("store_changes", "Changes folded.", () -> store.counters().changes());
+    metrics.counter("store_writes", "Keys written by folds.", () -> store.counters().keysWritten());
+    metrics.counter(
+        "store_fold_seconds",
+        "Time spent folding.",
+        () -> store.counters().foldNanos() / NANOS_PER_SECOND);
+    metrics.gauge("store_disk_bytes", "The store's files.", () -> store.counters().diskBytes());
+    metrics.gauge(
+        "store_memory_bytes", "The store's memory.", () -> store.counters().memoryBytes());
+  }
+
+  void watch(Links links) {
+    metrics.counter("link_dropped_frames", "Frames that met a full link.", links::framesDropped);
+    metrics.counter(
+        "link_rejections", "Peer connections closed for bad input.", links::connectionsRejected);
+  }
+
+  void watch(Workers workers) {
+    metrics.gauge("turn_threads", "Threads for turns.", workers::threads);
+    metrics.gauge("stuck_turns", "Turns that have run for over 10 ms.", workers::stuck);
+  }
+
+  void watch(HttpServer http) {
+    metrics.gauge(
+        "http_connections", "Clients' connections, watchers included.", http::connections);
+  }
+
+  void watch(Watchers watchers) {
+    Watchers.Counters counts = watchers.counters();
+    metrics.gauge("watchers", "Connected to this node.", watchers::connected);
+    metrics.counter("feed_messages", "Messages sent to watchers.", counts.messages()::sum);
+    metrics.counter("feed_bytes", "Bytes sent to watchers.", counts.bytes()::sum);
+    metrics.counter("feed_whole_views", "Whole views sent.", counts.wholeViews()::sum);
+    metrics.counter(
+        "feed_skips", "Times that a slow watcher was passed over.", counts.skips()::sum);
+    metrics.counter("feed_evictions", "Watchers dropped for not reading.", counts.evictions()::sum);
+  }
+}
