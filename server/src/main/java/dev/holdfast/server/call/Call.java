@@ -1,0 +1,118 @@
+package dev.holdfast.server.call;
+
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt in a pool, and as much of its response as has come. It ends exactly once. */
+final class Call {
+  /** An answer is handled in a turn, and what that turn keeps of it must fit in a log entry. */
+  static final int RESPONSE_BYTES_MAX = 1 << 20;
+
+  static final int HEADER_BYTES_MAX = 32 << 10;
+
+  private static final byte[] EMPTY = {};
+
+  private final Attempt attempt;
+  private final Consumer<Outcome> done;
+  private final long deadlineNanos;
+  private final Consumer<Call> onEnd;
+  private @Nullable Runnable abort;
+  private int status;
+  private byte[] body = EMPTY;
+  private int bodyBytes;
+  private @Nullable Outcome outcome;
+
+  Call(Attempt attempt, Consumer<Outcome> done, long deadlineNanos, Consumer<Call> onEnd) {
+    this.attempt = attempt;
+    this.done = done;
+    this.deadlineNanos = deadlineNanos;
+    this.onEnd = onEnd;
+  }
+
+  Attempt attempt() {
+    return attempt;
+  }
+
+  long deadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Notes that a connection carries the call, and how to free that connection of it. */
+  void sent(Runnable abort) {
+    this.abort = abort;
+  }
+
+  boolean wasSent() {
+    return abort != null;
+  }
+
+  /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */
+  boolean hasStatus() {
+    return status >= 200;
+  }
+
+  void receiveStatus(int code) {
+    if (code < 100 || code > 599 || code == 101) {
+      fail("the response has the status " + code);
+    } else {
+      status = code;
+    }
+  }
+
+  void receiveBody(ByteBuf part) {
+    int length = part.readableBytes();
+    if (length > RESPONSE_BYTES_MAX - bodyBytes) {
+      fail("the response is larger than " + RESPONSE_BYTES_MAX + " bytes");
+      return;
+    }
+    if (body.length - bodyBytes < length) {
+      body = Arrays.copyOf(body, Math.max(bodyBytes + length, 2 * body.length));
+    }
+    part.getBytes(part.readerIndex(), body, bodyBytes, length);
+    bodyBytes += length;
+  }
+
+  void receiveEnd() {
+    if (hasStatus()) {
+      end(new Answered(status, bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes)));
+    } else {
+      fail("the response has no status");
+    }
+  }
+
+  /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
+  void fail(String reason) {
+    if (end(new Failed(reason)) && abort != null) {
+      abort.run();
+    }
+  }
+
+  void fail(Throwable cause) {
+    fail(Objects.requireNonNullElseGet(cause.getMessage(), cause::toString));
+  }
+
+  boolean wasAnswered() {
+    return outcome instanceof Answered;
+  }
+
+  /** Runs on the loop, once the call has ended. */
+  void report() {
+    done.accept(Objects.requireNonNull(outcome));
+  }
+
+  private boolean end(Outcome how) {
+    if (outcome != null) {
+      return false;
+    }
+    outcome = how;
+    onEnd.accept(this);
+    return true;
+  }
+}

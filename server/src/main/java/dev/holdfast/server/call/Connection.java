@@ -1,0 +1,21 @@
+package dev.holdfast.server.call;
+
+import io.netty.channel.Channel;
+
+/** An open connection to a destination. When it closes, it fails the calls that it carries. */
+interface Connection {
+  Channel channel();
+
+  /** How many calls it can carry at once. */
+  int capacity();
+
+  boolean hasRoom();
+
+  /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
+  void send(Call call);
+
+  void flush();
+
+  /** Takes no more calls, and closes once it carries none. */
+  void retire();
+}

@@ -1,0 +1,188 @@
+package dev.holdfast.server.call;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.holdfast.server.loop.Transport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to one endpoint for one pool: name, socket, TLS, and then the protocol. */
+final class Dialer {
+  /** Short, because the JDK keeps a cache of its own. This one saves a thread for each dial. */
+  private static final long LOOKUP_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Endpoint endpoint;
+  private final long timeoutNanos;
+  private final EventLoop thread;
+  private final Resolver resolver;
+  private final Tls tls;
+  private @Nullable Future<Lookup> lookup;
+  private long lookedUpNanos;
+  private int addressChanges;
+
+  /** Finds a host's addresses. It may block. */
+  interface Resolver {
+    InetAddress[] resolve(String host) throws IOException;
+  }
+
+  /** All that it takes blocking to find out. */
+  private record Lookup(List<InetAddress> addresses, @Nullable SslContext tls) {}
+
+  Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, Tls tls) {
+    this.endpoint = endpoint;
+    this.timeoutNanos = timeout.toNanos();
+    this.thread = thread;
+    this.resolver = resolver;
+    this.tls = tls;
+  }
+
+  /** Until it has seen one, whether to expect that a connection carries many calls at once. */
+  boolean mayMultiplex() {
+    return endpoint.scheme() != Endpoint.Scheme.HTTP;
+  }
+
+  /** The connection will tell {@code onRoom} whenever one of its calls has made room. */
+  Future<Connection> dial(Consumer<Connection> onRoom) {
+    Promise<Connection> opened = thread.newPromise();
+    Runnable giveUp =
+        () -> opened.tryFailure(new IOException("timed out connecting to " + endpoint.authority()));
+    var timer = thread.schedule(giveUp, timeoutNanos, NANOSECONDS);
+    opened.addListener(_ -> timer.cancel(false));
+    Future<Lookup> found = lookUp();
+    found.addListener(_ -> {
+      if (!found.isSuccess()) {
+        opened.tryFailure(found.cause());
+      } else if (!opened.isDone()) {
+        connect(found.getNow(), onRoom, opened);
+      }
+    });
+    return opened;
+  }
+
+  private Future<Lookup> lookUp() {
+    long now = System.nanoTime();
+    if (lookup == null || (lookup.isDone() && now - lookedUpNanos > LOOKUP_LIFE_NANOS)) {
+      Promise<Lookup> next = thread.newPromise();
+      Thread.ofPlatform().name("call-lookup").daemon().start(() -> lookUp(next));
+      lookup = next;
+      lookedUpNanos = now;
+    }
+    return lookup;
+  }
+
+  private void lookUp(Promise<Lookup> result) {
+    try {
+      SslContext context = endpoint.scheme() == Endpoint.Scheme.HTTPS ? tls.context() : null;
+      result.setSuccess(new Lookup(List.of(resolver.resolve(endpoint.host())), context));
+    } catch (IOException | RuntimeException e) {
+      result.setFailure(e);
+    }
+  }
+
+  private void connect(Lookup found, Consumer<Connection> onRoom, Promise<Connection> opened) {
+    int changesThen = addressChanges;
+    InetAddress address =
+        found.addresses().get(Math.floorMod(changesThen, found.addresses().size()));
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(thread)
+            .channel(Transport.client())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(new InetSocketAddress(address, endpoint.port()));
+    Channel channel = connecting.channel();
+    connecting.addListener(_ -> {
+      if (connecting.isSuccess()) {
+        greet(channel, found.tls(), onRoom, opened);
+      } else {
+        opened.tryFailure(connecting.cause());
+      }
+    });
+    opened.addListener(_ -> {
+      if (!opened.isSuccess()) {
+        // The next dial tries the host's next address, however many failed at this one.
+        addressChanges = Math.max(addressChanges, changesThen + 1);
+        if (channel.isOpen()) {
+          channel.close();
+        }
+      }
+    });
+  }
+
+  private void greet(
+      Channel channel,
+      @Nullable SslContext context,
+      Consumer<Connection> onRoom,
+      Promise<Connection> opened) {
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          if (!opened.isDone()) {
+            opened.tryFailure(new IOException("the connection closed during its handshake"));
+          }
+        });
+    if (context == null) {
+      speak(endpoint.scheme() == Endpoint.Scheme.H2C, channel, onRoom, opened);
+      return;
+    }
+    SslHandler handshake = context.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
+    handshake.setHandshakeTimeoutMillis(0);
+    channel.pipeline().addLast(handshake, new Negotiation(onRoom, opened));
+    handshake
+        .handshakeFuture()
+        .addListener(done -> {
+          if (!done.isSuccess()) {
+            opened.tryFailure(done.cause());
+          }
+        });
+  }
+
+  private void speak(
+      boolean http2, Channel channel, Consumer<Connection> onRoom, Promise<Connection> opened) {
+    if (http2) {
+      var _ = new Http2Connection(channel, endpoint, onRoom, opened);
+    } else {
+      opened.trySuccess(new Http1Connection(channel, endpoint, onRoom));
+    }
+  }
+
+  private final class Negotiation extends ApplicationProtocolNegotiationHandler {
+    private final Consumer<Connection> onRoom;
+    private final Promise<Connection> opened;
+
+    Negotiation(Consumer<Connection> onRoom, Promise<Connection> opened) {
+      super(ApplicationProtocolNames.HTTP_1_1);
+      this.onRoom = onRoom;
+      this.opened = opened;
+    }
+
+    @Override
+    protected void configurePipeline(ChannelHandlerContext context, String protocol) {
+      speak(protocol.equals(ApplicationProtocolNames.HTTP_2), context.channel(), onRoom, opened);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      opened.tryFailure(cause);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.holdfast.server.call;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HTTP/1.1 with keep-alive, one call at a time. Only order ties a response to its call, so at any
+ * doubt the connection closes: one buyer's approval must never be taken for another's.
+ */
+final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
+  private final Channel channel;
+  private final Endpoint endpoint;
+  private final Consumer<Connection> onRoom;
+  private final Decoder decoder = new Decoder();
+  private @Nullable Call call;
+  private boolean reusable = true;
+
+  Http1Connection(Channel channel, Endpoint endpoint, Consumer<Connection> onRoom) {
+    this.channel = channel;
+    this.endpoint = endpoint;
+    this.onRoom = onRoom;
+    channel.pipeline().addLast(decoder, this);
+  }
+
+  @Override
+  public Channel channel() {
+    return channel;
+  }
+
+  @Override
+  public int capacity() {
+    return 1;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return call == null && reusable && channel.isActive();
+  }
+
+  @Override
+  public void send(Call next) {
+    call = next;
+    next.sent(this::close);
+    Attempt attempt = next.attempt();
+    String head =
+        "POST "
+            + endpoint.target(attempt.path())
+            + " HTTP/1.1\r\nHost: "
+            + endpoint.authority()
+            + "\r\nContent-Type: application/json\r\nIdempotency-Key: "
+            + Endpoint.headerValue(attempt.idempotencyKey())
+            + "\r\nContent-Length: "
+            + attempt.body().length
+            + "\r\n\r\n";
+    ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
+    request.writeCharSequence(head, US_ASCII);
+    channel.write(request.writeBytes(attempt.body()), channel.voidPromise());
+  }
+
+  @Override
+  public void flush() {
+    channel.flush();
+  }
+
+  @Override
+  public void retire() {
+    reusable = false;
+    if (call == null) {
+      close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    Call current = call;
+    if (current == null || current.wasAnswered()) {
+      close();
+    } else if (part.decoderResult().isFailure()) {
+      current.fail(part.decoderResult().cause());
+    } else {
+      receive(current, part);
+    }
+  }
+
+  /** Offered for reuse only now, so that the rest of this read cannot answer the next call. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (call != null && call.wasAnswered()) {
+      call = null;
+      if (hasRoom() && !decoder.hasLeftovers()) {
+        onRoom.accept(this);
+      } else {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (call != null) {
+      call.fail("the connection closed before a whole response came");
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (call != null) {
+      call.fail(cause);
+    }
+    close();
+  }
+
+  private void receive(Call current, HttpObject part) {
+    if (part instanceof HttpResponse head) {
+      reusable &= HttpUtil.isKeepAlive(head);
+      current.receiveStatus(head.status().code());
+    }
+    if (part instanceof HttpContent content) {
+      current.receiveBody(content.content());
+    }
+    if (part instanceof LastHttpContent && current.hasStatus()) {
+      current.receiveEnd();
+    }
+  }
+
+  private void close() {
+    reusable = false;
+    channel.close();
+  }
+
+  private static final class Decoder extends HttpResponseDecoder {
+    Decoder() {
+      super(new HttpDecoderConfig().setMaxHeaderSize(Call.HEADER_BYTES_MAX));
+    }
+
+    boolean hasLeftovers() {
+      return actualReadableBytes() > 0;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.holdfast.server.call;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.server.loop.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop's side of outside calls. It only deals attempts out, a hand at a time, to the least busy
+ * of a destination's pools; their outcomes come back to the loop in batches too.
+ */
+public final class HttpCalls implements CallTransport, AutoCloseable {
+  private static final int HAND_MAX = 64;
+
+  private final Executor loop;
+  private final EventLoopGroup group;
+  private final int threads;
+  private final int connectionsMax;
+  private final Dialer.Resolver resolver;
+  private final Tls tls;
+  private final Map<String, Dealer> dealers = new HashMap<>();
+
+  /** Its threads start with the first call. Callbacks run on {@code loop}. */
+  public HttpCalls(Executor loop) {
+    this(
+        loop,
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+        descriptorsMax() / 2,
+        InetAddress::getAllByName,
+        new Tls(null));
+  }
+
+  /** {@code connectionsMax} is for each destination, whose concurrency may set a lower bound. */
+  HttpCalls(Executor loop, int threads, int connectionsMax, Dialer.Resolver resolver, Tls tls) {
+    this.loop = loop;
+    this.threads = threads;
+    this.connectionsMax = connectionsMax;
+    this.resolver = resolver;
+    this.tls = tls;
+    group = Transport.group("calls", threads);
+  }
+
+  @Override
+  public void send(Attempt attempt, Consumer<Outcome> done) {
+    Destination destination = attempt.destination();
+    dealers.computeIfAbsent(destination.name(), _ -> new Dealer(destination)).add(attempt, done);
+  }
+
+  @Override
+  public void flush() {
+    dealers.values().forEach(Dealer::deal);
+  }
+
+  /** Closes all connections. Calls that are under way may never be reported. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private static int descriptorsMax() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? Math.clamp(unix.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
+  }
+
+  /** Spreads one destination's calls evenly, so that its pools need few more sockets than one. */
+  private final class Dealer {
+    private final long timeoutNanos;
+    private final List<Share> shares = new ArrayList<>();
+    private List<Call> hand = new ArrayList<>();
+    private @Nullable Share dealingTo;
+
+    Dealer(Destination destination) {
+      timeoutNanos = destination.timeout().toNanos();
+      var endpoint = Endpoint.of(destination.url());
+      long needed = (long) destination.concurrency() / threads + HAND_MAX;
+      int connections = Math.clamp(needed, 1, Math.max(1, connectionsMax / threads));
+      for (int i = 0; i < threads; i++) {
+        EventLoop thread = group.next();
+        var dialer = new Dialer(endpoint, destination.timeout(), thread, resolver, tls);
+        shares.add(new Share(thread, dialer, connections));
+      }
+    }
+
+    void add(Attempt attempt, Consumer<Outcome> done) {
+      if (dealingTo == null) {
+        dealingTo = leastBusy();
+      }
+      dealingTo.underWay++;
+      hand.add(new Call(attempt, done, System.nanoTime() + timeoutNanos, dealingTo.pool::onEnd));
+      if (hand.size() == HAND_MAX) {
+        deal();
+      }
+    }
+
+    void deal() {
+      if (dealingTo != null) {
+        dealingTo.pool.submit(hand);
+        dealingTo = null;
+        hand = new ArrayList<>();
+      }
+    }
+
+    private Share leastBusy() {
+      Share least = shares.getFirst();
+      for (Share share : shares) {
+        least = share.underWay < least.underWay ? share : least;
+      }
+      return least;
+    }
+  }
+
+  /** A pool, and the loop's count of the calls that it has. */
+  private final class Share {
+    final Pool pool;
+    int underWay;
+
+    Share(EventLoop thread, Dialer dialer, int connections) {
+      pool = new Pool(thread, dialer, connections, ended -> loop.execute(() -> report(ended)));
+    }
+
+    private void report(List<Call> ended) {
+      underWay -= ended.size();
+      ended.forEach(Call::report);
+    }
+  }
+}

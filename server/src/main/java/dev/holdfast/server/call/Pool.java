@@ -1,0 +1,188 @@
+package dev.holdfast.server.call;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * One thread's calls and connections to one destination. A call takes whichever connection has room
+ * first, new or used. Its queues are bounded by the destination's concurrency.
+ *
+ * <p>Events only take notes, and {@link #settle} acts on them once for each burst. That batches
+ * writes and outcomes, and means that no connection is called back from inside its own event.
+ */
+final class Pool {
+  /** Shorter than the minute after which most load balancers drop a connection. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private static final long DIAL_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** More at once would overflow a server's accept queue, and each lost one waits a second. */
+  private static final int DIALS_MAX = 128;
+
+  private final EventLoop thread;
+  private final Dialer dialer;
+  private final int connectionsMax;
+  private final Consumer<List<Call>> onEnded;
+
+  /** In the order of their deadlines, since all have the same time-out: one timer serves all. */
+  private final SequencedSet<Call> underWay = new LinkedHashSet<>();
+
+  private final Deque<Call> unsent = new ArrayDeque<>();
+
+  /** With when each last made room. The latest is used first, so that a surplus falls idle. */
+  private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
+
+  private List<Call> ended = new ArrayList<>();
+  private int open;
+  private int dialing;
+  private int expectedCapacity;
+  private boolean dialsPaused;
+  private boolean settling;
+  private boolean timerSet;
+
+  /** {@code onEnded} gets the calls that ended in a burst. */
+  Pool(EventLoop thread, Dialer dialer, int connectionsMax, Consumer<List<Call>> onEnded) {
+    this.thread = thread;
+    this.dialer = dialer;
+    this.connectionsMax = connectionsMax;
+    this.onEnded = onEnded;
+    expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
+    thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
+  }
+
+  /** The one method that is called from another thread. */
+  void submit(List<Call> calls) {
+    thread.execute(() -> {
+      underWay.addAll(calls);
+      unsent.addAll(calls);
+      settleSoon();
+    });
+  }
+
+  void onEnd(Call call) {
+    underWay.remove(call);
+    ended.add(call);
+    settleSoon();
+  }
+
+  private void onRoom(Connection connection) {
+    if (connection.hasRoom()) {
+      withRoom.putLast(connection, System.nanoTime());
+      settleSoon();
+    }
+  }
+
+  private void settleSoon() {
+    if (!settling && !thread.isShuttingDown()) {
+      settling = true;
+      thread.execute(this::settle);
+    }
+  }
+
+  private void settle() {
+    settling = false;
+    if (!ended.isEmpty()) {
+      onEnded.accept(ended);
+      ended = new ArrayList<>();
+    }
+    send();
+    dial();
+    setTimer();
+  }
+
+  private void send() {
+    while (!unsent.isEmpty() && !withRoom.isEmpty()) {
+      Connection connection = withRoom.lastEntry().getKey();
+      while (!unsent.isEmpty() && connection.hasRoom()) {
+        connection.send(unsent.remove());
+      }
+      connection.flush();
+      if (!connection.hasRoom()) {
+        withRoom.remove(connection);
+      }
+    }
+  }
+
+  private void dial() {
+    while (!dialsPaused
+        && (long) dialing * expectedCapacity < unsent.size()
+        && dialing < DIALS_MAX
+        && open + dialing < connectionsMax) {
+      dialing++;
+      Future<Connection> opening = dialer.dial(this::onRoom);
+      opening.addListener(_ -> onDialed(opening));
+    }
+  }
+
+  private void onDialed(Future<Connection> opening) {
+    dialing--;
+    if (opening.isSuccess()) {
+      Connection connection = opening.getNow();
+      open++;
+      expectedCapacity = connection.capacity();
+      onRoom(connection);
+      connection.channel().closeFuture().addListener(_ -> onClosed(connection));
+    } else if (open == 0) {
+      while (!unsent.isEmpty()) {
+        unsent.remove().fail(opening.cause());
+      }
+    } else if (!dialsPaused) {
+      // Out of descriptors, perhaps, or at the server's limit. The open connections carry on.
+      dialsPaused = true;
+      thread.schedule(this::resumeDials, DIAL_PAUSE_NANOS, NANOSECONDS);
+    }
+    settleSoon();
+  }
+
+  private void resumeDials() {
+    dialsPaused = false;
+    settleSoon();
+  }
+
+  private void onClosed(Connection connection) {
+    open--;
+    withRoom.remove(connection);
+    settleSoon();
+  }
+
+  private void setTimer() {
+    if (!timerSet && !underWay.isEmpty()) {
+      timerSet = true;
+      long delay = underWay.getFirst().deadlineNanos() - System.nanoTime();
+      thread.schedule(this::expire, delay, NANOSECONDS);
+    }
+  }
+
+  private void expire() {
+    timerSet = false;
+    long now = System.nanoTime();
+    while (!underWay.isEmpty() && underWay.getFirst().deadlineNanos() - now <= 0) {
+      Call call = underWay.getFirst();
+      if (call.wasSent()) {
+        call.fail("timed out waiting for the response");
+      } else {
+        unsent.remove().fail("timed out waiting for a connection");
+      }
+    }
+    setTimer();
+  }
+
+  private void retireIdle() {
+    long now = System.nanoTime();
+    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > IDLE_NANOS) {
+      withRoom.pollFirstEntry().getKey().retire();
+    }
+  }
+}

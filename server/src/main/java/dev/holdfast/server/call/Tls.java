@@ -1,0 +1,44 @@
+package dev.holdfast.server.call;
+
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The client's side of TLS, set up on first use. There is no way to skip verification. */
+final class Tls {
+  private final @Nullable TrustManagerFactory trust;
+  private @Nullable SslContext context;
+
+  /** With no {@code trust}, the JDK's trust store counts ({@code -Djavax.net.ssl.trustStore}). */
+  Tls(@Nullable TrustManagerFactory trust) {
+    this.trust = trust;
+  }
+
+  /** Blocks the first time, to read the trust store. */
+  synchronized SslContext context() throws SSLException {
+    if (context == null) {
+      context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(trust)
+              .endpointIdentificationAlgorithm("HTTPS")
+              .applicationProtocolConfig(
+                  new ApplicationProtocolConfig(
+                      Protocol.ALPN,
+                      SelectorFailureBehavior.NO_ADVERTISE,
+                      SelectedListenerFailureBehavior.ACCEPT,
+                      ApplicationProtocolNames.HTTP_2,
+                      ApplicationProtocolNames.HTTP_1_1))
+              .build();
+    }
+    return context;
+  }
+}
