@@ -1,0 +1,238 @@
+package dev.holdfast.faults;
+
+import dev.holdfast.faults.cluster.Cluster;
+import dev.holdfast.faults.cluster.Shim;
+import dev.holdfast.faults.history.History;
+import dev.holdfast.faults.history.Recorder;
+import dev.holdfast.faults.http.Provider;
+import dev.holdfast.faults.load.Door;
+import dev.holdfast.faults.load.Workload;
+import dev.holdfast.faults.nemesis.Episode;
+import dev.holdfast.faults.nemesis.Harm;
+import dev.holdfast.faults.nemesis.Nemesis;
+import dev.holdfast.faults.report.Report;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The command line of {@code ./holdfast check}. */
+@Command(
+    name = "holdfast check",
+    description =
+        "Puts real clusters under load and faults, records all that the outside world sees, and"
+            + " checks the record against each promise.",
+    footer =
+        "%nExits with 0 if every promise held, 1 if one was broken, and 2 if it could not tell.",
+    exitCodeOnExecutionException = 2,
+    showDefaultValues = true,
+    sortOptions = false)
+public final class Main implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--faults", description = "Go on until this many faults have struck.")
+  private int faults = 30;
+
+  @Option(names = "--operations", description = "And until this many operations are answered.")
+  private long operations = 100_000;
+
+  @Option(names = "--clusters", description = "Clusters to run side by side.")
+  private int clusters = 1;
+
+  @Option(names = "--nodes", description = "Nodes in each cluster.")
+  private int nodes = 5;
+
+  @Option(names = "--replicas", description = "Replicas of each shard: 3 or 5.")
+  private int replicas = 3;
+
+  @Option(names = "--coordinators", description = "Members of each cluster's coordinator.")
+  private int coordinators = 3;
+
+  @Option(names = "--rate", description = "Operations a second on each cluster.")
+  private int rate = 2000;
+
+  @Option(names = "--hot-percent", description = "The hot show's share of them.")
+  private int hotPercent = 35;
+
+  @Option(names = "--watchers", description = "Watchers at a time on each cluster.")
+  private int watchers = 8;
+
+  @Option(names = "--season", description = "Operations before the load moves to new shows.")
+  private int seasonOperations = 150_000;
+
+  @Option(
+      names = "--seed",
+      description = "Decides the faults. Random if left out.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+  @Option(
+      names = "--episodes",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The stories to play.")
+  private List<Episode> episodes = List.of(Episode.values());
+
+  @Option(
+      names = "--harms",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The faults to draw from.")
+  private List<Harm> harms = List.of(Harm.values());
+
+  @Option(
+      names = "--repair-grace",
+      paramLabel = "SECONDS",
+      description = "How long a replica may be away before it is replaced.")
+  private int repairGraceSeconds = 8;
+
+  @Option(
+      names = "--checkout",
+      description = "Whose ./holdfast cluster to check.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private Path checkout = Cluster.checkout();
+
+  @Option(names = "--dir", description = "A new folder for the records. Default: a temporary one.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this and exit.")
+  boolean help;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if (clusters < 1 || replicas < 3 || nodes < replicas) {
+      throw refusal("it takes a cluster, three replicas, and a node for each replica");
+    }
+    Workload.Size size = size();
+    Path root = newFolder();
+    boolean shim = Shim.isAvailable();
+    if (!shim) {
+      out().println("Network, disk and clock faults are left out: they need Linux and cc.");
+    }
+    List<Harm> possible = harms.stream().filter(harm -> shim || !harm.needsShim()).toList();
+    var options = new ArrayList<String>();
+    options.addAll(List.of("--nodes=" + nodes, "--replicas=" + replicas));
+    options.addAll(List.of("--coordinators=" + coordinators));
+    out().printf("Seed %d. The records go to %s%n", seed, root);
+    return conclude(
+        new Campaign(faults, operations)
+            .run(
+                clusters,
+                i ->
+                    new Rig(
+                        checkout,
+                        root.resolve("run" + (i + 1)),
+                        options,
+                        size,
+                        new Nemesis.Plan(
+                            seed + i, episodes, possible, Duration.ofSeconds(repairGraceSeconds))),
+                out()));
+  }
+
+  @Command(
+      description =
+          "Records against a cluster that is already running, whose faults come from outside. The"
+              + " options for the load and --dir go before this word.",
+      showDefaultValues = true)
+  int observe(
+      @Option(names = "--seconds", defaultValue = "60", description = "How long the load lasts.")
+          int seconds,
+      @Option(
+              names = "--provider",
+              required = true,
+              paramLabel = "URL",
+              description =
+                  "Where to listen as the provider, such as http://0.0.0.0:9000. The cluster's"
+                      + " --payments must lead here.")
+          URI address,
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "NODE_URL",
+              description = "Each node's HTTP address.")
+          List<URI> urls)
+      throws IOException {
+    var history = new History(newFolder().resolve("record"));
+    List<Door> doors = urls.stream().map(url -> new Door(url.getAuthority(), url)).toList();
+    try (var recorder = new Recorder(history);
+        var provider = new Provider(address);
+        var workload = new Workload(size(), doors, provider, recorder)) {
+      out()
+          .printf(
+              "The load is on for %d s. The hot show is %s%n",
+              seconds, workload.aimAtHotShow().name());
+      Time.sleep(Duration.ofSeconds(seconds));
+      workload.finish();
+    }
+    return conclude(List.of(Report.of(history)));
+  }
+
+  @Command(description = "Judges records again, and redraws their timelines.")
+  int judge(
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "RECORD",
+              description = "A folder with a faults.tsv.")
+          List<Path> records) {
+    return conclude(records.stream().map(History::new).map(Report::of).toList());
+  }
+
+  private int conclude(List<Report> reports) {
+    reports.forEach(report -> out().println(report.text()));
+    var broken =
+        reports.stream().flatMap(it -> it.broken().keySet().stream()).distinct().sorted().toList();
+    out()
+        .printf(
+            "%,d operations, %,d faults: %s%n",
+            reports.stream().mapToLong(Report::operations).sum(),
+            reports.stream().mapToInt(Report::faults).sum(),
+            broken.isEmpty() ? "no promise broken" : "BROKEN " + broken);
+    return broken.isEmpty() ? 0 : 1;
+  }
+
+  private Workload.Size size() {
+    if (rate < 1 || seasonOperations < 1000 || hotPercent < 0 || hotPercent > 100) {
+      throw refusal("--rate must be positive, --season at least 1000 and --hot-percent 0 to 100");
+    }
+    return new Workload.Size(rate, hotPercent, watchers, seasonOperations);
+  }
+
+  private Path newFolder() throws IOException {
+    if (folder == null) {
+      return Files.createTempDirectory("holdfast-check-");
+    }
+    if (Files.exists(folder)) {
+      throw refusal(folder + " exists already, and may hold the record of another run");
+    }
+    return Files.createDirectories(folder).toAbsolutePath();
+  }
+
+  private ParameterException refusal(String why) {
+    return new ParameterException(spec.commandLine(), why);
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

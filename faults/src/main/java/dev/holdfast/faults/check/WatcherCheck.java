@@ -1,0 +1,87 @@
+package dev.holdfast.faults.check;
+
+import static dev.holdfast.faults.check.Promise.WATCHERS;
+
+import dev.holdfast.faults.history.Event.Hangup;
+import dev.holdfast.faults.history.Event.Push;
+import dev.holdfast.faults.http.MapMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** After each message, a watcher's map must be the ledger's at that message's version. */
+final class WatcherCheck {
+  private final Case show;
+  private final Map<Long, Integer> versions = new HashMap<>();
+
+  WatcherCheck(Case show) {
+    this.show = show;
+  }
+
+  void run() {
+    for (Push push : show.dossier.pushes()) {
+      show.findings.reading(push, () -> check(push, MapMessage.decode(push.message())));
+    }
+    show.dossier.hangups().forEach(this::check);
+  }
+
+  private void check(Push push, MapMessage message) {
+    Integer had = versions.put(push.watcher(), message.version());
+    if (had == null) {
+      show.requireFresh(message.version(), push.start(), push);
+      if (!message.isWhole()) {
+        show.report(WATCHERS, "the first message is not a whole map", push);
+      }
+    } else if (message.version() < had || message.from() > had) {
+      show.report(WATCHERS, "this went to a watcher that had version " + had, push);
+    }
+    if (show.survives(message.version(), Promise.NO_LOST_EFFECT, push)) {
+      wrongSeat(message)
+          .ifPresent(seat -> {
+            String truth = Ledger.SEAT_STATES.get(show.ledger.seatState(seat, message.version()));
+            show.report(
+                Promise.NO_LOST_EFFECT,
+                "this leaves out or misstates seat " + seat + ", which was " + truth,
+                push);
+          });
+    }
+  }
+
+  /** Changes that list every touched seat rightly turn a right map into a right map. */
+  private Optional<Integer> wrongSeat(MapMessage message) {
+    Stream<Integer> owed =
+        message.isWhole() ? show.ledger.seatsEverHeld().stream() : touched(message);
+    int unlisted = message.isWhole() ? Ledger.FREE : -1;
+    return Stream.concat(message.states().keySet().stream(), owed)
+        .filter(seat ->
+            seat >= show.seats
+                || message.states().getOrDefault(seat, unlisted)
+                    != show.ledger.seatState(seat, message.version()))
+        .findFirst();
+  }
+
+  private Stream<Integer> touched(MapMessage message) {
+    return IntStream.rangeClosed(message.from() + 1, message.version())
+        .mapToObj(at -> show.ledger.changedAt(at).map(Hold::seats).orElse(List.of()))
+        .flatMap(List::stream);
+  }
+
+  private void check(Hangup hangup) {
+    int version = versions.getOrDefault(hangup.watcher(), -1);
+    if (hangup.patient() && version < show.ledger.version()) {
+      show.report(
+          WATCHERS,
+          "a watcher stayed at version " + version + " of " + show.ledger.version(),
+          hangup);
+    }
+    if (hangup.dropped()
+        && show.faults.stream()
+            .noneMatch(
+                it -> it.struck(hangup.node()) && it.overlaps(hangup.start(), hangup.end()))) {
+      show.report(WATCHERS, "a node that no fault had struck dropped a watcher", hangup);
+    }
+  }
+}

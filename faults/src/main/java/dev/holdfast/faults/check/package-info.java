@@ -1,0 +1,2 @@
+/** Judges a record against the promises. Nothing here touches a cluster. */
+package dev.holdfast.faults.check;

@@ -1,0 +1,127 @@
+package dev.holdfast.faults.cluster;
+
+import dev.holdfast.faults.Json;
+import dev.holdfast.faults.Time;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** One process of a cluster, as {@code cluster.json} describes it: a node, or a coordinator. */
+public sealed class Member permits Node {
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
+
+  private final String name;
+  private final Path data;
+  private final Path run;
+  private final List<String> command;
+  private final Path log;
+  private volatile Map<String, String> environment = Map.of();
+  private volatile Optional<ProcessHandle> process;
+
+  Member(JsonNode description, Path logs) {
+    name = Json.text(description, "name");
+    data = Path.of(Json.text(description, "data"));
+    run = Path.of(Json.text(description, "run"));
+    command = description.required("command").valueStream().map(JsonNode::stringValue).toList();
+    log = logs.resolve(name + ".log");
+    process = ProcessHandle.of(Json.integer(description, "pid"));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Path data() {
+    return data;
+  }
+
+  public List<String> command() {
+    return command;
+  }
+
+  /** Returns the file that takes the output of each run that {@link #start} begins. */
+  public Path log() {
+    return log;
+  }
+
+  public boolean isRunning() {
+    return process.filter(ProcessHandle::isAlive).isPresent();
+  }
+
+  /** Runs the member's command, from another folder and with a bare environment. */
+  public void start() {
+    if (isRunning()) {
+      throw new IllegalStateException(name + " is already running");
+    }
+    var builder =
+        new ProcessBuilder(command)
+            .directory(new File("/"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    builder.environment().clear();
+    builder.environment().putAll(environment);
+    try {
+      Process started = builder.start();
+      process = Optional.of(started.toHandle());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGKILL to them all, and only then waits until they have gone. */
+  public static void kill(List<? extends Member> members) {
+    for (Member member : members) {
+      member.process.ifPresent(ProcessHandle::destroyForcibly);
+    }
+    members.forEach(Member::awaitExit);
+  }
+
+  public void kill() {
+    kill(List.of(this));
+  }
+
+  /** Sends SIGTERM, and returns whether the process then stopped in good time. */
+  public boolean terminate() {
+    process.ifPresent(ProcessHandle::destroy);
+    return Time.await(EXIT_LIMIT, () -> !isRunning());
+  }
+
+  public void pause() {
+    signal("STOP");
+  }
+
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** Removes what a reboot would: the volatile run folder, with rule D2's mark in it. */
+  public void loseRunFolder() {
+    Folders.delete(run);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  void setEnvironment(Map<String, String> environment) {
+    this.environment = environment;
+  }
+
+  private void signal(String signal) {
+    process.filter(ProcessHandle::isAlive).ifPresent(alive -> Shell.signal(signal, alive.pid()));
+  }
+
+  private void awaitExit() {
+    if (!Time.await(EXIT_LIMIT, () -> !isRunning())) {
+      throw new IllegalStateException(name + " outlived SIGKILL");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.holdfast.faults.cluster;
+
+import dev.holdfast.faults.Json;
+import dev.holdfast.faults.http.Answer;
+import dev.holdfast.faults.http.Call;
+import dev.holdfast.faults.http.Client;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
+
+/** A member that serves objects. */
+public final class Node extends Member {
+  private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(5);
+
+  private final Client http;
+  private final Client admin;
+
+  Node(JsonNode description, Path logs) {
+    super(description, logs);
+    http = new Client(URI.create(Json.text(description, "http")));
+    admin = new Client(URI.create(Json.text(description, "admin")));
+  }
+
+  public Client http() {
+    return http;
+  }
+
+  public Client admin() {
+    return admin;
+  }
+
+  public Answer ask(Call call) {
+    return http.ask(call);
+  }
+
+  public Answer askAdmin(String path) {
+    return admin.send(Call.get(path), ADMIN_PATIENCE).join();
+  }
+
+  public boolean isReady() {
+    return askAdmin("/health/ready").status() == 200;
+  }
+
+  /** Returns whether this node says that every shard has all its replicas up and caught up. */
+  public boolean seesFullStrength() {
+    Answer answer = askAdmin("/cluster");
+    return answer.status() == 200 && answer.integer("underReplicatedShards") == 0;
+  }
+}

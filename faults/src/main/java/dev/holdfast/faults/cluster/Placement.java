@@ -1,0 +1,10 @@
+package dev.holdfast.faults.cluster;
+
+import java.util.List;
+
+/** Where a node says that an object is. */
+public record Placement(Node owner, List<Node> replicas, int epoch) {
+  public List<Node> followers() {
+    return replicas.stream().filter(replica -> replica != owner).toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** Real processes, and the means to harm them from outside. */
+package dev.holdfast.faults.cluster;

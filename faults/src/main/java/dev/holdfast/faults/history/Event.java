@@ -1,0 +1,92 @@
+package dev.holdfast.faults.history;
+
+import java.util.List;
+
+/**
+ * One line of the record. Times are microseconds on the one clock. A start is read before anything
+ * is sent and an end after all is received, so a slow observer can hide a violation, but never make
+ * one up.
+ */
+public sealed interface Event {
+  /** Returns when it began. */
+  long start();
+
+  /**
+   * A request and what came of it.
+   *
+   * @param audit whether it belongs to the closing audit, which reads the final state
+   */
+  record Exchange(
+      long start,
+      long end,
+      String node,
+      String method,
+      String path,
+      String key,
+      int attempt,
+      String request,
+      int status,
+      String contentType,
+      String retryAfter,
+      String response,
+      boolean audit)
+      implements Event {}
+
+  /**
+   * A call that reached the provider at {@code start}, and was answered no sooner than {@code end}.
+   */
+  record Payment(
+      long start, long end, String path, String key, String request, int status, String response)
+      implements Event {}
+
+  /** A message that reached, at {@code end}, a watcher that began to connect at {@code start}. */
+  record Push(long start, long end, String node, String show, long watcher, byte[] message)
+      implements Event {}
+
+  /**
+   * The end of a watcher's connection.
+   *
+   * @param dropped whether the node closed it
+   * @param patient whether the watcher stayed until the audit, and waited for the final version
+   */
+  record Hangup(
+      long start,
+      long end,
+      String node,
+      String show,
+      long watcher,
+      boolean dropped,
+      boolean patient)
+      implements Event {}
+
+  /**
+   * A fault.
+   *
+   * @param victims the names of those that it struck, with commas between
+   * @param episode what it was part of
+   */
+  record Fault(long start, long end, String kind, String victims, String episode) implements Event {
+    public static final String CLOCK_JUMP = "clock jump";
+
+    public boolean struck(String name) {
+      return List.of(victims.split(",")).contains(name);
+    }
+
+    public boolean overlaps(long from, long to) {
+      return start <= to && from <= end;
+    }
+  }
+
+  /** A time in which a show had no majority that could be trusted, and so had to stay silent. */
+  record Shut(long start, long end, String show, String why) implements Event {}
+
+  /**
+   * The wait for full service after all faults were healed.
+   *
+   * @param missing what had not returned when the wait was given up, or empty
+   */
+  record Recovery(long start, long end, String missing) implements Event {}
+
+  /** A process that stopped without cause, or that went on after a failed sync. */
+  record Misconduct(long start, String process, String what) implements Event {}
+}

@@ -1,0 +1,83 @@
+package dev.holdfast.faults.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import java.net.URI;
+import java.util.function.Consumer;
+
+/** One WebSocket connection to a show's seat map. */
+public final class Watcher implements AutoCloseable {
+  private final Channel channel;
+
+  /** Starts to connect. The listener is given each message, on an I/O thread. */
+  public Watcher(URI node, String show, Consumer<byte[]> listener) {
+    var config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri("ws://" + node.getAuthority() + "/shows/" + show + "/watch")
+            .maxFramePayloadLength(Loops.MESSAGE_BYTES_MAX)
+            .handshakeTimeoutMillis(Client.PATIENCE.toMillis())
+            .build();
+    ChannelFuture connecting =
+        Loops.client()
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpClientCodec(),
+                            new HttpObjectAggregator(Loops.MESSAGE_BYTES_MAX),
+                            new WebSocketClientProtocolHandler(config),
+                            new WebSocketFrameAggregator(Loops.MESSAGE_BYTES_MAX),
+                            new Reader(listener));
+                  }
+                })
+            .connect(node.getHost(), node.getPort());
+    channel = connecting.channel();
+  }
+
+  /** Returns whether the connection is still being made, or is up. */
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  /** Stops or resumes reading, to play a slow browser. */
+  public void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
+  /** Closes the connection. The listener hears nothing once this returns. */
+  @Override
+  public void close() {
+    channel.close().awaitUninterruptibly();
+  }
+
+  private static final class Reader extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+    private final Consumer<byte[]> listener;
+
+    Reader(Consumer<byte[]> listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) {
+      listener.accept(ByteBufUtil.getBytes(frame.content()));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.holdfast.faults.load;
+
+import dev.holdfast.faults.load.Show.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Shows and accounts that deal only with each other, and share one file of the record. */
+final class Season {
+  private static final int QUIET_SHOWS = 5;
+  private static final int ACCOUNTS = 32;
+
+  private final String name;
+  private final List<Show> shows = new ArrayList<>();
+  private final List<String> accounts;
+
+  Season(String name, int operations) {
+    this.name = name;
+    add("hot", Kind.HOT, Math.clamp(2L * operations, 1000, 4_000_000));
+    add("contested", Kind.CONTESTED, 200);
+    add("brief", Kind.BRIEF, 10_000);
+    IntStream.range(0, QUIET_SHOWS).forEach(i -> add("quiet" + i, Kind.QUIET, 500));
+    accounts = IntStream.range(0, ACCOUNTS).mapToObj(i -> name + "-account" + i).toList();
+  }
+
+  String name() {
+    return name;
+  }
+
+  List<Show> shows() {
+    return shows;
+  }
+
+  List<String> accounts() {
+    return accounts;
+  }
+
+  Show hot() {
+    return shows.getFirst();
+  }
+
+  Show otherShow() {
+    return shows.get(ThreadLocalRandom.current().nextInt(1, shows.size()));
+  }
+
+  String someAccount() {
+    return accounts.get(ThreadLocalRandom.current().nextInt(ACCOUNTS));
+  }
+
+  private void add(String suffix, Kind kind, int seats) {
+    shows.add(new Show(this, name + "-" + suffix, kind, seats));
+  }
+}

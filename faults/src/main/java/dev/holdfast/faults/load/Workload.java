@@ -1,0 +1,214 @@
+package dev.holdfast.faults.load;
+
+import dev.holdfast.faults.Json;
+import dev.holdfast.faults.Time;
+import dev.holdfast.faults.history.Event.Payment;
+import dev.holdfast.faults.history.Recorder;
+import dev.holdfast.faults.http.Provider;
+import dev.holdfast.faults.http.Provider.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** All the outside parties of one cluster, at work: buyers, watchers and the provider. */
+public final class Workload implements AutoCloseable {
+  /**
+   * The size of the load.
+   *
+   * @param rate operations begun each second, whether or not earlier ones have been answered
+   * @param hotPercent how many of them go to the hot show
+   * @param seasonOperations after this many, the load moves on to new shows
+   */
+  public record Size(int rate, int hotPercent, int watchers, int seasonOperations) {}
+
+  /** How long service may take to return. It tells "stuck" from "slow", and is no target. */
+  public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+
+  private static final int OPERATIONS_IN_FLIGHT_MAX = 2000;
+  private static final int AUDITORS = 4;
+
+  private final Size size;
+  private final Recorder recorder;
+  private final Doors doors;
+  private final Buyers buyers;
+  private final Audience audience;
+  private final String prefix = Long.toString(Time.now() / 1000, 36);
+  private final List<Season> seasons = new CopyOnWriteArrayList<>();
+  private final Map<String, Show> showsByName = new ConcurrentHashMap<>();
+  private final Semaphore slots = new Semaphore(OPERATIONS_IN_FLIGHT_MAX);
+  private final AtomicLong answered = new AtomicLong();
+  private final Thread pacer;
+  private volatile Show aim;
+  private volatile boolean stopping;
+
+  /** Creates the first shows, and starts the load. */
+  public Workload(Size size, List<Door> doors, Provider provider, Recorder recorder) {
+    this.size = size;
+    this.recorder = recorder;
+    this.doors = new Doors(doors, recorder);
+    buyers = new Buyers(this.doors);
+    audience = new Audience(this.doors, recorder, this::someShow);
+    provider.setPolicy(Workload::decide);
+    provider.setListener(this::record);
+    aim = openSeason().hot();
+    audience.admit(size.watchers());
+    pacer = Thread.ofPlatform().daemon().name("pacer").start(this::pace);
+  }
+
+  /** Returns how many operations have had a definite answer. */
+  public long answered() {
+    return answered.get();
+  }
+
+  /** Chooses the show that the next faults are aimed at, and keeps some of the load on it. */
+  public Show aim(RandomGenerator random) {
+    List<Show> shows = seasons.getLast().shows();
+    return aimAt(shows.get(random.nextInt(3) == 0 ? 0 : random.nextInt(shows.size())));
+  }
+
+  public Show aimAtHotShow() {
+    return aimAt(seasons.getLast().hot());
+  }
+
+  /** Returns whether a show answers a request for a hold through any of these nodes. */
+  public boolean isServed(Show show, List<String> nodes) {
+    var attempts =
+        doors.all().stream()
+            .filter(door -> nodes.contains(door.name()))
+            .map(door -> doors.send(door, show.season(), buyers.newHold(show)))
+            .toList();
+    Time.await(Duration.ofSeconds(1), () -> attempts.stream().allMatch(CompletableFuture::isDone));
+    return attempts.stream().anyMatch(sent -> sent.isDone() && Doors.isDefinite(sent.join()));
+  }
+
+  /** Returns a show and a node through which it does not answer, if there is such a pair. */
+  public Optional<String> missingService() {
+    for (Show show : seasons.getLast().shows()) {
+      for (Door door : doors.all()) {
+        if (!Doors.isDefinite(doors.send(door, show.season(), buyers.newHold(show)).join())) {
+          return Optional.of(show.name() + " does not answer through " + door.name());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Stops the load, lets all come to rest, and records the final state. */
+  public void finish() {
+    stopping = true;
+    audience.keep();
+    Time.await(
+        RECOVERY_LIMIT.multipliedBy(2),
+        () ->
+            !pacer.isAlive()
+                && slots.availablePermits() == OPERATIONS_IN_FLIGHT_MAX
+                && doors.areIdle());
+    var versions = new ConcurrentHashMap<Show, Integer>();
+    try (var auditors = Executors.newFixedThreadPool(AUDITORS)) {
+      seasons.stream()
+          .map(season -> new Audit(doors, recorder, season))
+          .map(audit -> CompletableFuture.supplyAsync(audit::run, auditors))
+          .toList()
+          .forEach(audit -> versions.putAll(audit.join()));
+    }
+    audience.dismiss(versions);
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    audience.dismiss(Map.of());
+    doors.all().forEach(Door::close);
+  }
+
+  private Show aimAt(Show show) {
+    aim = show;
+    return show;
+  }
+
+  private void pace() {
+    var opening = CompletableFuture.completedFuture(seasons.getLast());
+    long origin = Time.now();
+    for (long begun = 0; !stopping; Time.sleep(Duration.ofMillis(1))) {
+      for (long due = (Time.now() - origin) * size.rate() / Time.SECOND; begun < due; begun++) {
+        if (slots.tryAcquire()) {
+          Thread.startVirtualThread(this::operate);
+        }
+      }
+      if (opening.isDone() && answered() / size.seasonOperations() >= seasons.size()) {
+        opening = CompletableFuture.supplyAsync(this::openSeason, Thread::startVirtualThread);
+      }
+    }
+    opening.join();
+  }
+
+  private void operate() {
+    try {
+      if (buyers.visit(someShow())) {
+        answered.incrementAndGet();
+      }
+    } finally {
+      slots.release();
+    }
+  }
+
+  private Season openSeason() {
+    var season = new Season("%s-%04d".formatted(prefix, seasons.size()), size.seasonOperations());
+    for (Show show : season.shows()) {
+      showsByName.put(show.name(), show);
+      if (doors.insist(season, show.creation(), true, RECOVERY_LIMIT.multipliedBy(3)).isEmpty()) {
+        throw new IllegalStateException("could not create " + show.name());
+      }
+    }
+    seasons.add(season);
+    return season;
+  }
+
+  private Show someShow() {
+    var random = ThreadLocalRandom.current();
+    if (random.nextInt(100) < size.hotPercent()) {
+      return seasons.getLast().hot();
+    }
+    int dice = random.nextInt(100);
+    if (dice < 25) {
+      return aim;
+    }
+    // An old season's shows have been evicted, copied and recovered since they were last used.
+    return (dice < 28 ? seasons.get(random.nextInt(seasons.size())) : seasons.getLast())
+        .otherShow();
+  }
+
+  /** Depends on the call alone, so that every attempt at it gets the same answer. */
+  private static Verdict decide(String path, String body) {
+    int dice = Math.floorMod((body.hashCode() * 0x9E3779B1) >> 8, 1000);
+    int delayMillisMax = body.contains("-brief\"") ? 2 * Show.BRIEF_HOLD_MILLIS : 10;
+    return Verdict.of(path, dice % 2 == 0, (long) dice * delayMillisMax / 1000);
+  }
+
+  /** Leaves out calls about other people's shows, so that another load can share the provider. */
+  private void record(Payment payment) {
+    try {
+      JsonNode body = Json.parse(payment.request());
+      Show show = showsByName.get(body.path("show").asString());
+      if (show != null) {
+        recorder.record(show.season().name(), payment);
+        if (payment.status() == 200) {
+          show.settleCall(Math.max(0, body.path("version").asInt()));
+        }
+      }
+    } catch (JacksonException garbled) {
+      recorder.record(aim.season().name(), payment);
+    }
+  }
+}

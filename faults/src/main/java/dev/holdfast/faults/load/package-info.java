@@ -1,0 +1,2 @@
+/** Buyers, readers and watchers, and the audit that closes a run. */
+package dev.holdfast.faults.load;

@@ -1,0 +1,2 @@
+/** Which faults strike whom, and when. */
+package dev.holdfast.faults.nemesis;

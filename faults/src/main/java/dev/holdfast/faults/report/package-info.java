@@ -1,0 +1,2 @@
+/** What a person reads after a run. */
+package dev.holdfast.faults.report;

@@ -1,0 +1,163 @@
+package dev.holdfast.faults.check;
+
+import static dev.holdfast.faults.check.Promise.CONTRACT;
+import static dev.holdfast.faults.check.Promise.FRESH;
+import static dev.holdfast.faults.check.Promise.NO_LOST_EFFECT;
+import static dev.holdfast.faults.check.Promise.PAYMENTS;
+import static dev.holdfast.faults.check.Promise.TICKETS;
+import static dev.holdfast.faults.check.Promise.TIMERS;
+import static dev.holdfast.faults.check.Promise.WATCHERS;
+import static dev.holdfast.faults.check.Story.FIRST_CHARGE;
+import static dev.holdfast.faults.check.Story.T1;
+import static dev.holdfast.faults.check.Story.T4;
+import static dev.holdfast.faults.check.Story.charge;
+import static dev.holdfast.faults.check.Story.summary;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.faults.history.Event.Fault;
+import dev.holdfast.faults.history.Event.Hangup;
+import org.junit.jupiter.api.Test;
+
+/** Each check of payments, tickets, timers and pushes can fail. */
+class EffectsTest {
+  /** A whole map at version 2: seats 1 and 2 are sold. */
+  private static final int[] WHOLE_AT_2 = {0, 2, 1 << 2 | 2, 2};
+
+  private final Story story = new Story();
+
+  @Test
+  void aChargeMayArriveAgainUnderItsKey() {
+    assertThat(story.pay(8000, "/charges", "c1", FIRST_CHARGE, "approved").broken()).isEmpty();
+  }
+
+  @Test
+  void aChargeForAMissingHoldShowsALostWrite() {
+    story.pay(125, "/charges", "c9", charge("h2", "b9", 9, 3), "approved");
+    assertThat(story.broken()).containsExactly(NO_LOST_EFFECT);
+  }
+
+  @Test
+  void aRefundOfAHoldThatStandsShowsALostWrite() {
+    story.pay(125, "/refunds", "r1", "{'show':'s','hold':'h1','version':3}", "refunded");
+    assertThat(story.broken()).containsExactly(NO_LOST_EFFECT);
+  }
+
+  @Test
+  void keysAndCallsMustMatchOneToOne() {
+    assertThat(new Story().pay(30, "/charges", "other", FIRST_CHARGE, "approved").broken())
+        .containsExactly(PAYMENTS);
+    assertThat(new Story().without(25).pay(25, "/charges", "c2", FIRST_CHARGE, "approved").broken())
+        .containsExactly(PAYMENTS);
+    assertThat(new Story().without(25).pay(25, "/charges", "", FIRST_CHARGE, "approved").broken())
+        .containsExactly(PAYMENTS);
+  }
+
+  @Test
+  void aCallThatNeverArrivesOrIsGivenUpIsCaught() {
+    assertThat(new Story().without(5001).broken()).containsExactly(PAYMENTS);
+    assertThat(new Story().without(7025).broken()).containsExactly(PAYMENTS);
+    story.without(5001).pay(5001, "/charges", "c3", charge("h3", "b3", 4, 5), "");
+    assertThat(story.broken()).containsExactly(PAYMENTS);
+  }
+
+  @Test
+  void aHoldPaidAgainstOrBeforeTheProvidersWordIsCaught() {
+    assertThat(new Story().without(25).pay(25, "/charges", "c1", FIRST_CHARGE, "declined").broken())
+        .containsExactly(PAYMENTS);
+    assertThat(
+            new Story().without(25).pay(150, "/charges", "c1", FIRST_CHARGE, "approved").broken())
+        .containsExactly(PAYMENTS);
+  }
+
+  @Test
+  void aTicketThatIsMissingDoubledOrOutOfOrderIsCaught() {
+    assertThat(new Story().endWithTickets(T1).broken()).containsExactly(TICKETS);
+    assertThat(new Story().endWithTickets(T1, T1, T4).broken()).containsExactly(TICKETS);
+    assertThat(new Story().endWithTickets(T4, T1).broken()).containsExactly(TICKETS);
+  }
+
+  @Test
+  void anAccountsListOnlyGrows() {
+    assertThat(new Story().read(8000, "/accounts/a", "{'tickets':[" + T4 + "]}").broken())
+        .containsExactly(NO_LOST_EFFECT);
+    story
+        .read(50, "/accounts/a", "{'tickets':[" + T1 + "]}")
+        .read(70, "/accounts/a", "{'tickets':[]}");
+    assertThat(story.broken()).containsExactly(FRESH);
+  }
+
+  @Test
+  void anEarlyExpiryIsCaughtUnlessAClockWasWrong() {
+    assertThat(story.read(900, "/shows/s", summary(0, 2, 6)).broken()).containsExactly(TIMERS);
+    story.note(new Fault(500_000, 600_000, Fault.CLOCK_JUMP, "n1", ""));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void aLateExpiryIsCaughtOnlyWhileTheShowIsServed() {
+    story.read(1450, "/shows/s", summary(1, 2, 5)).read(4050, "/shows/s", summary(1, 2, 5));
+    assertThat(story.broken()).isEmpty();
+    for (long at = 1650; at <= 2650; at += 200) {
+      story.read(at, "/shows/s", summary(1, 2, 5));
+    }
+    assertThat(story.broken()).containsExactly(TIMERS);
+  }
+
+  @Test
+  void everyKindOfRightMessageIsAccepted() {
+    story
+        .push(30, 40, WHOLE_AT_2)
+        .push(30, 300, 2, 2, 5, 3 << 2, 1)
+        .push(30, 8000, 1, 9, 2 << 2 | 2 << 4, 0, 0)
+        .add(new Hangup(30_000, 9_500_000, "n1", "s", 30, false, true));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void aMapThatDiffersFromTheLedgerShowsALostWrite() {
+    assertThat(new Story().push(30, 40, 0, 2, 1 << 2 | 2).broken()).containsExactly(NO_LOST_EFFECT);
+    assertThat(new Story().push(30, 40, WHOLE_AT_2).push(30, 120, 2, 2, 3, 9 << 2 | 1).broken())
+        .containsExactly(NO_LOST_EFFECT);
+    assertThat(new Story().push(9500, 9510, 0, 10).broken()).containsExactly(NO_LOST_EFFECT);
+  }
+
+  @Test
+  void changesMustListASeatThatChangedBack() {
+    story.push(30, 40, WHOLE_AT_2).push(30, 300, 2, 2, 5, 4 << 2 | 1);
+    assertThat(story.broken()).containsExactly(NO_LOST_EFFECT);
+  }
+
+  @Test
+  void aFirstMessageMustBeWholeAndFresh() {
+    assertThat(new Story().push(150, 160, WHOLE_AT_2).broken()).containsExactly(FRESH);
+    assertThat(new Story().push(30, 40, 2, 2, 2).broken()).containsExactly(WATCHERS);
+  }
+
+  @Test
+  void versionsMayNeitherGoBackNorLeaveAGap() {
+    assertThat(new Story().push(5, 40, WHOLE_AT_2).push(5, 50, 0, 0).broken())
+        .containsExactly(WATCHERS);
+    assertThat(new Story().push(30, 40, WHOLE_AT_2).push(30, 300, 2, 4, 5, 4 << 2 | 1).broken())
+        .containsExactly(WATCHERS);
+  }
+
+  @Test
+  void aGarbledMessageIsCaught() {
+    assertThat(new Story().push(30, 40, 7).broken()).containsExactly(CONTRACT);
+    assertThat(new Story().push(30, 40, 0, 0x80).broken()).containsExactly(CONTRACT);
+  }
+
+  @Test
+  void aWatcherThatIsLeftBehindIsCaught() {
+    story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 9_500_000, "n1", "s", 30, false, true));
+    assertThat(story.broken()).containsExactly(WATCHERS);
+  }
+
+  @Test
+  void onlyAFaultOfItsOwnNodeMayDropAWatcher() {
+    story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 90_000, "n1", "s", 30, true, false));
+    assertThat(story.note(new Fault(80_000, 99_000, "kill", "n2", "")).broken())
+        .containsExactly(WATCHERS);
+    assertThat(story.note(new Fault(80_000, 99_000, "kill", "n3,n1", "")).broken()).isEmpty();
+  }
+}
