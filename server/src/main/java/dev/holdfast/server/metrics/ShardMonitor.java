@@ -51,6 +51,9 @@ public final class ShardMonitor {
 
   /** Call it on the loop. */
   public void onEvent(Event event) {
+    if (event.kind() == Event.Kind.OWNER_DOUBTED && event.epoch() == 0) {
+      return; // A new shard has no owner to doubt.
+    }
     Objects.requireNonNull(counts.get(event.kind())).increment();
     if (event.kind() == Event.Kind.SERVING && event.epoch() > 1) {
       takeovers.increment();

@@ -118,7 +118,7 @@ public final class NodeServer implements AutoCloseable {
     keep(new HttpServer("admin", config.admin(), 1, HttpLimits.forOperators(), this::adminService));
 
     var coordinator = keep(ZooKeeperCoordinator.connect(config.coordinator(), loop));
-    Engine engine = assemble(coordinator, blueprint, runtimePorts(application, blueprint));
+    Engine engine = assemble(coordinator, blueprint, runtimePorts(application));
     Node node = engine.node();
     var shards = new ShardMonitor(metrics);
     engine.links().listen(config.peer());
@@ -174,7 +174,7 @@ public final class NodeServer implements AutoCloseable {
         config.name(), config.zone(), disk, lastRun, addresses, found.folded().keySet());
   }
 
-  private RuntimePorts runtimePorts(Application application, Blueprint blueprint) {
+  private RuntimePorts runtimePorts(Application application) {
     var workers = keep(new Workers(TURN_THREADS, application.getClass().getClassLoader()));
     loop.every(Settings.TICK_NANOS, workers::inspect);
     instruments.watch(workers);
@@ -205,12 +205,13 @@ public final class NodeServer implements AutoCloseable {
         thread,
         metrics,
         () -> running != null && !stopping.get(),
-        () -> running instanceof Running now ? now.inspector() : null);
+        () -> running == null ? null : running.inspector());
   }
 
   private void stop() {
     try {
-      if (running instanceof Running now) {
+      Running now = running;
+      if (now != null) {
         handOver(now.replicator());
         now.http().drain(DRAIN_PATIENCE);
       }
