@@ -1,0 +1,181 @@
+package dev.holdfast.server.disk;
+
+import static dev.holdfast.server.disk.Damage.noise;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.server.disk.DataFolder.RefusedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataFolderTest {
+  private static final byte[] KEY = {7};
+  private static final byte[] VALUE = noise(1, 5_000);
+
+  @TempDir Path data;
+  private long disk;
+
+  @BeforeEach
+  void saveAValue() throws IOException {
+    try (var run = new Run(data, 1)) {
+      assertThat(run.found).isEqualTo(FoundDisk.empty());
+      disk = run.folder.disk();
+      run.fold(3, new Changes().put(KEY, VALUE), 10);
+      run.checkpoint();
+    }
+  }
+
+  @Test
+  void aFolderComesBackAsTheSameDisk() throws IOException {
+    assertSameDisk();
+  }
+
+  @Test
+  void aFolderOfAnotherClusterOrNodeIsRefusedAndLeftAlone() throws IOException {
+    assertThatThrownBy(() -> open("cluster-b", Run.NODE))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("belongs to cluster cluster-a, but this is cluster cluster-b");
+    assertThatThrownBy(() -> open(Run.CLUSTER, new NodeId("n2")))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("belongs to node n1, but this is node n2");
+    assertSameDisk();
+  }
+
+  @Test
+  void aFolderOfANewerFormatIsRefused() throws IOException {
+    String newer = "holdfast data folder, format 2\n";
+    Files.writeString(
+        data.resolve("identity"), newer + Identity.checksumLine(newer.getBytes(UTF_8)));
+
+    assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aFlippedBitInTheClustersNameMakesANewDiskAndNotAForeignOne() throws IOException {
+    Path identity = data.resolve("identity");
+    Damage.flip(identity, Files.readString(identity).indexOf(Run.CLUSTER), 0);
+
+    assertNewDisk();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "store", "store/CURRENT"})
+  void aFolderThatLacksAPartIsANewDisk(String part) throws IOException {
+    Folders.deleteTree(data.resolve(part));
+
+    assertNewDisk();
+  }
+
+  @Test
+  void aStoreFromAnotherDiskIsNotUsed(@TempDir Path other) throws IOException {
+    new Run(other, 1).checkpoint().close();
+    Folders.deleteTree(data.resolve("store"));
+    Damage.copy(other.resolve("store"), data.resolve("store"));
+
+    assertNewDisk();
+  }
+
+  @Test
+  void aCorruptStoreIsSetAsideAndOnlyTheLastIsKept() throws IOException {
+    Damage.flip(newestTable(), 2_000, 0);
+    assertNewDisk();
+    assertThat(Damage.files(data.resolve("set-aside"), ".sst")).hasSize(2);
+
+    Files.delete(data.resolve("store/CURRENT"));
+    assertNewDisk();
+    assertThat(Damage.files(data.resolve("set-aside"), ".sst")).hasSize(1);
+  }
+
+  @Test
+  void corruptionMetByAReadStopsTheNodeAndTheNextStartIsANewDisk() throws Exception {
+    try (var run = new Run(data, 2)) {
+      run.fold(4, new Changes().put(KEY, VALUE), 1);
+      run.checkpoint();
+      Path table = newestTable();
+      Damage.flip(table, 2_000, 0);
+
+      assertThatThrownBy(() -> run.folder.store().get(4, KEY))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThat(run.stopped.get(10, SECONDS)).hasMessageContaining("checksum");
+      // Mended, so that only the note that this run leaves can condemn the store.
+      Damage.flip(table, 2_000, 0);
+    }
+
+    assertNewDisk();
+  }
+
+  @Test
+  void corruptionMetByACompactionStopsEvenAnIdleNode() throws Exception {
+    try (var run = new Run(data, 2)) {
+      Damage.flip(newestTable(), 2_000, 0);
+      for (int table = 2; table <= 3; table++) {
+        run.fold(3, new Changes().put(KEY, VALUE), 10 + table);
+        run.checkpoint();
+      }
+      // The fourth table with this key starts a compaction, and nothing is asked after it.
+      run.fold(3, new Changes().put(KEY, VALUE), 14);
+      run.folder.store().checkpoint(new Checkpoint(2, 0), () -> {});
+
+      assertThat(run.stopped.get(30, SECONDS)).hasMessageContaining("checksum");
+    }
+
+    assertNewDisk();
+  }
+
+  @Test
+  void aStoreThatFailsToOpenOnAFullDiskIsNotGivenUp() throws IOException {
+    Path full = Path.of("/dev/full");
+    assumeTrue(Files.exists(full));
+    Files.createSymbolicLink(data.resolve("store/probe"), full);
+    Path current = data.resolve("store/CURRENT");
+    Path hidden = Files.move(current, data.resolve("CURRENT"));
+
+    assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE)).isInstanceOf(IOException.class);
+
+    Files.move(hidden, current);
+    assertSameDisk();
+  }
+
+  private void open(String cluster, NodeId node) throws IOException {
+    DataFolder.open(data, cluster, node, Runnable::run, _ -> {}).close();
+  }
+
+  private Path newestTable() throws IOException {
+    return Damage.files(data.resolve("store"), ".sst").getLast();
+  }
+
+  private void assertSameDisk() throws IOException {
+    try (var run = new Run(data, 9)) {
+      assertThat(run.folder.disk()).isEqualTo(disk);
+      assertThat(run.found.folded()).isEqualTo(Map.of(3, new LogPoint(1, 10)));
+      assertThat(run.folder.store().get(3, KEY)).isEqualTo(VALUE);
+    }
+  }
+
+  private void assertNewDisk() throws IOException {
+    try (var run = new Run(data, 9)) {
+      assertThat(run.folder.disk()).isNotEqualTo(disk);
+      assertThat(run.found).isEqualTo(FoundDisk.empty());
+      assertThat(run.folder.store().get(3, KEY)).isNull();
+      disk = run.folder.disk();
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package dev.holdfast.server.store;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.replication.port.Store.Chunk;
+import dev.holdfast.replication.port.Store.Fold;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksStoreTest {
+  private static final HexFormat HEX = HexFormat.of();
+  private static final byte[] KEY = {1};
+  private static final byte[] PAST_ALL_KEYS = {-1, -1, -1, -1, -1};
+
+  @TempDir Path folder;
+  private final List<Throwable> stops = new CopyOnWriteArrayList<>();
+  private Catalog catalog;
+  private RocksStore store;
+
+  @BeforeEach
+  void create(@TempDir Path scratch) throws IOException {
+    Database.loadLibrary(scratch);
+    catalog = Catalog.create(folder, 1, stops::add);
+    store = new RocksStore(catalog, 77, Runnable::run, stops::add);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+    assertThat(stops).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void randomChangesLeaveWhatTheyWouldInASortedMap(long seed) throws IOException {
+    var random = new Random(seed);
+    var models = List.of(new Model(), new Model(), new Model());
+    for (int position = 1; position <= 300; position++) {
+      int shard = random.nextInt(models.size());
+      var entries = List.of(randomChanges(random), randomChanges(random), randomChanges(random));
+      entries.forEach(entry -> Changes.read(entry, models.get(shard)));
+      var fold = new Fold(shard, entries, new LogPoint(1, position));
+      await(done -> store.fold(List.of(fold), done));
+      if (position % 100 == 0) {
+        checkpoint();
+        restart();
+      }
+
+      for (int other = 0; other < models.size(); other++) {
+        var expected = models.get(other).contents;
+        byte[] key = randomKey(random);
+        byte[] value = store.get(other, key);
+        assertThat(value == null ? null : HEX.formatHex(value))
+            .isEqualTo(expected.get(HEX.formatHex(key)));
+        assertThat(scan(other)).isEqualTo(expected);
+        assertThat(readInChunks(other, random.nextInt(100))).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void aCrashLosesDataAndFoldedPointTogether() throws IOException {
+    fold(4, put(1), 1);
+    checkpoint();
+    fold(4, put(2), 2);
+    fold(5, put(2), 1);
+
+    restart();
+
+    assertThat(catalog.checkpoint()).isEqualTo(new Checkpoint(3, 1000));
+    assertThat(catalog.logSalt()).isEqualTo(77);
+    assertThat(catalog.folded()).isEqualTo(Map.of(4, new LogPoint(1, 1)));
+    assertThat(store.get(4, KEY)).isEqualTo(value(1));
+    assertThat(store.get(5, KEY)).isNull();
+  }
+
+  @Test
+  void repeatedWritesToAKeyReachTheDatabaseOnce() {
+    var fold = new Fold(0, List.of(put(1), put(2), put(3)), new LogPoint(1, 3));
+    await(done -> store.fold(List.of(fold), done));
+
+    assertThat(store.get(0, KEY)).isEqualTo(value(3));
+    assertThat(store.counters().changes()).isEqualTo(3);
+    assertThat(store.counters().keysWritten()).isEqualTo(1);
+  }
+
+  @Test
+  void aStagedCopyIsUnseenUntilItReplacesTheShardForGood() throws IOException {
+    fold(0, new Changes().put(KEY, value(1)).put(new byte[] {2}, value(1)).toBytes(), 1);
+    stage(0, new Changes().put(new byte[] {3}, value(0)).toBytes());
+    store.clearStaging(0);
+    stage(0, put(9));
+    assertThat(store.get(0, KEY)).isEqualTo(value(1));
+
+    await(done -> store.install(0, new LogPoint(2, 50), done));
+    restart();
+
+    assertThat(scan(0)).containsOnlyKeys("01");
+    assertThat(store.get(0, KEY)).isEqualTo(value(9));
+    assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(2, 50)));
+  }
+
+  @Test
+  void whatWasStagedBeforeARestartTurnsUpNowhere() throws IOException {
+    stage(0, put(9));
+    stage(1, put(9));
+    checkpoint();
+    restart();
+
+    await(done -> store.install(0, new LogPoint(1, 1), done));
+    fold(2, new byte[0], 1);
+
+    assertThat(scan(0)).isEmpty();
+    assertThat(scan(2)).isEmpty();
+  }
+
+  @Test
+  void aDroppedShardIsForgottenWithItsStagingArea() throws IOException {
+    fold(0, put(1), 1);
+    fold(1, put(1), 1);
+    stage(0, put(2));
+    store.drop(0);
+    checkpoint();
+    assertThat(scan(0)).isEmpty();
+
+    restart();
+    assertThat(catalog.folded()).containsOnlyKeys(1);
+    assertThat(store.get(1, KEY)).isEqualTo(value(1));
+  }
+
+  @Test
+  void aReaderNeverSeesAShardEmptyWhileSnapshotsReplaceIt() {
+    fold(0, put(0), 1);
+    var installing = new AtomicBoolean(true);
+    var reader =
+        CompletableFuture.runAsync(() -> {
+          while (installing.get()) {
+            assertThat(store.get(0, KEY)).isNotNull();
+            assertThat(scan(0)).hasSize(1);
+          }
+        });
+
+    for (int round = 1; round <= 3_000; round++) {
+      store.stage(0, List.of(put(round)), () -> {});
+      store.install(0, new LogPoint(1, round), () -> {});
+    }
+    checkpoint();
+    installing.set(false);
+
+    reader.join();
+  }
+
+  @Test
+  void endlessOverwritingKeepsTheDiskBounded() {
+    var random = new Random(1);
+    byte[] megabyte = new byte[1 << 20];
+    for (int position = 1; position <= 60; position++) {
+      random.nextBytes(megabyte);
+      fold(0, new Changes().put(KEY, megabyte).toBytes(), position);
+      checkpoint();
+    }
+
+    Awaitility.await().until(() -> store.counters().diskBytes() < 10 << 20);
+  }
+
+  private void restart() throws IOException {
+    store.close();
+    catalog = Catalog.open(folder, 1, stops::add);
+    store = new RocksStore(catalog, 78, Runnable::run, stops::add);
+  }
+
+  private void fold(int shard, byte[] changes, long position) {
+    var fold = new Fold(shard, List.of(changes), new LogPoint(1, position));
+    await(done -> store.fold(List.of(fold), done));
+  }
+
+  private void stage(int shard, byte[] changes) {
+    await(done -> store.stage(shard, List.of(changes), done));
+  }
+
+  private void checkpoint() {
+    await(done -> store.checkpoint(new Checkpoint(3, 1000), done));
+  }
+
+  private Map<String, String> scan(int shard) {
+    var seen = new Model();
+    store.scan(
+        shard,
+        new byte[0],
+        PAST_ALL_KEYS,
+        (key, value) -> {
+          seen.put(key, value);
+          return true;
+        });
+    return seen.contents;
+  }
+
+  private Map<String, String> readInChunks(int shard, int bytesMax) {
+    var seen = new Model();
+    byte[] from = new byte[0];
+    while (from != null) {
+      var read = new CompletableFuture<Chunk>();
+      store.readChunk(shard, from, bytesMax, read::complete);
+      Chunk chunk = read.orTimeout(60, SECONDS).join();
+      assertThat(chunk.changes().length).isLessThan(bytesMax + 20);
+      Changes.read(chunk.changes(), seen);
+      from = chunk.next();
+    }
+    return seen.contents;
+  }
+
+  private static void await(Consumer<Runnable> operation) {
+    var done = new CompletableFuture<Void>();
+    operation.accept(() -> done.complete(null));
+    done.orTimeout(60, SECONDS).join();
+  }
+
+  private static byte[] put(int number) {
+    return new Changes().put(KEY, value(number)).toBytes();
+  }
+
+  private static byte[] value(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  private static byte[] randomChanges(Random random) {
+    var changes = new Changes();
+    for (int count = random.nextInt(8); count > 0; count--) {
+      switch (random.nextInt(20)) {
+        case 0 -> changes.deleteRange(randomKey(random), randomKey(random));
+        case 1, 2, 3, 4 -> changes.delete(randomKey(random));
+        default -> changes.put(randomKey(random), randomKey(random));
+      }
+    }
+    return changes.toBytes();
+  }
+
+  /** From few enough to collide often, and from the edges of the byte order. */
+  private static byte[] randomKey(Random random) {
+    byte[] alphabet = {0, 127, -128, -1};
+    byte[] key = new byte[random.nextInt(4)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = alphabet[random.nextInt(alphabet.length)];
+    }
+    return key;
+  }
+
+  /** Hexadecimal strings sort as their bytes do. */
+  private static final class Model implements Changes.Visitor {
+    final NavigableMap<String, String> contents = new TreeMap<>();
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      contents.put(HEX.formatHex(key), HEX.formatHex(value));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      contents.remove(HEX.formatHex(key));
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      contents.tailMap(HEX.formatHex(from)).keySet().removeIf(key -> isBefore(key, to));
+    }
+
+    private static boolean isBefore(String key, byte[] bound) {
+      return key.compareTo(HEX.formatHex(bound)) < 0;
+    }
+  }
+}
