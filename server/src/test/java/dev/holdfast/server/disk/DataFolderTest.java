@@ -126,11 +126,11 @@ class DataFolderTest {
   void corruptionMetByACompactionStopsEvenAnIdleNode() throws Exception {
     try (var run = new Run(data, 2)) {
       Damage.flip(newestTable(), 2_000, 0);
-      for (int table = 2; table <= 3; table++) {
+      for (int table = 1; table <= 3; table++) {
         run.fold(3, new Changes().put(KEY, VALUE), 10 + table);
         run.checkpoint();
       }
-      // The fourth table with this key starts a compaction, and nothing is asked after it.
+      // The fourth new table starts a compaction into the old one, and nothing is asked after it.
       run.fold(3, new Changes().put(KEY, VALUE), 14);
       run.folder.store().checkpoint(new Checkpoint(2, 0), () -> {});
 
