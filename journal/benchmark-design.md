@@ -38,3 +38,7 @@ which with 10,000 watchers is more than a node may open. A default has to serve 
 
 **No pipelining**, though it would have made the generator cheaper: browsers do not do it, and it would let a server batch
 its socket writes in a way that real buyers never allow.
+
+**A mistake: rates by the second in which requests were due.** Times must be filed that way, and at first counts were too.
+The first full `onsale`, on a busy machine, fell seven seconds behind, answered about 15,000 a second, and was reported as
+"20,065 granted a second", because all were granted in the end. Rates now count answers when they come.

@@ -83,7 +83,7 @@ final class Dispatcher implements Pool.Listener {
       loop.thread().schedule(Fatal.guard(() -> retry(call)), delay, TimeUnit.MILLISECONDS);
     } else {
       if (!call.lostConnection) record(call, Measure.STAYED);
-      if (call.timed) findings().answeredAt(Traffic.of(call.request.show()), clock.micros());
+
       finish(call, judge.answered(call, status, body));
     }
   }
@@ -128,7 +128,8 @@ final class Dispatcher implements Pool.Listener {
   }
 
   private void finish(Call call, Measure outcome) {
-    record(call, outcome);
+    if (call.timed)
+      findings().finished(Traffic.of(call.request.show()), outcome, call.dueMicros, clock.micros());
     unfinished--;
     onFinished.run();
   }

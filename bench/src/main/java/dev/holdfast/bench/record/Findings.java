@@ -26,8 +26,16 @@ public final class Findings {
     return timeline;
   }
 
-  public void answeredAt(Traffic traffic, long micros) {
-    answerMillis.get(traffic.ordinal()).set((int) (micros / 1000));
+  /** Notes how and when a request ended. */
+  public void finished(Traffic traffic, Measure outcome, long dueMicros, long atMicros) {
+    timeline.record(traffic, outcome, dueMicros, atMicros);
+    if (outcome == Measure.GRANTED) timeline.tally(traffic, Measure.GRANTS, atMicros);
+    if (outcome == Measure.REFUSED) {
+      timeline.tally(traffic, Measure.REFUSALS, atMicros);
+    } else if (outcome != Measure.UNANSWERED) {
+      timeline.tally(traffic, Measure.ANSWERS, atMicros);
+      answerMillis.get(traffic.ordinal()).set((int) (atMicros / 1000));
+    }
   }
 
   /** The longest time with no answer at all, among those that overlap the given seconds. */

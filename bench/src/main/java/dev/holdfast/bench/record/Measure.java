@@ -27,7 +27,15 @@ public enum Measure {
   /** Until the provider had the hold's charge. */
   CHARGE_LAG,
   /** Until a watcher had the hold, for every pair of a hold and a watcher. */
-  WATCHER_LAG;
+  WATCHER_LAG,
+  /**
+   * Not a time but a tally, filed under the moment of the answer, as are the next two. A server
+   * that falls behind answers all that was due in the end, so only these show the rate that it kept
+   * up.
+   */
+  ANSWERS,
+  GRANTS,
+  REFUSALS;
 
   /** Together, how long buyers waited. */
   public static final List<Measure> WAITS = List.of(GRANTED, TAKEN, SERVED, UNANSWERED);

@@ -31,6 +31,10 @@ public final class Timeline {
         .recordValueWithCount(Math.max(0, atMicros - dueMicros), count);
   }
 
+  void tally(Traffic traffic, Measure measure, long atMicros) {
+    record(traffic, measure, atMicros, atMicros);
+  }
+
   /** The sum over some measures, for the seconds from {@code from} up to but without {@code to}. */
   public Histogram sum(Traffic traffic, List<Measure> measures, int from, int to) {
     var sum = new Histogram(DIGITS);

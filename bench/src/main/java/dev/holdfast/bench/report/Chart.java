@@ -45,6 +45,8 @@ final class Chart {
                 panel(
                     "Requests a second",
                     false,
+                    "hot, due",
+                    "/hot/duePerSecond",
                     "hot, answered",
                     "/hot/answeredPerSecond",
                     "hot, granted",
@@ -101,7 +103,7 @@ final class Chart {
         (LEFT + RIGHT) / 2.0,
         height - 10,
         "text-anchor='middle' fill='#555'",
-        "the second in which a request was due");
+        "seconds; a time is shown at the second in which its request was due");
     return svg.append("</svg>\n").toString();
   }
 
@@ -159,7 +161,7 @@ final class Chart {
         text(x(tick), bottom + 15, "text-anchor='middle' fill='#555'", Axis.label(tick));
     }
     for (int i = 0; i < panel.lines().size(); i++) {
-      double legend = RIGHT - 115 * (panel.lines().size() - i);
+      double legend = RIGHT - 120 * (panel.lines().size() - i);
       rectangle(legend, top - 16, 16, 3, COLOURS.get(i));
       text(legend + 20, top - 10, "", panel.lines().get(i).name());
       drawLine(panel.lines().get(i).values(), axis, bottom, COLOURS.get(i));

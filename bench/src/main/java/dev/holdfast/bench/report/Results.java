@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.json.JsonMapper;
@@ -125,17 +126,15 @@ public record Results(
     var json = JsonNodeFactory.instance.objectNode();
     Function<Measure, Histogram> times = measure -> sum(traffic, List.of(measure), from, to);
     var waits = sum(traffic, Measure.WAITS, from, to);
-    long unanswered = times.apply(Measure.UNANSWERED).getTotalCount();
-    put(json, "answeredPerSecond", (double) (waits.getTotalCount() - unanswered) / (to - from));
-    put(
-        json,
-        "grantedPerSecond",
-        (double) times.apply(Measure.GRANTED).getTotalCount() / (to - from));
-    put(
-        json,
-        "refusedPerSecond",
-        (double) times.apply(Measure.REFUSED).getTotalCount() / (to - from));
-    json.put("taken", times.apply(Measure.TAKEN).getTotalCount()).put("unanswered", unanswered);
+    ToDoubleFunction<Measure> rate =
+        measure -> (double) times.apply(measure).getTotalCount() / (to - from);
+    put(json, "duePerSecond", rate.applyAsDouble(Measure.OWN_LAG));
+    put(json, "answeredPerSecond", rate.applyAsDouble(Measure.ANSWERS));
+    put(json, "grantedPerSecond", rate.applyAsDouble(Measure.GRANTS));
+    put(json, "refusedPerSecond", rate.applyAsDouble(Measure.REFUSALS));
+    json.put("granted", times.apply(Measure.GRANTED).getTotalCount())
+        .put("taken", times.apply(Measure.TAKEN).getTotalCount())
+        .put("unanswered", times.apply(Measure.UNANSWERED).getTotalCount());
     json.putObject("retries")
         .put("after429", times.apply(Measure.RETRIED_429).getTotalCount())
         .put("after503", times.apply(Measure.RETRIED_503).getTotalCount())

@@ -33,8 +33,7 @@ class ReportTest {
       for (long due = worker * 10_000; due < 7_000_000; due += 20_000) {
         boolean stalled = due >= 3_500_000 && due < 3_800_000;
         long answered = due < 1_000_000 ? due + 5000 : stalled ? 3_800_000 : due + 200;
-        findings.timeline().record(Traffic.HOT, Measure.GRANTED, due, answered);
-        findings.answeredAt(Traffic.HOT, answered);
+        findings.finished(Traffic.HOT, Measure.GRANTED, due, answered);
       }
       total.add(Findings.decode(findings.encode()));
     }
@@ -63,6 +62,14 @@ class ReportTest {
     assertThat(Report.publish(results(findings), folder)).isEqualTo(3);
     findings.wrong("a seat was granted twice");
     assertThat(Report.publish(results(Findings.decode(findings.encode())), folder)).isEqualTo(1);
+  }
+
+  @Test
+  void aServerThatFallsBehindGetsCreditOnlyForTheRateThatItKeptUp() {
+    var findings = new Findings();
+    for (long due = 0; due < 7_000_000; due += 10_000)
+      findings.finished(Traffic.HOT, Measure.GRANTED, due, 2 * due);
+    assertThat(results(findings).at("/measured/hot/grantedPerSecond").asDouble()).isEqualTo(50);
   }
 
   private static JsonNode results(Findings findings, Event.Outcome... events) {

@@ -1,0 +1,117 @@
+package dev.holdfast.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Each workload, small, on a real cluster. Only the answers count here, never the times. */
+@Timeout(600)
+class BenchIT {
+  private static final int PORTS = 64;
+
+  @TempDir Path folder;
+
+  private final List<Process> processes = new ArrayList<>();
+  private final int basePort = freePorts();
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    for (var process : processes) {
+      process.destroy();
+      process.waitFor();
+    }
+  }
+
+  @Test
+  void anOnsaleIsRightThroughTheDeathOfItsOwner() throws Exception {
+    var result =
+        run(
+            "onsale --rate 300 --seats 50000 --watchers 30 --other-shows 20 --other-rate 50"
+                + " --warmup 1s --duration 4s --at 1s:kill-owner --outage 1s");
+    assertThat(result.at("/counts/watchers").asInt()).isEqualTo(30);
+    assertThat(result.at("/counts/holds declined").asInt()).isPositive();
+    assertThat(result.at("/measured/hot/holdToWatcherMs/count").asLong())
+        .isEqualTo(30 * result.at("/measured/hot/granted").asLong());
+    assertThat(result.at("/events/0/fullStrengthAfterSeconds").asDouble()).isGreaterThan(1);
+  }
+
+  @Test
+  void aRushIsRight() throws Exception {
+    var result =
+        run("rush --rate 500 --seats 600 --watchers 5 --duration 4s --provider-protocol http");
+    assertThat(result.at("/measured/hot/taken").asInt()).isPositive();
+    assertThat(result.at("/counts/holds paid").asInt()).isPositive();
+  }
+
+  @Test
+  void aFilledFleetIsRightUnderTwoWorkers() throws Exception {
+    var flags =
+        "fleet --objects-per-node 20 --writes-per-node 100 --object-kb 3 --hot-rate 100 --watchers"
+            + " 4 --warmup 1s --duration 2s --workers 2 --first 127.0.0.1:"
+            + (basePort + PORTS - 1);
+    var second = start(flags + " --worker 1", "second.log");
+    var result = run(flags);
+    assertThat(second.waitFor()).isZero();
+    assertThat(result.at("/counts/shows audited").asInt()).isGreaterThan(55);
+    assertThat(result.at("/measured/others/duePerSecond").asDouble()).isCloseTo(150, within(40.0));
+  }
+
+  @Test
+  void holdsAloneAreRight() throws Exception {
+    var result = run("holds --rate 300 --warmup 1s --duration 2s");
+    assertThat(result.at("/counts/holds held").asInt()).isGreaterThan(600);
+    assertThat(result.at("/measured/gateWaitMs").has("p99")).isTrue();
+    assertThat(result.at("/measured/writesPerSync").asDouble()).isPositive();
+  }
+
+  private JsonNode run(String flags) throws IOException, InterruptedException {
+    int exitCode = start(flags, "first.log").waitFor();
+    var output = Files.readString(folder.resolve("first.log"));
+    assertThat(exitCode).as(output).isZero();
+    assertThat(output.strip()).endsWith("every answer right");
+    assertThat(folder.resolve("data")).isEmptyDirectory();
+    assertThat(folder.resolve("chart.svg")).isNotEmptyFile();
+    return JsonMapper.shared().readTree(folder.resolve("result.json"));
+  }
+
+  private Process start(String flags, String log) throws IOException {
+    var command =
+        new ArrayList<>(List.of(System.getProperty("holdfast.root") + "/holdfast", "bench"));
+    command.addAll(List.of(flags.split(" ")));
+    command.addAll(List.of("--nodes", "3", "--base-port", Integer.toString(basePort)));
+    command.addAll(List.of("--dir", folder.resolve("data").toString(), "--out", folder.toString()));
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    processes.add(builder.redirectOutput(folder.resolve(log).toFile()).start());
+    return processes.getLast();
+  }
+
+  /** Below the range from which the system picks ports for outgoing connections. */
+  private static int freePorts() {
+    while (true) {
+      int base = ThreadLocalRandom.current().nextInt(25_000, 32_000);
+      if (IntStream.range(base, base + PORTS).allMatch(BenchIT::isFree)) return base;
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port)) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
