@@ -24,9 +24,7 @@ final class ApplicationJar {
             "application", new URL[] {jar.toUri().toURL()}, Application.class.getClassLoader());
     try {
       List<ServiceLoader.Provider<Application>> found =
-          ServiceLoader.load(Application.class, loader).stream()
-              .filter(provider -> provider.type().getClassLoader() == loader)
-              .toList();
+          ServiceLoader.load(Application.class, loader).stream().toList();
       if (found.size() != 1) {
         throw new IOException(
             "%s must name exactly one class in META-INF/services/%s, but names %d"

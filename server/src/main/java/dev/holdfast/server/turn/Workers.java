@@ -33,6 +33,8 @@ public final class Workers implements Executor, AutoCloseable {
   /** A task that has lasted this many inspections is reported, and yields its core to others. */
   private static final int RUNAWAY_INSPECTIONS = 100;
 
+  private static final int INSPECTIONS_BETWEEN_REPORTS = 500;
+
   private final int parallelism;
   private final ClassLoader application;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -53,6 +55,10 @@ public final class Workers implements Executor, AutoCloseable {
   private volatile int stuck;
   private volatile boolean closed;
 
+  // Only the inspecting thread uses these two.
+  private long inspections;
+  private long nextReport;
+
   /**
    * @param parallelism how many threads run at once while none is stuck
    * @param application the threads' context class loader
@@ -70,6 +76,7 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Looks for stuck threads. Call it every 10 ms or so, always from the same thread. */
   public void inspect() {
+    inspections++;
     if (awake.get() == 0 && stuck == 0) {
       return;
     }
@@ -142,13 +149,20 @@ public final class Workers implements Executor, AutoCloseable {
       progressSeen = now;
       if (inspectionsStuck == RUNAWAY_INSPECTIONS) {
         demoted = true;
-        Thread.startVirtualThread(this::demote);
+        boolean report = inspections >= nextReport;
+        if (report) {
+          nextReport = inspections + INSPECTIONS_BETWEEN_REPORTS;
+        }
+        Thread.startVirtualThread(() -> demote(report));
       }
       return inspectionsStuck > 0;
     }
 
-    private void demote() {
+    private void demote(boolean report) {
       Niceness.lower(kernelId);
+      if (!report) {
+        return;
+      }
       var where = new Exception("the thread " + thread.getName() + " is here");
       where.setStackTrace(thread.getStackTrace());
       log.warn("A turn has run for over a second, and its object is waiting for it", where);
