@@ -41,13 +41,14 @@ public final class Commands {
   public static CommandLine commandLine() {
     return new CommandLine(new Commands())
         .registerConverter(InetSocketAddress.class, Commands::address)
+        .registerConverter(ConnectString.class, ConnectString::parse)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
         .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
   }
 
   /** Parses {@code host:port}, and leaves it unresolved. */
-  static InetSocketAddress address(String text) {
+  private static InetSocketAddress address(String text) {
     try {
       var uri = new URI("tcp://" + text).parseServerAuthority();
       if (uri.getPort() > 0 && uri.getPath().isEmpty()) {

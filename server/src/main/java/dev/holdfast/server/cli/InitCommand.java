@@ -20,7 +20,7 @@ final class InitCommand implements Callable<Integer> {
       required = true,
       paramLabel = "HOST:PORT,...",
       description = "A ZooKeeper connect string.")
-  String coordinator;
+  ConnectString coordinator;
 
   @Option(
       names = "--nodes",
@@ -42,7 +42,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     int shardCount = shards != null ? shards : ClusterSettings.defaultShards(nodes);
     ClusterSettings made =
-        Founding.initialise(coordinator, ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
+        Founding.initialise(coordinator.text(), ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }
