@@ -1,0 +1,40 @@
+# What is kept in ZooKeeper, and how a thousand nodes read it
+
+**Problem.** Safety needs little of the coordinator: compare-and-set on a shard's record, and one fresh read at start
+(D1). But every node also wants the whole map and roster, to forward in one hop. In an early measurement, 1,000 clients
+reading 16,000 records one by one would have taken about 300 s; from sixteen pages it took 0.24 s.
+
+## Unknown outcomes
+
+A lost connection in mid-write was common in every failover that we tried, so it is the ordinary path.
+
+- A record's version is its znode's version. Every attempt at one change names the same version, so at most one can
+  succeed, and the answer is simply the record once it has moved on.
+- A read is fresh only after a write *in the same session*. Curator's retry policies repeat single calls, perhaps in a
+  new session, which would quietly break that. So Curator keeps the connection, and we repeat whole sequences.
+- A registration carries a random token, so a run that lost its reply recognises its own write and is counted once.
+- A record found older than the one being replaced means that the coordinator has gone back in time. The node writes
+  nothing and says so. It cannot notice if the rolled-back coordinator has since counted up to the same version.
+
+The tests put a relay in front of a real server, and cut the connection just before or just after a chosen write.
+
+## The map
+
+Options:
+
+1. Each writer updates the page that holds its record. There is no special node, but all nodes contend on a few znodes,
+   and a crash between the two writes leaves a page wrong for good.
+2. One elected node rewrites each page that has changed. A lost node's shards can lie in every page, so everyone would
+   read the whole map again after each failure.
+3. One elected node writes the pages rarely, and between times one small znode of all that has changed since.
+
+We chose 3. With 1,000 registered nodes and 16,000 shards, a joining node made 49 requests and read 431 KB. When 16
+shards then changed hands, a bystander made one request and read 499 bytes. (One run, with two live clients; a thousand
+live clients have not been tried on this code.)
+
+The price is that the map goes stale for one session time-out, 6 s, when the publisher dies. Nothing waits for it: each
+node watches its own shards directly, and a forwarder can read one record fresh. A restarted node evicts its own dead
+session rather than wait for it, which is why the election is a single znode and not Curator's latch.
+
+The publisher also places a new cluster's shards, because a thousand nodes need not all do so. It writes down the list
+of founders first, so a successor computes the same placement and finishes it.
