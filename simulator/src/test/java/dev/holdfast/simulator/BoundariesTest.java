@@ -91,7 +91,8 @@ class BoundariesTest {
         .resideInAPackage("dev.holdfast.larkfield..")
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("dev.holdfast.larkfield..", "dev.holdfast.api..", "java..", "org.jspecify..")
+        .resideInAnyPackage(
+            "dev.holdfast.larkfield..", "dev.holdfast.api..", "java..", "org.jspecify..")
         .check(CODE);
   }
 }

@@ -42,7 +42,8 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     int shardCount = shards != null ? shards : ClusterSettings.defaultShards(nodes);
     ClusterSettings made =
-        Founding.initialise(coordinator.text(), ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
+        Founding.initialise(
+            coordinator.text(), ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }
