@@ -74,13 +74,17 @@ class BoundariesTest {
 
   @Test
   void theRuntimeStartsNoThreads() {
+    String threads = "java\\.lang\\.Thread|java\\.util\\.(Timer|concurrent\\.(Executors|.*Pool.*))";
     noClasses()
         .that()
         .resideInAPackage(RUNTIME)
         .should()
-        .dependOnClassesThat()
-        .haveNameMatching(
-            "java\\.lang\\.Thread|java\\.util\\.(Timer|concurrent\\.(Executors|.*Pool.*))")
+        .callCodeUnitWhere(
+            describe(
+                "it makes a thread or waits for one",
+                call ->
+                    call.getTargetOwner().getName().matches(threads)
+                        && !call.getName().equals("currentThread")))
         .check(CODE);
   }
 

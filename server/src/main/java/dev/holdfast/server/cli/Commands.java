@@ -5,6 +5,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -42,6 +45,7 @@ public final class Commands {
     return new CommandLine(new Commands())
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
+        .registerConverter(Duration.class, Commands::duration)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
         .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
@@ -59,6 +63,20 @@ public final class Commands {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT: " + e.getMessage());
     }
     throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+  }
+
+  private static Duration duration(String text) {
+    Matcher parts = Pattern.compile("(\\d{1,6})(ms|s|m|h)").matcher(text);
+    if (!parts.matches()) {
+      throw new TypeConversionException("'" + text + "' is not a time such as 500ms, 30s or 5m");
+    }
+    long amount = Long.parseLong(parts.group(1));
+    return switch (parts.group(2)) {
+      case "ms" -> Duration.ofMillis(amount);
+      case "s" -> Duration.ofSeconds(amount);
+      case "m" -> Duration.ofMinutes(amount);
+      default -> Duration.ofHours(amount);
+    };
   }
 
   private static int badUsage(ParameterException failure) {

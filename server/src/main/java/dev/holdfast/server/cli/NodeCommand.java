@@ -13,10 +13,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.apache.zookeeper.client.ConnectStringParser;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -32,8 +33,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--coordinator",
       paramLabel = "HOST:PORT,...",
+      defaultValue = "127.0.0.1:2181",
       description = "A ZooKeeper connect string.")
-  String coordinator = "127.0.0.1:2181";
+  ConnectString coordinator;
 
   @Option(
       names = "--name",
@@ -79,6 +81,19 @@ final class NodeCommand implements Callable<Integer> {
       description = "Serves clients. The next port serves operators, and the third other nodes.")
   int port = 7000;
 
+  @Option(
+      names = "--repair-grace",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description = "How long a replica may be away before it is replaced. The default is 30s.")
+  Duration repairGrace = Duration.ofNanos(Settings.DEFAULTS.repairGraceNanos());
+
+  @Option(
+      names = "--repair-rate",
+      paramLabel = "MIB",
+      description = "MiB a second that the node may spend on repair while it is otherwise idle.")
+  int repairRate = (int) (Settings.DEFAULTS.repairBytesPerSecond() >> 20);
+
   @Mixin ApplicationOptions application;
 
   @Override
@@ -96,6 +111,9 @@ final class NodeCommand implements Callable<Integer> {
     Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
     Boot.checkRunFolder(runFolder, dataFolder);
     Ports.checkRange(port, PORTS);
+    if (repairRate < 1) {
+      throw new IllegalArgumentException("--repair-rate must be at least 1");
+    }
     String advertised = host != null ? host : addressTowardsCoordinator();
     InetAddress local = resolve(bind != null ? bind : advertised);
     return new NodeConfig(
@@ -103,20 +121,20 @@ final class NodeCommand implements Callable<Integer> {
         zone,
         dataFolder,
         runFolder,
-        coordinator,
+        coordinator.text(),
         new InetSocketAddress(local, port),
         new InetSocketAddress(local, port + 1),
         new InetSocketAddress(local, port + 2),
         InetSocketAddress.createUnresolved(advertised, port + 2),
         application.jar(),
         application.settings(),
-        Settings.DEFAULTS,
+        Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20),
         Limits.DEFAULTS);
   }
 
   /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */
   private String addressTowardsCoordinator() throws IOException {
-    var first = new ConnectStringParser(coordinator).getServerAddresses().getFirst();
+    InetSocketAddress first = coordinator.firstMember();
     try (var socket = new DatagramSocket()) {
       socket.connect(new InetSocketAddress(resolve(first.getHostString()), first.getPort()));
       return socket.getLocalAddress().getHostAddress();

@@ -47,6 +47,7 @@ class CommandsTest {
           coordinator --data @ --run-dir @/run            | outside the data folder
           node --name a/b                                 | not a valid name
           node --name a --data @ --run-dir @/run          | outside the data folder
+          node --repair-grace soon                        | is not a time
           init --nodes 3                                  | --coordinator
           init --nodes 3 --coordinator host:port          | not a ZooKeeper connect string
           """)
