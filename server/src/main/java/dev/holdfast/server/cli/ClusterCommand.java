@@ -64,6 +64,8 @@ final class ClusterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // The launcher speaks for itself; the logs that matter are its children's.
+    System.getProperties().putIfAbsent("holdfast.log.level", "WARN");
     if (!heap.matches("[1-9][0-9]*[mMgG]")) {
       throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
     }
@@ -78,8 +80,8 @@ final class ClusterCommand implements Callable<Integer> {
       if (demo) {
         settings.put(LarkfieldDemo.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
-      var recipe = new Recipes(folder, shape, jar, settings, heap, jvmOptions, nodeOptions);
-      try (var cluster = new LocalCluster(folder, shape, recipe)) {
+      var recipes = new Recipes(folder, shape, jar, settings, heap, jvmOptions, nodeOptions);
+      try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start();
         String invitation = demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http()) : "";

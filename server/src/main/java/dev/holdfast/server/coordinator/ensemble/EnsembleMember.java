@@ -68,10 +68,10 @@ public final class EnsembleMember {
     }
     proof.ifPresent(reached -> LOG.warn("The disk is back at {}, from {}", own, reached));
     mark.erase();
-    LOG.info(
-        "Nothing shows that the disk is current: waiting for a quorum, or else for all of members"
-            + " {}",
-        config.fellows());
+    if (!config.fellows().isEmpty()) {
+      LOG.info(
+          "The disk is new or in doubt: waiting for a quorum, or for all of {}", config.fellows());
+    }
     while (true) {
       activity.enter(State.IDLE);
       List<Optional<State>> states = statesOfFellows(recovery);

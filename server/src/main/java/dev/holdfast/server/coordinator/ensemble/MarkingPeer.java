@@ -15,12 +15,15 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * ZooKeeper's server, tuned for quick failover, which moves a {@link PositionMark} between each
  * sync and its acknowledgment.
  */
 final class MarkingPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(MarkingPeer.class);
   private static final int SNAPSHOTS_KEPT = 3;
 
   private final PositionMark mark;
@@ -76,6 +79,11 @@ final class MarkingPeer extends QuorumPeer {
 
   @Override
   public synchronized void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST) {
+      LOG.info("Part of a quorum, and {}", getServerState());
+    } else if (isServing()) {
+      LOG.info("No longer part of a quorum");
+    }
     super.setZabState(state);
     report();
   }
