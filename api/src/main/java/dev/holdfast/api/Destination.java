@@ -34,6 +34,10 @@ public record Destination(
       throw new IllegalArgumentException(
           "the URL of " + name + " must be http://, https:// or h2c:// and a host, not " + url);
     }
+    if (url.getRawUserInfo() != null || url.getRawQuery() != null || url.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          "the URL of " + name + " is a base for paths, and cannot have a user, query or fragment");
+    }
     if (!timeout.isPositive() || concurrency < 1 || ratePerSecond < 1 || backlog < 1) {
       throw new IllegalArgumentException("the limits of " + name + " must be positive");
     }

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,6 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final Channel channel;
   private final Endpoint endpoint;
   private final Consumer<Connection> onRoom;
-  private final Decoder decoder = new Decoder();
   private @Nullable Call call;
   private boolean reusable = true;
 
@@ -33,7 +33,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     this.channel = channel;
     this.endpoint = endpoint;
     this.onRoom = onRoom;
-    channel.pipeline().addLast(decoder, this);
+    channel.pipeline().addLast(new Decoder(), this);
   }
 
   @Override
@@ -87,9 +87,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     Call current = call;
-    if (current == null || current.wasAnswered()) {
-      close();
-    } else if (part.decoderResult().isFailure()) {
+    if (current == null) {
+      return;
+    }
+    if (part.decoderResult().isFailure()) {
       current.fail(part.decoderResult().cause());
     } else {
       receive(current, part);
@@ -101,7 +102,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   public void channelReadComplete(ChannelHandlerContext context) {
     if (call != null && call.wasAnswered()) {
       call = null;
-      if (hasRoom() && !decoder.hasLeftovers()) {
+      if (hasRoom()) {
         onRoom.accept(this);
       } else {
         close();
@@ -142,13 +143,21 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     channel.close();
   }
 
-  private static final class Decoder extends HttpResponseDecoder {
+  private final class Decoder extends HttpResponseDecoder {
     Decoder() {
       super(new HttpDecoderConfig().setMaxHeaderSize(Call.HEADER_BYTES_MAX));
     }
 
-    boolean hasLeftovers() {
-      return actualReadableBytes() > 0;
+    /** Even part of a response that nobody asked for would become the start of the next one. */
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      if (call == null || call.wasAnswered()) {
+        in.skipBytes(in.readableBytes());
+        close();
+      } else {
+        super.decode(context, in, out);
+      }
     }
   }
 }

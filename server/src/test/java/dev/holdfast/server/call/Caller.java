@@ -1,0 +1,62 @@
+package dev.holdfast.server.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
+import java.net.InetAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The real transport on a loop of its own. Each outcome is told as "200 body" or "failed: why". */
+final class Caller implements AutoCloseable {
+  static final Dialer.Resolver LOOPBACK = _ -> new InetAddress[] {InetAddress.getLoopbackAddress()};
+
+  private final ExecutorService loop = Executors.newSingleThreadExecutor();
+  private final AtomicInteger reportedTwice = new AtomicInteger();
+  private final HttpCalls calls;
+
+  Caller() {
+    this(1, 10_000, LOOPBACK, new Tls(null));
+  }
+
+  Caller(int threads, int connectionsMax, Dialer.Resolver resolver, Tls tls) {
+    calls = new HttpCalls(loop, threads, connectionsMax, resolver, tls);
+  }
+
+  String call(Destination destination, String path) {
+    return start(destination, path, "key", "{}").join();
+  }
+
+  CompletableFuture<String> start(Destination destination, String path, String key, String body) {
+    var told = new CompletableFuture<String>();
+    loop.execute(() -> {
+      calls.send(
+          new Attempt(destination, path, key, body.getBytes(UTF_8)),
+          outcome -> reportedTwice.addAndGet(told.complete(tell(outcome)) ? 0 : 1));
+      loop.execute(calls::flush);
+    });
+    return told.orTimeout(60, SECONDS);
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+    loop.close();
+    assertThat(reportedTwice).hasValue(0);
+  }
+
+  private static String tell(Outcome outcome) {
+    return switch (outcome) {
+      case Answered(int status, byte[] body) -> status + " " + new String(body, UTF_8);
+      case Failed(String reason) -> "failed: " + reason;
+    };
+  }
+}

@@ -1,0 +1,251 @@
+package dev.holdfast.server.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.server.call.Provider.Wire;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class HttpCallsTest {
+  private static final String ECHO = "200 POST /v1/charges key {}";
+  private static final Duration PATIENCE = Duration.ofSeconds(50);
+
+  private static Certificate certificate;
+
+  @BeforeAll
+  static void makeACertificate(@TempDir Path folder) throws Exception {
+    certificate = Certificate.forHost(Provider.HOST, folder);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void callsInTurnShareOneConnectionAndAnyStatusIsAnAnswer(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+      assertThat(caller.call(provider.destination(), "/busy")).isEqualTo("503 later");
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+
+      assertThat(provider.accepted).hasValue(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyCallsAreUnderWayAtOnceAndEachGetsItsOwnAnswer(Wire wire) throws Exception {
+    int count = wire == Wire.HTTP_1_TLS ? 150 : 1_000;
+    try (var provider = new Provider(wire, certificate);
+        var caller = new Caller(2, 10_000, Caller.LOOPBACK, new Tls(certificate.trust()))) {
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), count);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == count);
+      provider.release();
+
+      assertEachEchoes(calls);
+      int needed = wire.multiplexed ? count / Provider.STREAMS_MAX : count;
+      assertThat(provider.accepted.get()).isBetween(needed, needed + 2);
+    }
+  }
+
+  @Test
+  void pastTheBoundOnConnectionsCallsWaitForOne() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 5, Caller.LOOPBACK, new Tls(null))) {
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 15);
+      for (int round = 0; round < 3; round++) {
+        await().until(() -> provider.held.size() == 5);
+        IntStream.range(0, 5).forEach(_ -> provider.held.remove().run());
+      }
+
+      assertEachEchoes(calls);
+      assertThat(provider.accepted).hasValue(5);
+    }
+  }
+
+  @Test
+  void whenNoMoreConnectionsCanBeOpenedTheOpenOnesCarryOn() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = caller()) {
+      caller.call(provider.destination(), "/charges");
+      provider.stopListening();
+
+      var calls = startHeld(caller, provider.destination(), 5);
+      for (int round = 0; round < 5; round++) {
+        await().until(() -> !provider.held.isEmpty());
+        provider.held.remove().run();
+      }
+
+      assertEachEchoes(calls);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallTimesOutAndItsLateAnswerGoesToNoOtherCall(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var destination = provider.destination().withTimeout(Duration.ofSeconds(2));
+
+      assertThat(caller.call(destination, "/held")).startsWith("failed: timed out");
+      var next = caller.start(destination, "/charges", "key", "{}");
+      provider.release();
+
+      assertThat(next.join()).isEqualTo(ECHO);
+      assertThat(provider.accepted).as("a silent connection is not used again").hasValue(2);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDroppedOrOversizedResponseFailsOnlyItsOwnCall(Wire wire) throws Exception {
+    int largest = Call.RESPONSE_BYTES_MAX;
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var destination = provider.destination();
+      var bystander = startHeld(caller, destination, 1);
+      await().until(() -> !provider.held.isEmpty());
+
+      assertThat(caller.call(destination, "/drop")).startsWith("failed");
+      assertThat(caller.start(destination, "/size", "key", "" + (largest + 1)).join())
+          .startsWith("failed: the response is larger");
+      assertThat(caller.start(destination, "/size", "key", "" + largest).join())
+          .hasSize("200 ".length() + largest);
+
+      provider.release();
+      assertEachEchoes(bystander);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLargeRequestArrivesWhole(Wire wire) throws Exception {
+    String body = "0123456789".repeat(50_000);
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      assertThat(caller.start(provider.destination(), "/charges", "key", body).join())
+          .isEqualTo("200 POST /v1/charges key " + body);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void neitherAPathNorAKeyCanBreakOutOfItsRequest(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      assertThat(caller.start(provider.destination(), "/é a\r\n?b=%20#", "k\r\nX: %", "{}").join())
+          .isEqualTo("200 POST /v1/%C3%A9%20a%0D%0A?b=%20%23 k%0D%0AX:%20%25 {}");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aConnectionThatTheServerClosedIsReplacedAndARefusedOneFailsAtOnce(Wire wire)
+      throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var destination = provider.destination().withTimeout(PATIENCE);
+      caller.call(destination, "/charges");
+      provider.hangUp();
+      await().until(() -> provider.connected() == 0);
+      await().until(() -> caller.call(destination, "/charges").equals(ECHO));
+
+      provider.stopListening();
+      provider.hangUp();
+
+      await().until(() -> caller.call(destination, "/charges").contains("refused"));
+    }
+  }
+
+  @Test
+  void afterAGoAwayCallsUnderWayFinishAndNewOnesGoElsewhere() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = caller()) {
+      var calls = startHeld(caller, provider.destination(), 3);
+      await().until(() -> provider.held.size() == 3);
+
+      provider.hangUp();
+      await().until(() -> caller.call(provider.destination(), "/charges").equals(ECHO));
+      provider.release();
+
+      assertEachEchoes(calls);
+      assertThat(provider.accepted).hasValue(2);
+      await().until(() -> provider.connected() == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_TLS", "HTTP_2_TLS"})
+  void aCertificateForAnotherHostOrFromAStrangerIsRefused(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var trusting = caller();
+        var stranger = new Caller()) {
+      assertThat(trusting.call(provider.destination("other.test"), "/charges"))
+          .startsWith("failed")
+          .contains("other.test");
+      assertThat(stranger.call(provider.destination(), "/charges"))
+          .startsWith("failed")
+          .contains("certification path");
+    }
+  }
+
+  @Test
+  void aNameThatHangsOrIsUnknownFailsItsCallsAndDelaysNoOthers() throws Exception {
+    var never = new CompletableFuture<InetAddress[]>();
+    Dialer.Resolver resolver =
+        host ->
+            switch (host) {
+              case "hangs.test" -> never.join();
+              case "unknown.test" -> throw new UnknownHostException(host);
+              default -> Caller.LOOPBACK.resolve(host);
+            };
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 100, resolver, new Tls(null))) {
+      var hanging = provider.destination("hangs.test").withTimeout(Duration.ofMillis(300));
+
+      assertThat(caller.call(hanging, "/charges")).startsWith("failed: timed out");
+      assertThat(caller.call(provider.destination("unknown.test"), "/charges"))
+          .isEqualTo("failed: unknown.test");
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+    } finally {
+      never.cancel(false);
+    }
+  }
+
+  @Test
+  void aHostsNextAddressIsTriedAfterOneFails() throws Exception {
+    InetAddress[] addresses = {InetAddress.ofLiteral("::1"), InetAddress.getLoopbackAddress()};
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 100, _ -> addresses, new Tls(null))) {
+      assertThat(caller.call(provider.destination(), "/charges")).startsWith("failed");
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  private static Caller caller() {
+    return new Caller(1, 10_000, Caller.LOOPBACK, new Tls(certificate.trust()));
+  }
+
+  private static List<CompletableFuture<String>> startHeld(
+      Caller caller, Destination destination, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> caller.start(destination, "/held", "key" + i, "[" + i + "]"))
+        .toList();
+  }
+
+  private static void assertEachEchoes(List<CompletableFuture<String>> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      assertThat(calls.get(i).join()).isEqualTo("200 POST /v1/held key%d [%<d]".formatted(i));
+    }
+  }
+}

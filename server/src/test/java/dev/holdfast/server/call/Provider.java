@@ -1,0 +1,190 @@
+package dev.holdfast.server.call;
+
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.server.loop.Transport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+
+/**
+ * A real server. It answers with what it was sent, except that it holds {@code /held} until told,
+ * hangs up on {@code /drop}, refuses {@code /busy} and answers {@code /size} with that many bytes.
+ */
+final class Provider implements AutoCloseable {
+  static final String HOST = "pay.test";
+  static final int STREAMS_MAX = 100;
+
+  final AtomicInteger accepted = new AtomicInteger();
+  final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+  private final EventLoopGroup group = Transport.group("provider", 1);
+  private final ChannelGroup connections = new DefaultChannelGroup(group.next());
+  private final Wire wire;
+  private final SslContext tls;
+  private final Channel listener;
+
+  enum Wire {
+    HTTP_1("http", false),
+    HTTP_2("h2c", true),
+    HTTP_1_TLS("https", false),
+    HTTP_2_TLS("https", true);
+
+    final String scheme;
+    final boolean multiplexed;
+
+    Wire(String scheme, boolean multiplexed) {
+      this.scheme = scheme;
+      this.multiplexed = multiplexed;
+    }
+  }
+
+  Provider(Wire wire, Certificate certificate) throws SSLException {
+    this.wire = wire;
+    var offer =
+        new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            SelectorFailureBehavior.NO_ADVERTISE,
+            SelectedListenerFailureBehavior.ACCEPT,
+            wire.multiplexed ? HTTP_2 : HTTP_1_1);
+    tls = SslContextBuilder.forServer(certificate.keys()).applicationProtocolConfig(offer).build();
+    listener =
+        new ServerBootstrap()
+            .group(group)
+            .channel(Transport.server())
+            .childHandler(initializer(this::accept))
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  Destination destination() {
+    return destination(HOST);
+  }
+
+  Destination destination(String host) {
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    return Destination.at(host, URI.create("%s://%s:%d/v1/".formatted(wire.scheme, host, port)));
+  }
+
+  void release() {
+    for (Runnable answer = held.poll(); answer != null; answer = held.poll()) {
+      answer.run();
+    }
+  }
+
+  void stopListening() {
+    listener.close().syncUninterruptibly();
+  }
+
+  /** Closes its connections; with HTTP/2, by a GOAWAY that lets calls under way finish. */
+  void hangUp() {
+    connections.close();
+  }
+
+  int connected() {
+    return connections.size();
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private void accept(Channel channel) {
+    accepted.incrementAndGet();
+    connections.add(channel);
+    if (wire.scheme.equals("https")) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    if (wire.multiplexed) {
+      var codec =
+          Http2FrameCodecBuilder.forServer()
+              .initialSettings(new Http2Settings().maxConcurrentStreams(STREAMS_MAX))
+              .gracefulShutdownTimeoutMillis(60_000)
+              .build();
+      var streams =
+          initializer(stream -> serve(stream, new Http2StreamFrameToHttpObjectCodec(true)));
+      channel.pipeline().addLast(codec, new Http2MultiplexHandler(streams), new Handler());
+    } else {
+      serve(channel, new HttpServerCodec());
+    }
+  }
+
+  private void serve(Channel channel, ChannelHandler codec) {
+    channel.pipeline().addLast(codec, new HttpObjectAggregator(8 << 20), new Handler());
+  }
+
+  private static ChannelHandler initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+
+  private final class Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      String body = request.content().toString(UTF_8);
+      String key = request.headers().get("Idempotency-Key");
+      String echo = String.join(" ", request.method().name(), request.uri(), key, body);
+      switch (request.uri()) {
+        case "/v1/held" -> held.add(() -> answer(context, 200, echo));
+        case "/v1/drop" -> context.close();
+        case "/v1/busy" -> answer(context, 503, "later");
+        case "/v1/size" -> answer(context, 200, "x".repeat(Integer.parseInt(body)));
+        default -> answer(context, 200, echo);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    private static void answer(ChannelHandlerContext context, int status, String text) {
+      var body = Unpooled.copiedBuffer(text, UTF_8);
+      var response =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
+      HttpUtil.setContentLength(response, body.readableBytes());
+      context.writeAndFlush(response);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.holdfast.server.call;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
+import dev.holdfast.server.Mutations;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.Promise;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The connections against exact bytes, right and wrong. {@code -Dfuzz.seeds=N} tries more. */
+class ResponseDecodingTest {
+  private static final Destination PAYMENTS = Destination.at("pay", URI.create("http://pay.test"));
+  private static final Endpoint ENDPOINT = Endpoint.of(PAYMENTS.url());
+  private static final int MUTANTS = 100 * Integer.getInteger("fuzz.seeds", 100);
+
+  private static final String SIZED = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+  private static final String CHUNKED =
+      "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\no\r\n1\r\nk\r\n0\r\nT: 1\r\n\r\n";
+  private static final String INTERIM = "HTTP/1.1 103 Early Hints\r\n\r\n" + SIZED;
+
+  // Frames of HTTP/2: length, type, flags, stream, payload. Netty's first stream is 3.
+  private static final String SETTINGS = "000006 04 00 00000000 0003 00000064";
+  private static final String FIRST_GETS_200_OK =
+      "000005 01 04 00000003 88 0f0d 01 32" + "000002 00 01 00000003 6f6b";
+  private static final String SECOND_GETS_103_404_AND_TRAILERS =
+      "000005 01 04 00000005 08 03 313033"
+          + "000001 01 04 00000005 8d"
+          + "000002 00 00 00000005 6e6f"
+          + "000005 01 05 00000005 00 01 74 01 31";
+  private static final String PING_RESET_AND_GO_AWAY =
+      "000008 06 00 00000000 0000000000000001"
+          + "000004 03 00 00000007 00000007"
+          + "000008 07 00 00000000 00000007 00000000";
+  private static final String CONVERSATION =
+      FIRST_GETS_200_OK + SECOND_GETS_103_404_AND_TRAILERS + PING_RESET_AND_GO_AWAY;
+
+  private final List<String> outcomes = new ArrayList<>();
+  private EmbeddedChannel channel;
+  private Connection connection;
+
+  @ParameterizedTest
+  @ValueSource(strings = {SIZED, CHUNKED, INTERIM})
+  void aResponseIsWholeOnlyAtItsLastByte(String response) {
+    byte[] bytes = response.getBytes(ISO_8859_1);
+    for (int length = 0; length < bytes.length; length++) {
+      openHttp1();
+      receive(Arrays.copyOf(bytes, length));
+      assertThat(hangUp()).containsExactly("failed");
+    }
+
+    openHttp1();
+    for (byte next : bytes) {
+      receive(new byte[] {next});
+    }
+    assertThat(connection.hasRoom()).isTrue();
+    assertThat(hangUp()).containsExactly("200 ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SIZED + SIZED,
+        SIZED + "H",
+        SIZED + "HTTP/1.1 200 OK\r\n",
+        "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok",
+        "HTTP/1.0 200 OK\r\n\r\nok"
+      })
+  void aConnectionThatIsInAnyDoubtIsNotUsedAgain(String response) {
+    openHttp1();
+    receive(response.getBytes(ISO_8859_1));
+
+    assertThat(connection.hasRoom()).isFalse();
+    assertThat(hangUp()).containsExactly("200 ok");
+  }
+
+  @Test
+  void interleavedStreamsEachEndTheirOwnCall() {
+    openHttp2(3);
+    receive(hex(CONVERSATION));
+
+    assertThat(outcomes).containsExactly("200 ok", "404 no", "failed");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "000002 00 01 00000003 6f6b",
+        "000005 01 05 00000003 08 03 313033",
+        "000005 01 05 00000003 08 03 6f6b3f",
+        "000005 01 04 00000003 88 0f0d 01 33" + "000002 00 01 00000003 6f6b",
+        "000008 07 00 00000000 00000000 00000000"
+      })
+  void aStreamThatEndsWithoutAStatusOrShortOfItsLengthFails(String frames) {
+    openHttp2(1);
+    receive(hex(frames));
+
+    assertThat(outcomes).containsExactly("failed");
+  }
+
+  @Test
+  void noMutantOfAnHttp1ResponseLeavesACallUnendedOrEscapesAsAnException() {
+    var random = new Random(1);
+    var responses = List.of(SIZED, CHUNKED, INTERIM);
+    for (int i = 0; i < MUTANTS; i++) {
+      openHttp1();
+      byte[] response = responses.get(i % responses.size()).getBytes(ISO_8859_1);
+      receiveInTwo(Mutations.of(response, random), random);
+      if (connection.hasRoom()) {
+        connection.send(call());
+        receive("HTTP/1.1 402 No\r\nContent-Length: 2\r\n\r\nno".getBytes(ISO_8859_1));
+        assertThat(hangUp()).hasSize(2).last().isIn("402 no", "failed");
+      } else {
+        assertThat(hangUp()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void noMutantOfAnHttp2ConversationLeavesACallUnendedOrEscapesAsAnException() {
+    var random = new Random(2);
+    for (int i = 0; i < MUTANTS; i++) {
+      openHttp2(3);
+      receiveInTwo(Mutations.of(hex(SETTINGS + CONVERSATION), random), random);
+
+      assertThat(hangUp()).hasSize(3);
+    }
+  }
+
+  private void openHttp1() {
+    outcomes.clear();
+    channel = new EmbeddedChannel();
+    connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+    connection.send(call());
+    connection.flush();
+  }
+
+  private void openHttp2(int calls) {
+    outcomes.clear();
+    channel = new EmbeddedChannel();
+    Promise<Connection> opened = channel.eventLoop().newPromise();
+    connection = new Http2Connection(channel, ENDPOINT, _ -> {}, opened);
+    receive(hex(SETTINGS));
+    assertThat(opened.isSuccess()).isTrue();
+    for (int i = 0; i < calls; i++) {
+      connection.send(call());
+    }
+    connection.flush();
+  }
+
+  private Call call() {
+    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2]);
+    return new Call(attempt, outcome -> outcomes.add(tell(outcome)), 0, Call::report);
+  }
+
+  private void receiveInTwo(byte[] bytes, Random random) {
+    int split = random.nextInt(bytes.length + 1);
+    receive(Arrays.copyOf(bytes, split));
+    receive(Arrays.copyOfRange(bytes, split, bytes.length));
+  }
+
+  private void receive(byte[] bytes) {
+    if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.wrappedBuffer(bytes));
+    }
+  }
+
+  /** Closes from the far side, and throws whatever the pipeline left unhandled. */
+  private List<String> hangUp() {
+    channel.unsafe().close(channel.newPromise());
+    channel.runPendingTasks();
+    channel.finishAndReleaseAll();
+    return outcomes;
+  }
+
+  private static byte[] hex(String frames) {
+    return HexFormat.of().parseHex(frames.replace(" ", ""));
+  }
+
+  private static String tell(Outcome outcome) {
+    return outcome instanceof Answered(int status, byte[] body)
+        ? status + " " + new String(body, ISO_8859_1)
+        : "failed";
+  }
+}
