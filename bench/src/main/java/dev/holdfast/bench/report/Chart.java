@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -12,9 +13,12 @@ final class Chart {
   private static final int WIDTH = 1000;
   private static final int LEFT = 70;
   private static final int RIGHT = 980;
-  private static final int HEADER = 50;
+  private static final int HEADER = 60;
   private static final int PLOT_HEIGHT = 140;
   private static final int PANEL_HEIGHT = 200;
+
+  /** As many whole flags as fit across the chart. */
+  private static final Pattern COMMAND_LINE = Pattern.compile("\\S.{0,135}(?= --|$)");
 
   /** Okabe and Ito's colours, which colour-blind readers can tell apart. */
   private static final List<String> COLOURS =
@@ -96,7 +100,9 @@ final class Chart {
         22,
         "font-size='16' font-weight='bold'",
         run.path("workload").asString() + ": " + Report.verdict(run));
-    text(LEFT, 40, "fill='#555'", "./holdfast bench " + run.path("flags").asString());
+    var command = COMMAND_LINE.matcher("./holdfast bench " + run.path("flags").asString());
+    for (int y = 40; y < HEADER && command.find(); y += 15)
+      text(LEFT, y, "fill='#555'", command.group());
     for (int i = 0; i < panels.size(); i++)
       drawPanel(panels.get(i), HEADER + i * PANEL_HEIGHT + 30);
     text(
