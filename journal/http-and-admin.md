@@ -12,10 +12,15 @@ connection at one request for each gate wait, and a proxy in front of the cluste
 connections.
 
 Limits for each connection do not bound a server: 18,000 connections with a 1 MB body each are 18 GB.
-So each thread also has one budget for all the bodies and answers that it holds. When it is spent,
+So each thread also has one budget for all the requests and answers that it holds. When it is spent,
 only large ones are refused, and pipelining stops. Refusing everything would let a few hoarders shut
-out every buyer. The number of connections stops 2,000 short of the process's limit on descriptors,
+out every buyer. Our first version counted only bodies. But one 64 KB read can hold 3,000 tiny
+requests, or as many tiny headers, and each becomes a few objects; so heads are weighed too.
+The number of connections stops 2,000 short of the process's limit on descriptors,
 because a log that cannot open its next segment stops the node.
+
+The test for that found a worse bug: turning reading off did nothing. A Netty decoder asks for more
+input until it has passed a message on, and ours hands its requests over by a call.
 
 A refusal ends with a half-close, and input is discarded until the client closes too. Closing
 outright with bytes unread sends a reset, and a client that is still sending its oversized body

@@ -15,13 +15,15 @@ public final class Exchange {
   private final HttpConnection connection;
   private final HttpRequest head;
   private final byte[] body;
+  private final int weightBytes;
   private @Nullable Answer answer;
   private @Nullable Consumer<Channel> successor;
 
-  Exchange(HttpConnection connection, HttpRequest head, byte[] body) {
+  Exchange(HttpConnection connection, HttpRequest head, byte[] body, int weightBytes) {
     this.connection = connection;
     this.head = head;
     this.body = body;
+    this.weightBytes = weightBytes;
   }
 
   /** A {@code HEAD} is served as a {@code GET}, and loses its body on the way out. */
@@ -64,6 +66,11 @@ public final class Exchange {
   public void upgrade(Consumer<Channel> taker) {
     successor = taker;
     connection.flushLater();
+  }
+
+  /** Roughly how much memory the request takes. */
+  int weightBytes() {
+    return weightBytes;
   }
 
   boolean isHead() {

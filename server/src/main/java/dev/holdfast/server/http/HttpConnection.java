@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final int WAITING_MAX_WHEN_SPENT = 4;
   private static final Response TOO_SLOW =
       Problems.of(408, "too_slow", "The request took too long to arrive.");
 
@@ -63,10 +64,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(reader, this);
   }
 
-  void onRequest(HttpRequest head, byte[] body) {
+  void onRequest(HttpRequest head, byte[] body, int weightBytes) {
+    // Reading has been turned off by now, but one read can bring thousands of small requests.
+    if (budget.isSpent() && waiting.size() >= WAITING_MAX_WHEN_SPENT) {
+      refuse(Problems.OVERLOADED);
+      return;
+    }
     waitedNanos = 0;
-    hold(body.length);
-    waiting.add(new Exchange(this, head, body));
+    hold(weightBytes);
+    waiting.add(new Exchange(this, head, body, weightBytes));
     if (!HttpUtil.isKeepAlive(head) || thread.isDraining()) {
       readNoMore();
     }
@@ -77,7 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void refuse(Response problem) {
     readNoMore();
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
-    var refused = new Exchange(this, head, RequestReader.NO_BODY);
+    var refused = new Exchange(this, head, RequestReader.NO_BODY, 0);
     waiting.add(refused);
     refused.respond(problem);
   }
@@ -206,7 +212,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     if (!finished) {
-      channel.config().setAutoRead(waiting.isEmpty());
+      setReading(waiting.isEmpty());
+    }
+  }
+
+  /** Netty's epoll transport fails if asked to read a channel whose input has ended. */
+  private void setReading(boolean reading) {
+    if (!channel.isInputShutdown()) {
+      channel.config().setAutoRead(reading);
     }
   }
 
@@ -223,7 +236,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       persistence = Persistence.KEEP_ALIVE;
     }
     waitedNanos = 0;
-    long bytes = (long) exchange.body().length + answer.body().length;
+    long bytes = (long) exchange.weightBytes() + answer.body().length;
     channel
         .write(answer.encode(channel.alloc(), persistence, exchange.isHead()))
         .addListener(_ -> hold(-bytes));
@@ -249,7 +262,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     finished = true;
     waitedNanos = 0;
     reader.stop();
-    channel.config().setAutoRead(true);
+    setReading(true);
     channel
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
         .addListener(_ -> {

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param connectionsMax upgraded ones included
  * @param headBytesMax for the request line, and again for the headers
  * @param pipelineDepthMax requests of one connection that are served at once; the rest wait unread
- * @param heldBytesMax of bodies and answers. Above it, large ones are refused and pipelining stops.
+ * @param heldBytesMax of requests and answers. Above it, large ones are refused and pipelining
+ *     stops.
  * @param patience how long a request may take to arrive, and an answer to be taken
  * @param idle how long a connection may go without a request
  */
@@ -30,7 +31,7 @@ public record HttpLimits(
         16 << 10,
         1 << 20,
         1024,
-        128 << 20,
+        Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
         Duration.ofSeconds(15),
         Duration.ofMinutes(5));
   }

@@ -1,8 +1,8 @@
 package dev.holdfast.server.http;
 
 /**
- * The bodies and answers that one HTTP thread holds. Small ones are always allowed, so clients that
- * hoard memory cannot shut out those that do not.
+ * The requests and answers that one HTTP thread holds. Small ones are always allowed, so clients
+ * that hoard memory cannot shut out those that do not.
  */
 final class MemoryBudget {
   private static final int SMALL_BYTES = 8 << 10;

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns one connection's bytes into whole requests, within the limits. */
 final class RequestReader extends HttpRequestDecoder {
   static final byte[] NO_BODY = {};
+
+  private static final int HEADERS_MAX = 100;
+
+  /** Roughly what a request and each of its headers take as objects, beyond their bytes. */
+  private static final int REQUEST_OVERHEAD_BYTES = 400;
+
+  private static final int HEADER_OVERHEAD_BYTES = 100;
 
   private static final Response MALFORMED = Problems.badRequest("This is not valid HTTP/1.1.");
   private static final Response LINE_TOO_LONG =
@@ -35,6 +43,8 @@ final class RequestReader extends HttpRequestDecoder {
   private @Nullable HttpRequest head;
   private byte[] body = NO_BODY;
   private int bodyBytes;
+  private int headers;
+  private int headWeight;
   private boolean midRequest;
   private boolean stopped;
 
@@ -69,6 +79,9 @@ final class RequestReader extends HttpRequestDecoder {
       }
       int before = in.readerIndex();
       super.decode(context, in, out);
+      if (head == null) {
+        weighHead(in.readerIndex() - before);
+      }
       if (out.isEmpty() && in.readerIndex() == before) {
         return;
       }
@@ -84,10 +97,38 @@ final class RequestReader extends HttpRequestDecoder {
     in.skipBytes(in.readableBytes());
   }
 
+  /**
+   * Netty's decoders read on, even when told not to, until they have passed a message down the
+   * pipeline. This one never passes any, so that would be the end of back-pressure.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   /** A request that the end of the stream cuts short is no request. */
   @Override
   protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     stop();
+  }
+
+  /** Netty limits only the headers' bytes, and thousands of tiny ones cost far more than those. */
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++headers > HEADERS_MAX) {
+      throw new TooLongHttpHeaderException();
+    }
+    headWeight += HEADER_OVERHEAD_BYTES;
+    budget.take(HEADER_OVERHEAD_BYTES);
+    return super.splitHeaderName(line, start, length);
+  }
+
+  private void weighHead(int bytes) {
+    headWeight += bytes;
+    budget.take(bytes);
+    if (!budget.allows(headWeight)) {
+      connection.refuse(Problems.OVERLOADED);
+    }
   }
 
   private void onPart(HttpObject part) {
@@ -111,7 +152,8 @@ final class RequestReader extends HttpRequestDecoder {
       append(content.content());
     }
     if (part instanceof LastHttpContent && !stopped) {
-      connection.onRequest(Objects.requireNonNull(head), takeBody());
+      int weight = REQUEST_OVERHEAD_BYTES + headWeight + bodyBytes;
+      connection.onRequest(Objects.requireNonNull(head), takeBody(), weight);
     }
   }
 
@@ -141,7 +183,9 @@ final class RequestReader extends HttpRequestDecoder {
 
   private byte[] takeBody() {
     byte[] whole = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
-    budget.giveBack(body.length);
+    budget.giveBack((long) body.length + headWeight);
+    headers = 0;
+    headWeight = 0;
     head = null;
     body = NO_BODY;
     bodyBytes = 0;

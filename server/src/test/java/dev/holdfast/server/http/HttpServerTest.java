@@ -70,6 +70,29 @@ class HttpServerTest {
   }
 
   @Test
+  void aClientThatIsFarAheadIsNoLongerRead() throws Exception {
+    byte[] request =
+        ("POST /later/x HTTP/1.1\r\nContent-Length: 60000\r\n\r\n" + "x".repeat(60_000))
+            .getBytes(ISO_8859_1);
+    RawClient client = start();
+    var sent = new AtomicInteger();
+    Thread.startVirtualThread(
+        new FutureTask<Void>(() -> {
+          while (sent.incrementAndGet() < 2000) {
+            client.socket.getOutputStream().write(request);
+          }
+          return null;
+        }));
+
+    var before = new AtomicInteger(-1);
+    await()
+        .pollInterval(Duration.ofMillis(500))
+        .until(() -> before.getAndSet(sent.get()) == sent.get());
+
+    assertThat(sent).as("no more than the sockets' buffers hold").hasValueLessThan(1000);
+  }
+
+  @Test
   void bodiesMayBeChunkedOrAwaitAnInvitation() throws Exception {
     RawClient client = start();
 
@@ -140,6 +163,7 @@ class HttpServerTest {
         "too_large");
     assertRefused(connect().get("/" + huge), 414, "too_large");
     assertRefused(connect().send(POST + "Long: " + huge + "\r\n\r\n"), 431, "too_large");
+    assertRefused(connect().send(POST + "a:b\r\n".repeat(101) + "\r\n"), 431, "too_large");
     assertThat(served).hasValue(0);
   }
 
@@ -204,6 +228,24 @@ class HttpServerTest {
       other.close();
     }
     await().until(() -> connect().get("/large").read().status() == 200);
+  }
+
+  @Test
+  void aFloodOfTinyRequestsIsCutOffOnceMemoryIsSpentAndTheMemoryComesBack() throws Exception {
+    RawClient flood = start(limits(99, 50_000, LONG, LONG));
+    flood.send("GET /later/1 HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(3000));
+    flood.socket.shutdownOutput();
+    Runnable first = deferred.take();
+    await().until(() -> connect().get("/large").read().status() == 503);
+    first.run();
+
+    var statuses = new ArrayList<Integer>();
+    while (!flood.isAtEnd()) {
+      statuses.add(flood.read().status());
+    }
+
+    assertThat(statuses).hasSizeLessThan(200).endsWith(200, 429);
+    assertThat(connect().get("/large").read().status()).isEqualTo(200);
   }
 
   @Test
