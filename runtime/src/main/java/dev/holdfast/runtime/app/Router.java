@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.app;
 
+import static dev.holdfast.runtime.port.ObjectRequest.KEY_LENGTH_MAX;
+
 import dev.holdfast.api.Reply;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -10,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches HTTP requests to what the application declared. Immutable, so any thread may use it. */
 public final class Router {
-  private static final int KEY_LENGTH_MAX = 256;
   private static final byte[] NO_BODY = {};
   private static final Response WRONG_METHOD =
       Problems.of(405, "method_not_allowed", "This path does not take this method.");

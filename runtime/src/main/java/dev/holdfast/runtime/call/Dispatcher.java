@@ -33,7 +33,7 @@ public final class Dispatcher {
       new PriorityQueue<>((a, b) -> Long.signum(a.atNanos - b.atNanos));
   private int inFlight;
   private long failuresInARow;
-  private double permits = 1;
+  private double permits = Double.MAX_VALUE;
   private long refilledAtNanos;
 
   private record Retry(long atNanos, PendingCall call) {}

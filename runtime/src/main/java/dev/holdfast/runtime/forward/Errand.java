@@ -36,8 +36,9 @@ public sealed interface Errand {
               in.bytes(),
               in.flag() ? in.text() : null,
               in.flag());
-      if (!request.readOnly() && request.idempotencyKey() == null) {
-        throw new MalformedException("a forwarded write has no key");
+      String key = request.idempotencyKey();
+      if (key == null ? !request.readOnly() : key.length() > ObjectRequest.KEY_LENGTH_MAX) {
+        throw new MalformedException("a forwarded request lacks a proper key");
       }
       return new Request(request);
     }

@@ -125,12 +125,20 @@ public final class MessageOutbox {
   /** One pair's messages: many at a time while all goes well, and one at a time after a setback. */
   private final class Conversation {
     private final TreeMap<Long, Outgoing> unsent = new TreeMap<>();
+    private long lastAdded = -1;
     private int inFlight;
     private int setbacks;
     private long progressAtNanos = nanos();
     private long resumeAtNanos;
 
     void add(Outgoing message) {
+      // Rows that were set aside have come back. If they inherited the back-off of the later rows
+      // that failed without them, they would be set aside again before they were ever tried.
+      if (message.envelope.sequence() <= lastAdded) {
+        setbacks = 0;
+        progressAtNanos = nanos();
+      }
+      lastAdded = message.envelope.sequence();
       unsent.put(message.envelope.sequence(), message);
       stirred.add(this);
     }

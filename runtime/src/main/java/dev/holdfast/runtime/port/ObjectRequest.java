@@ -17,6 +17,9 @@ public record ObjectRequest(
     @Nullable String idempotencyKey,
     boolean repeat) {
 
+  /** No idempotency key is longer. */
+  public static final int KEY_LENGTH_MAX = 256;
+
   /** The method of a relay's question about a feed, whose name is the target. No route has it. */
   public static final String PROBE = "PROBE";
 

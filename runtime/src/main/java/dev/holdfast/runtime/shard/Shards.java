@@ -179,6 +179,7 @@ public final class Shards implements Tenant.Factory, Reception {
       if (!fenced) {
         tenant = new ShardTenant(tenure, shardStore, head, Shards.this);
         served.put(shardStore.shard(), tenant);
+        tenant.tick(ports.clock().nanos());
         forwarder.onServing(shardStore.shard());
       }
     }

@@ -29,7 +29,8 @@ final class TimerFamily implements Timers {
 
   @Override
   public void set(String name, Duration delay) {
-    long millis = delay.isNegative() ? 0 : delay.plusNanos(999_999).toMillis();
+    // Rounded up, and one more, since the turn began up to a millisecond after its clock says.
+    long millis = delay.isPositive() ? delay.plusNanos(1_999_999).toMillis() : 0;
     schedule(id(name), new Setting(Math.addExact(turn.wallMillis(), millis), 0));
   }
 

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  * and under overload it is new work that should wait.
  */
 final class Mailbox {
+  /** The pace of turns is averaged over about this long, so that one slow turn sheds nothing. */
+  private static final long MEMORY_NANOS = 1_000_000_000;
+
   private final ArrayDeque<Letter> owed = new ArrayDeque<>(2);
   private final ArrayDeque<Letter> arrivals = new ArrayDeque<>(2);
   private boolean attended;
   private long busySinceNanos;
   private long lastTakenNanos;
-  private long meanTurnNanos;
+  private long measuredSinceNanos;
+  private long measuredTurns;
 
   record Letter(Event event, long postedAtNanos) {}
 
@@ -31,12 +35,18 @@ final class Mailbox {
     attended = true;
     busySinceNanos = nowNanos;
     lastTakenNanos = nowNanos;
+    measuredSinceNanos = nowNanos;
+    measuredTurns = 0;
     return true;
   }
 
   /** Returns the next event. If there is none, the worker must leave. */
   synchronized @Nullable Letter take(long nowNanos) {
-    meanTurnNanos += (nowNanos - lastTakenNanos - meanTurnNanos) / 32;
+    measuredTurns++;
+    if (nowNanos - measuredSinceNanos > MEMORY_NANOS) {
+      measuredSinceNanos += (nowNanos - measuredSinceNanos) / 2;
+      measuredTurns /= 2;
+    }
     lastTakenNanos = nowNanos;
     Letter next = owed.isEmpty() ? arrivals.poll() : owed.poll();
     attended = next != null;
@@ -48,15 +58,14 @@ final class Mailbox {
    * queue that never clears only adds delay, and is cut back to a short one.
    */
   synchronized boolean isCongested(long nowNanos, Limits limits) {
-    Letter oldest = arrivals.peek();
-    if (oldest == null || nowNanos - busySinceNanos < limits.burstNanos()) {
+    if (arrivals.isEmpty() || nowNanos - busySinceNanos < limits.burstNanos()) {
       return false;
     }
-    // By the wait so far alone, shedding would go on until the queue was empty and the object
-    // idle. By the forecast alone, one slow turn would shed.
-    long turnNanos = Math.max(meanTurnNanos, nowNanos - lastTakenNanos);
-    long forecastNanos = turnNanos * (arrivals.size() + owed.size());
-    return Math.min(nowNanos - oldest.postedAtNanos, forecastNanos) > limits.queueDelayNanos();
+    // The wait is forecast, not observed. Going by how long the oldest has waited, shedding would
+    // start too late, and then go on until the queue was empty and the object idle.
+    long turnNanos = (nowNanos - measuredSinceNanos) / Math.max(1, measuredTurns);
+    return turnNanos * (arrivals.size() + owed.size()) > limits.queueDelayNanos()
+        || stalledNanos(nowNanos) > limits.burstNanos();
   }
 
   /** Returns for how long no event has been taken, though the object has work. */

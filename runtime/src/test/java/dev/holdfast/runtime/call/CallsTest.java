@@ -1,0 +1,151 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CallsTest {
+  private Rig rig = new Rig();
+
+  @Test
+  void aCallLeavesOnlyOnceItsTurnIsDurableAndIsAnsweredInALaterTurn() {
+    rig.log.syncs = false;
+    rig.turn("x", thing -> thing.calls.post("/charges", "charge"));
+    rig.passMillis(100);
+    assertThat(rig.calls).isEmpty();
+
+    rig.log.syncs = true;
+    rig.settle();
+    assertThat(rig.calls.getFirst().attempt().path()).isEqualTo("/charges");
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(10_000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved");
+    assertThat(rig.calls).isEmpty();
+    assertThat(rig.store.count(Layout.CALLS)).isZero();
+  }
+
+  @Test
+  void theNextOwnerSendsACallUnderTheSameKeyAndOnlyItsAnswerCounts() {
+    call("x", 2);
+    rig.takeOver(rig.b);
+    rig.passMillis(10);
+    rig.turn("x", thing -> thing.calls.post("/", "new"));
+
+    var keys = rig.calls.stream().map(call -> call.attempt().idempotencyKey()).toList();
+    assertThat(keys.subList(2, 4)).isEqualTo(keys.subList(0, 2));
+    assertThat(keys.subList(2, 5)).doesNotHaveDuplicates();
+
+    rig.calls.forEach(call -> call.answer(200, "ok"));
+    rig.settle();
+    assertThat(rig.diary("x")).containsExactly("0=ok", "1=ok", "new=ok");
+  }
+
+  @Test
+  void aFailedCallIsRetriedWithBackOffUntilItsAnswerIsHandled() {
+    rig.poison.add("0=nonsense");
+    call("x", 1);
+    rig.calls.removeFirst().answer(503, "busy");
+    rig.passMillis(20);
+    assertThat(rig.calls).isEmpty();
+    rig.passMillis(40);
+    rig.calls.removeFirst().answer(200, "nonsense");
+    rig.passMillis(120);
+    rig.calls.removeFirst().answer(200, "ok");
+    rig.settle();
+
+    assertThat(rig.diary("x")).containsExactly("0=ok");
+  }
+
+  @Test
+  void aDestinationsConcurrencyAndRateAreKeptTo() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(150).withRatePerSecond(100));
+    call("x", 500);
+
+    rig.passMillis(1000);
+    assertThat(rig.calls).hasSizeBetween(99, 104);
+    rig.passMillis(1000);
+    assertThat(rig.calls).hasSize(150);
+  }
+
+  @Test
+  void aServiceThatIsDownIsNotFlooded() {
+    rig.service =
+        call -> {
+          rig.calls.add(call);
+          call.answer(500, "down");
+        };
+    call("x", 5000);
+    rig.calls.clear();
+    rig.passMillis(2000);
+
+    assertThat(rig.calls).hasSizeBetween(1, 110);
+  }
+
+  @Test
+  void pastItsBacklogAnObjectRefusesWritesServesReadsAndDropsNothing() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withBacklog(1000));
+    rig.service = call -> call.answer(500, "down");
+    call("x", 1000);
+
+    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(429);
+    assertThat(rig.diary("x")).isEmpty();
+
+    rig.service = call -> call.answer(200, "ok");
+    rig.passMillis(10_000);
+    assertThat(rig.diary("x")).hasSize(1000).doesNotHaveDuplicates();
+    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void theSizeOfABacklogSurvivesATakeover() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    for (int i = 0; i < 100; i++) {
+      call("x", 100);
+    }
+    rig.takeOver(rig.b);
+    rig.passMillis(10);
+
+    assertThat(rig.b.shards.stats().pendingCalls()).isBetween(5900L, 10_000L);
+  }
+
+  @Test
+  void callsThatAlwaysFailMakeWayForThoseBehindThemAndAreNotForgotten() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    rig.service = call -> call.answer(call.request().equals("good") ? 200 : 400, "ok");
+    call("x", 60);
+    rig.turn("y", thing -> thing.calls.post("/", "good"));
+    rig.passMillis(10_000);
+    assertThat(rig.diary("y")).containsExactly("good=ok");
+
+    rig.service = call -> call.answer(200, "ok");
+    rig.passMillis(10_000);
+    assertThat(rig.diary("x")).hasSize(60);
+  }
+
+  @Test
+  void aNewOwnerDoesNotScanTheKeysOfCallsAnsweredLongAgo() {
+    rig.service = call -> call.answer(200, "ok");
+    for (int i = 0; i < 50; i++) {
+      call("x", 100);
+      rig.passMillis(10);
+    }
+    rig.store.scannedFrom.clear();
+    rig.takeOver(rig.b);
+    rig.passMillis(10);
+
+    var firstTenure = Layout.CALLS.name("service").number(1);
+    assertThat(rig.store.scannedFrom)
+        .filteredOn(key -> key.isIn(Layout.CALLS, Layout.CALLS.end()))
+        .singleElement()
+        .matches(key -> firstTenure.number(3000).isBelow(key));
+  }
+
+  private void call(String id, int count) {
+    rig.turn(id, thing -> IntStream.range(0, count).forEach(i -> thing.calls.post("/", "" + i)));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.holdfast.runtime.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  private enum Colour {
+    RED,
+    GREEN
+  }
+
+  private record Seat(int row, String name) {}
+
+  private record NewSeat(int row, String name, long price, Optional<String> note, Seat beside) {}
+
+  private record Hall(List<Seat> seats, String after) {}
+
+  private record NewHall(List<NewSeat> seats, String after) {}
+
+  private record Tree(long value, List<Tree> children) {}
+
+  private record Everything(
+      boolean flag,
+      int small,
+      long large,
+      double real,
+      Long boxed,
+      String text,
+      Colour colour,
+      Instant when,
+      Duration length,
+      UUID id,
+      byte[] bytes,
+      int[] ints,
+      long[] longs,
+      Map<String, List<Integer>> map,
+      Optional<Seat> seat) {}
+
+  private record Unstorable(Thread thread) {}
+
+  @Test
+  void everyKindOfValueComesBackAsItWent() {
+    var full =
+        new Everything(
+            true,
+            Integer.MIN_VALUE,
+            Long.MAX_VALUE,
+            -0.0,
+            0L,
+            "14C \u2713",
+            Colour.GREEN,
+            Instant.ofEpochSecond(-5, 7),
+            Duration.ofMillis(-1),
+            new UUID(-1, 2),
+            new byte[] {-1},
+            new int[] {-1, 0, 1},
+            new long[] {Long.MIN_VALUE},
+            Map.of("a", List.of(1, 2)),
+            Optional.of(new Seat(0, "")));
+    var empty =
+        new Everything(
+            false,
+            0,
+            0,
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            Optional.empty());
+
+    assertThat(reread(full, Everything.class)).usingRecursiveComparison().isEqualTo(full);
+    assertThat(reread(empty, Everything.class)).isEqualTo(empty);
+    assertThat(Codec.of(Everything.class).encode(empty)).hasSize(1);
+  }
+
+  @Test
+  void newCodeReadsOldValuesAndOldCodeReadsNewOnes() {
+    var old = new Hall(List.of(new Seat(14, "C")), "end");
+    var added = new NewSeat(14, "C", 99, Optional.of("aisle"), new Seat(14, "D"));
+
+    assertThat(reread(old, NewHall.class))
+        .isEqualTo(new NewHall(List.of(new NewSeat(14, "C", 0, Optional.empty(), null)), "end"));
+    assertThat(reread(new NewHall(List.of(added), "end"), Hall.class)).isEqualTo(old);
+  }
+
+  @Test
+  void aRecordMayContainItsOwnType() {
+    var tree = new Tree(1, List.of(new Tree(2, List.of())));
+
+    assertThat(reread(tree, Tree.class)).isEqualTo(tree);
+  }
+
+  @Test
+  void theStoredFormDoesNotChange() {
+    assertThat(Codec.of(Seat.class).encode(new Seat(14, "C"))).containsExactly(0b11, 28, 1, 'C');
+  }
+
+  @Test
+  void aTypeThatCannotBeStoredIsRefusedWhenItIsDeclared() {
+    assertThatThrownBy(() -> Codec.of(Unstorable.class))
+        .hasMessageContaining("java.lang.Thread cannot be stored");
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <V, W> W reread(V value, Class<W> as) {
+    return Codec.of(as).decode(Codec.of((Class<V>) value.getClass()).encode(value));
+  }
+}

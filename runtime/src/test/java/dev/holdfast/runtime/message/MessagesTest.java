@@ -1,0 +1,145 @@
+package dev.holdfast.runtime.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MessagesTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+  private static final ObjectAddress Y = new ObjectAddress("thing", "y");
+
+  private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+
+  @Test
+  void aMessageLeavesOnlyOnceItsTurnIsDurable() {
+    rig.log.syncs = false;
+    send("x", "y", "hello");
+    rig.passMillis(100);
+    assertThat(rig.diary("y")).isEmpty();
+
+    rig.log.syncs = true;
+    rig.passMillis(20);
+    assertThat(rig.diary("y")).containsExactly("hello");
+    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+  }
+
+  @Test
+  void theAnswerToAQuestionComesBackAsATurn() {
+    rig.turn("x", thing -> thing.lengths.send("y", "four"));
+    rig.passMillis(10);
+
+    assertThat(rig.diary("x")).containsExactly("four=4");
+  }
+
+  @Test
+  void aMessageThatWasHandledButNotAcknowledgedIsNotHandledAgain() {
+    rig.log.syncs = false;
+    send("x", "y", "hello");
+    rig.log.syncThrough(1);
+    rig.settle();
+    rig.log.syncThrough(2);
+    rig.log.fence();
+    assertThat(rig.store.count(Layout.MESSAGES)).isEqualTo(1);
+
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+
+    assertThat(rig.diary("y")).containsExactly("hello");
+    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+  }
+
+  @Test
+  void aMessageThatKeepsFailingIsParkedAndHoldsUpOnlyItsOwnPair() {
+    rig.poison.add("bad");
+    send("x", "y", "first", "bad", "last");
+    send("z", "y", "other");
+    rig.passMillis(3000);
+    rig.takeOver(rig.b);
+
+    assertThat(rig.diary("y")).containsExactlyInAnyOrder("first", "other");
+    assertThat(parked())
+        .containsExactly(
+            new ParkedMessage(
+                Y, X, "note", 2, "java.lang.IllegalStateException: cannot stand bad"));
+
+    assertThat(rig.a.shards.retryParked(Y, X)).isFalse();
+    assertThat(rig.b.shards.retryParked(Y, X)).isTrue();
+    rig.settle();
+    assertThat(parked()).hasSize(1);
+
+    rig.poison.clear();
+    rig.b.shards.retryParked(Y, X);
+    send("x", "y", "later");
+    rig.passMillis(100);
+    assertThat(rig.diary("y")).endsWith("bad", "last", "later");
+    assertThat(parked()).isEmpty();
+  }
+
+  @Test
+  void aReceiverThatIsBlockedDoesNotHoldUpMessagesToOthers() {
+    rig.a.submit(rig.get("y", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    String[] many = IntStream.range(0, 40).mapToObj(i -> "m" + i).toArray(String[]::new);
+    send("x", "y", many);
+    send("x", "z", "hello");
+    rig.passMillis(3000);
+    assertThat(rig.diary("z")).containsExactly("hello");
+
+    worker.run();
+    rig.passMillis(15_000);
+    assertThat(rig.diary("y")).containsExactly(many);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void messagesArriveOnceAndInOrderThroughRefusalsAndTakeovers(long seed) {
+    var random = new Random(seed);
+    int sent = 0;
+    for (int step = 0; step < 500; step++) {
+      int first = sent;
+      String[] batch =
+          IntStream.range(0, random.nextInt(30))
+              .mapToObj(i -> "" + (first + i))
+              .toArray(String[]::new);
+      rig.log.room = true;
+      rig.log.folds = random.nextBoolean();
+      rig.log.syncs = false;
+      send("x", "y", batch);
+      sent += batch.length;
+      rig.log.syncThrough(rig.log.length());
+      rig.log.room = random.nextInt(5) > 0;
+      rig.log.syncs = random.nextBoolean();
+      rig.passMillis(10);
+      if (random.nextInt(30) == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+    }
+    rig.log.room = true;
+    rig.log.syncs = true;
+    rig.passMillis(20_000);
+
+    assertThat(rig.diary("y")).isEqualTo(IntStream.range(0, sent).mapToObj(i -> "" + i).toList());
+  }
+
+  private void send(String from, String to, String... notes) {
+    rig.turn(from, thing -> Arrays.stream(notes).forEach(note -> thing.notes.send(to, note)));
+  }
+
+  private List<ParkedMessage> parked() {
+    var found = new ArrayList<ParkedMessage>();
+    rig.owner().shards.parked(found::addAll);
+    rig.settle();
+    return found;
+  }
+}

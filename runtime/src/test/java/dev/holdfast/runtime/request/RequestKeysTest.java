@@ -1,0 +1,110 @@
+package dev.holdfast.runtime.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Reply;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestKeysTest {
+  private final Rig rig = new Rig();
+  private final ObjectRequest increment = rig.post("x", thing -> thing.count.next());
+  private final ObjectRequest claim =
+      rig.post(
+          "x", x -> x.label.get().isEmpty() ? Reply.problem(409, "no", "No.") : x.count.next());
+
+  @Test
+  void aRepeatGetsTheFirstAnswerOnAnyNodeAfterATakeover() {
+    rig.a.send(increment.withKey("k", false));
+    rig.a.send(increment);
+    rig.takeOver(rig.b);
+
+    assertThat(rig.outsider.send(increment.withKey("k", false)).status).isZero();
+    rig.passMillis(20);
+    assertThat(rig.outsider.send(increment.withKey("k", false)).body).isEqualTo("1");
+    assertThat(rig.b.send(increment).body).isEqualTo("3");
+  }
+
+  @Test
+  void aReplayedAnswerWaitsForTheFirstAttemptsWrite() {
+    rig.log.syncs = false;
+    rig.a.send(increment.withKey("k", false));
+
+    assertThat(rig.a.send(increment.withKey("k", true)).status).isZero();
+  }
+
+  @Test
+  void aKeyBelongsToOneRequestOfOneObject() {
+    rig.a.send(increment.withKey("k", false));
+    var otherBody =
+        new ObjectRequest(increment.object(), "POST", increment.target(), new byte[1], "k", false);
+
+    assertThat(rig.a.send(otherBody).body).contains("key_reused");
+    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(422);
+    assertThat(rig.a.send(rig.post("y", y -> y.count.next()).withKey("k", false)).status)
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aFirstAttemptThatChangedNothingMayRunAgain() {
+    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(409);
+    assertThat(rig.log.length()).isZero();
+    rig.turn("x", thing -> thing.label.set("free"));
+
+    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(200);
+  }
+
+  @Test
+  void aRepeatsRefusalBindsAnEarlierAttemptThatArrivesLater() {
+    assertThat(rig.a.send(claim.withKey("k", true)).status).isEqualTo(409);
+    rig.turn("x", thing -> thing.label.set("free"));
+
+    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(409);
+  }
+
+  @Test
+  void soDoesARepeatsFailure() {
+    ObjectRequest fragile = rig.post("x", thing -> thing.label.get().orElseThrow());
+    assertThat(rig.a.send(fragile.withKey("k", true)).status).isEqualTo(500);
+    rig.turn("x", thing -> thing.label.set("there"));
+
+    assertThat(rig.a.send(fragile.withKey("k", false)).status).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 64, 67, 68, 69, 135})
+  void aKeyLivesAnHourWhateverTheWallClockDoes(int minutesBefore) {
+    for (int minute = 0; minute < minutesBefore; minute++) {
+      rig.turn("y", thing -> thing.count.next());
+      rig.leap(Duration.ofMinutes(1));
+    }
+    rig.a.send(increment.withKey("k", false));
+    for (int minute = 0; minute < 60; minute++) {
+      rig.wallOffsetMillis += Duration.ofDays(1).toMillis();
+      rig.leap(Duration.ofMinutes(1));
+    }
+    rig.takeOver(rig.b);
+
+    assertThat(rig.b.send(increment.withKey("k", true)).body).isEqualTo("1");
+  }
+
+  @Test
+  void keysGoAwayEvenIfNoOwnerLastsAnHourAndThenTheShardFallsQuiet() {
+    rig.a.send(increment.withKey("k", false));
+    for (int minute = 1; minute <= 180; minute++) {
+      rig.leap(Duration.ofMinutes(1));
+      if (minute % 20 == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+    }
+    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+
+    rig.leap(Duration.ofHours(5));
+    assertThat(rig.log.length()).isZero();
+  }
+}

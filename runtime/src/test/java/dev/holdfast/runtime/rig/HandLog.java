@@ -1,0 +1,125 @@
+package dev.holdfast.runtime.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.log.Changes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A tenure whose syncs, rounds and folds a test can hold back, and then let through by hand. */
+public final class HandLog implements Tenure {
+  public boolean syncs = true;
+  public boolean confirms = true;
+  public boolean folds = true;
+  public boolean room = true;
+
+  private final long epoch;
+  private final MemoryStore store;
+  private final Tenant tenant;
+  private final List<byte[]> entries = new ArrayList<>();
+  private long durable;
+  private long folded;
+  private long asked;
+  private long confirmed;
+  private boolean fenced;
+
+  HandLog(long epoch, MemoryStore store, Tenant.Factory tenants) {
+    this.epoch = epoch;
+    this.store = store;
+    tenant = tenants.open(this);
+  }
+
+  public int length() {
+    return entries.size();
+  }
+
+  public void syncThrough(long position) {
+    durable = position;
+    tenant.advanced();
+  }
+
+  public void confirmRoundsSoFar() {
+    confirmed = asked;
+    tenant.advanced();
+  }
+
+  /** Ends the tenure. What was not durable is lost. */
+  public void fence() {
+    if (!fenced) {
+      fenced = true;
+      tenant.fenced();
+      fold();
+    }
+  }
+
+  /** Does what is not held back, and returns whether there was anything. */
+  boolean advance() {
+    long before = durable + folded + confirmed;
+    if (!fenced) {
+      durable = syncs ? entries.size() : durable;
+      confirmed = confirms ? asked : confirmed;
+      if (folds) {
+        fold();
+      }
+    }
+    boolean moved = durable + folded + confirmed != before;
+    if (moved) {
+      tenant.advanced();
+    }
+    return moved;
+  }
+
+  private void fold() {
+    while (folded < durable) {
+      Changes.read(entries.get((int) folded++), store);
+    }
+  }
+
+  @Override
+  public int shard() {
+    return 0;
+  }
+
+  @Override
+  public long epoch() {
+    return live(epoch);
+  }
+
+  @Override
+  public long append(byte[] changes) {
+    entries.add(changes);
+    return live(entries.size());
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return live(room);
+  }
+
+  @Override
+  public long durable() {
+    return live(durable);
+  }
+
+  @Override
+  public long folded() {
+    return live(folded);
+  }
+
+  @Override
+  public long nextRound() {
+    return live(++asked);
+  }
+
+  @Override
+  public long confirmedRound() {
+    return live(confirmed);
+  }
+
+  private <T> T live(T value) {
+    assertThat(fenced).as("a tenure was used after its end").isFalse();
+    return value;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.holdfast.runtime.rig;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.state.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One shard's store, which records how it is read. */
+public final class MemoryStore implements StoreReader, Changes.Visitor {
+  public final List<Key> scannedFrom = new ArrayList<>();
+  public int gets;
+  public boolean broken;
+  private final TreeMap<Key, byte[]> rows = new TreeMap<>();
+
+  public int count(Key prefix) {
+    return rows.subMap(prefix, prefix.end()).size();
+  }
+
+  @Override
+  public byte[] get(int shard, byte[] key) {
+    if (broken) {
+      throw new IllegalStateException("the disk is gone");
+    }
+    gets++;
+    return rows.get(new Key(key));
+  }
+
+  @Override
+  public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    scannedFrom.add(new Key(from));
+    for (Map.Entry<Key, byte[]> row : rows.subMap(new Key(from), new Key(to)).entrySet()) {
+      if (!cursor.visit(row.getKey().bytes(), row.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    rows.put(new Key(key), value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    rows.remove(new Key(key));
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    rows.subMap(new Key(from), new Key(to)).clear();
+  }
+}

@@ -1,0 +1,307 @@
+package dev.holdfast.runtime.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.Destination;
+import dev.holdfast.api.Reply;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.feed.Feeds;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.shard.Shards;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The runtimes of three nodes and one shard of {@link Thing}s, on one thread. A test plays the part
+ * of replication, the network, the clock and the outside service. Node {@code a} starts as the
+ * owner; node {@code outsider} is no voter.
+ */
+public final class Rig implements Clock {
+  public static final Destination SERVICE = Destination.at("service", URI.create("http://service"));
+
+  /** So small that a few dozen rows need paging. */
+  public static final Limits TINY_WINDOWS = limits(16 << 10, Limits.DEFAULTS.nodeCacheBytes());
+
+  public final MemoryStore store = new MemoryStore();
+
+  /** A handler throws when it is given one of these. */
+  public final Set<String> poison = new HashSet<>();
+
+  /** Attempts at calls, until the test takes them. */
+  public final List<Call> calls = new ArrayList<>();
+
+  /** Frames that {@link #intercept} has kept from arriving. */
+  public final List<Frame> intercepted = new ArrayList<>();
+
+  public Predicate<Frame> intercept = _ -> false;
+  public Consumer<Call> service = calls::add;
+  public HandLog log;
+  public int constructed;
+  public long wallOffsetMillis = 1_800_000_000_000L;
+  public final Site a;
+  public final Site b;
+  public Site outsider;
+
+  private final Blueprint application;
+  private final Limits limits;
+  private final Random random = new Random(1);
+  private final List<Function<Thing, Object>> scripts = new ArrayList<>();
+  private final List<Site> sites = new ArrayList<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private ShardRecord record;
+  private long nanos;
+
+  public record Frame(Site from, NodeId to, byte[] bytes) {}
+
+  public record Call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
+    public String request() {
+      return Json.read(attempt.body(), String.class);
+    }
+
+    public void answer(int status, String answer) {
+      done.accept(new CallTransport.Answered(status, Json.write(answer)));
+    }
+  }
+
+  /** What a client has been told so far: status 0 until it is told anything. */
+  public static final class Answer {
+    public int status;
+    public String body;
+
+    void accept(Response response) {
+      if (status != 0) {
+        throw new AssertionError("a request was answered twice");
+      }
+      status = response.status();
+      body = new String(response.body(), UTF_8);
+    }
+  }
+
+  public Rig() {
+    this(Limits.DEFAULTS, SERVICE);
+  }
+
+  public Rig(Limits limits, Destination destination) {
+    this.limits = limits;
+    application = Blueprint.of(app -> define(app, destination), Map.of());
+    List<ReplicaId> voters =
+        List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
+    record = ShardRecord.initial(0, voters);
+    a = new Site("a", 1);
+    b = new Site("b", 1);
+    outsider = new Site("outsider", 1);
+    takeOver(a);
+    outsider.map.learn(record);
+  }
+
+  public static Limits limits(long windowBytes, long nodeCacheBytes) {
+    Limits usual = Limits.DEFAULTS;
+    return new Limits(
+        usual.deadlineNanos(),
+        usual.burstNanos(),
+        usual.queueDelayNanos(),
+        1 << 20,
+        4 << 20,
+        usual.objectCacheBytes(),
+        nodeCacheBytes,
+        usual.idleNanos(),
+        windowBytes,
+        usual.messageBacklog(),
+        usual.keyLifeNanos());
+  }
+
+  /** Makes a POST that runs {@code script}, which returns a {@link Reply} or the body of one. */
+  public ObjectRequest post(String id, Function<Thing, Object> script) {
+    return request("POST", id, script);
+  }
+
+  public ObjectRequest get(String id, Function<Thing, Object> script) {
+    return request("GET", id, script);
+  }
+
+  /** Has the owner run a turn, and lets things settle. */
+  public Answer turn(String id, Consumer<Thing> script) {
+    return owner()
+        .send(
+            post(
+                id,
+                thing -> {
+                  script.accept(thing);
+                  return "done";
+                }));
+  }
+
+  public List<String> diary(String id) {
+    String json = owner().send(get(id, Thing::diary)).body;
+    return List.of(Json.read(json.getBytes(UTF_8), String[].class));
+  }
+
+  public Site owner() {
+    return site(record.owner().node());
+  }
+
+  /** Fences the owner and serves the shard at {@code successor}. Only the voters hear of it. */
+  public void takeOver(Site successor) {
+    if (log != null) {
+      log.fence();
+    }
+    record = record.claimedBy(successor.self);
+    a.map.learn(record);
+    b.map.learn(record);
+    log = new HandLog(record.epoch(), store, successor.shards);
+    settle();
+  }
+
+  public void restartOutsider() {
+    sites.remove(outsider);
+    outsider = new Site("outsider", outsider.self.run() + 1);
+    outsider.map.learn(record);
+  }
+
+  public void deliver(Frame frame) {
+    site(frame.to).shards.forwarder().onFrame(frame.from.self, frame.bytes);
+  }
+
+  /** Takes away the worker that was last asked for, as if its turn hung, and returns its task. */
+  public Runnable stallWorker() {
+    return work.removeLast();
+  }
+
+  /** Runs everything that can run without time passing. */
+  public void settle() {
+    do {
+      while (!tasks.isEmpty() || !work.isEmpty()) {
+        (tasks.isEmpty() ? work : tasks).remove().run();
+      }
+      sites.forEach(site -> site.shards.flush());
+    } while (log.advance() || !tasks.isEmpty() || !work.isEmpty());
+  }
+
+  /** Lets time pass, in ticks of 10 ms. */
+  public void passMillis(long millis) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      leap(Duration.ofMillis(10));
+    }
+  }
+
+  /** Lets time pass, in one tick. */
+  public void leap(Duration time) {
+    nanos += time.toNanos();
+    sites.forEach(site -> site.shards.tick());
+    settle();
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return wallOffsetMillis + nanos / 1_000_000;
+  }
+
+  private Site site(NodeId node) {
+    return sites.stream().filter(site -> site.self.node().equals(node)).findFirst().orElseThrow();
+  }
+
+  private ObjectRequest request(String method, String id, Function<Thing, Object> script) {
+    scripts.add(script);
+    String target = "/things/" + id + "/" + (scripts.size() - 1);
+    return new ObjectRequest(
+        new ObjectAddress("thing", id), method, target, new byte[0], null, false);
+  }
+
+  private void define(Definition app, Destination destination) {
+    app.destination(destination);
+    app.type("thing", this::construct)
+        .get("/things/{id}/{script}", (thing, request) -> run(thing, request.path("script")))
+        .post("/things/{id}/{script}", (thing, request) -> run(thing, request.path("script")));
+  }
+
+  private Thing construct(Context self) {
+    constructed++;
+    return new Thing(self, poison);
+  }
+
+  private Reply run(Thing thing, String script) {
+    Object result = scripts.get(Integer.parseInt(script)).apply(thing);
+    return result instanceof Reply reply ? reply : Reply.ok(result);
+  }
+
+  /** One node. */
+  public final class Site implements Network {
+    public final Peer self;
+    public final Shards shards;
+    private final ShardMap map = new ShardMap(1);
+    private final FrontDesk desk;
+
+    private Site(String name, long run) {
+      self = new Peer(new NodeId(name), 1, run);
+      CallTransport transport = (attempt, done) -> service.accept(new Call(attempt, done));
+      var ports =
+          new RuntimePorts(tasks::add, work::add, Rig.this, random, transport, RuntimeMetrics.NONE);
+      var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {});
+      shards = new Shards(self, map, this, store, application, feeds.subscribers(), ports, limits);
+      desk = new FrontDesk(shards.forwarder(), ports);
+      sites.add(this);
+    }
+
+    /** Submits a request, and lets things settle. */
+    public Answer send(ObjectRequest request) {
+      Answer answer = submit(request);
+      settle();
+      return answer;
+    }
+
+    /** Submits a request, and runs nothing yet. */
+    public Answer submit(ObjectRequest request) {
+      var answer = new Answer();
+      desk.submit(request, answer::accept);
+      return answer;
+    }
+
+    @Override
+    public void send(NodeId to, Lane lane, byte[] bytes) {
+      var frame = new Frame(this, to, bytes);
+      if (intercept.test(frame)) {
+        intercepted.add(frame);
+      } else {
+        tasks.add(() -> deliver(frame));
+      }
+    }
+
+    @Override
+    public boolean hasRoom(NodeId to) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.holdfast.runtime.timer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimersTest {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+
+  @Test
+  void aTimerFiresOnceAndNotEarlyForAnObjectThatANewOwnerHasNotLoaded() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    rig.takeOver(rig.b);
+    rig.passMillis(1000);
+    assertThat(rig.b.shards.stats().objects()).isZero();
+
+    rig.passMillis(10);
+    assertThat(rig.diary("x")).containsExactly("alarm");
+    rig.takeOver(rig.a);
+    rig.passMillis(1000);
+    assertThat(rig.diary("x")).containsExactly("alarm");
+  }
+
+  @Test
+  void aTimerCancelledAsItComesDueDoesNotFire() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    rig.log.syncs = false;
+    rig.turn("x", thing -> thing.timers.cancel("alarm"));
+    rig.passMillis(1100);
+    rig.log.syncs = true;
+
+    assertThat(rig.diary("x")).isEmpty();
+  }
+
+  @Test
+  void settingATimerReplacesOneThatAnEarlierOwnerSet() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    rig.takeOver(rig.b);
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND.multipliedBy(2)));
+    rig.passMillis(2000);
+    assertThat(rig.diary("x")).isEmpty();
+
+    rig.passMillis(10);
+    assertThat(rig.diary("x")).containsExactly("alarm");
+    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+  }
+
+  @Test
+  void aTimerWaitsAgainIfTheClockIsSetBackBeforeItsTurn() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    rig.a.submit(rig.get("x", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(1010);
+    rig.wallOffsetMillis -= 500;
+    worker.run();
+    rig.passMillis(490);
+    assertThat(rig.diary("x")).isEmpty();
+
+    rig.passMillis(10);
+    assertThat(rig.diary("x")).containsExactly("alarm");
+  }
+
+  @Test
+  void aTimerWhoseHandlerThrowsIsTriedAgainAndHoldsUpNoOther() {
+    rig.poison.add("bad");
+    rig.turn("x", thing -> thing.timers.set("bad", Duration.ZERO));
+    rig.turn("x", thing -> thing.timers.set("good", SECOND));
+    rig.passMillis(5000);
+    assertThat(rig.diary("x")).containsExactly("good");
+    assertThat(rig.constructed).isLessThan(10);
+
+    rig.poison.clear();
+    rig.passMillis(5000);
+    assertThat(rig.diary("x")).containsExactly("good", "bad");
+  }
+
+  @Test
+  void aBlockedObjectsTimersDoNotHoldUpItsNeighbours() {
+    rig.turn("x", x -> IntStream.range(0, 40).forEach(i -> x.timers.set("t" + i, SECOND)));
+    rig.turn("y", thing -> thing.timers.set("alarm", SECOND.multipliedBy(2)));
+    rig.a.submit(rig.get("x", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(3000);
+    assertThat(rig.diary("y")).containsExactly("alarm");
+
+    worker.run();
+    rig.passMillis(4000);
+    assertThat(rig.diary("x")).hasSize(40).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingFoldsAndTakeovers(long seed) {
+    var random = new Random(seed);
+    var due = new HashMap<String, Long>();
+    var fired = new ArrayList<String>();
+    for (int step = 0; step < 3000; step++) {
+      rig.log.folds = random.nextInt(8) == 0;
+      for (int i = 0; i < 3; i++) {
+        String name = "t" + random.nextInt(600);
+        long delay = random.nextLong(1, random.nextBoolean() ? 100 : 5000);
+        if (random.nextInt(4) == 0) {
+          rig.turn("x", thing -> thing.timers.cancel(name));
+          due.remove(name);
+        } else {
+          rig.turn("x", thing -> thing.timers.set(name, Duration.ofMillis(delay)));
+          due.put(name, rig.wallMillis() + delay);
+        }
+      }
+      if (random.nextInt(700) == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+      rig.passMillis(10);
+      due.entrySet().removeIf(t -> t.getValue() < rig.wallMillis() && fired.add(t.getKey()));
+      if (step % 100 == 99) {
+        assertThat(rig.diary("x").stream().sorted()).isEqualTo(fired.stream().sorted().toList());
+      }
+    }
+  }
+}

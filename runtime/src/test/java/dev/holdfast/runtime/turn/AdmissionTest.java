@@ -1,0 +1,69 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Rig.Answer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+
+  @Test
+  void aRequestIsRefusedUnrunWhileTheLogIsFull() {
+    rig.log.room = false;
+    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(429);
+
+    rig.log.room = true;
+    assertThat(rig.a.send(rig.post("x", thing -> thing.count.next())).body).isEqualTo("1");
+  }
+
+  @Test
+  void aBlockedObjectShedsItsOwnRequestsAndNoOthers() {
+    Answer blocked = rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(500);
+    Answer patient = rig.turn("x", thing -> thing.count.next());
+    rig.passMillis(600);
+
+    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(429);
+    assertThat(rig.turn("y", thing -> thing.count.next()).status).isEqualTo(200);
+
+    worker.run();
+    rig.settle();
+    assertThat(List.of(blocked.status, patient.status)).containsOnly(200);
+    assertThat(rig.a.send(rig.get("x", thing -> thing.count.get())).body).isEqualTo("2");
+  }
+
+  @Test
+  void aShutGateHoldsABoundedAmountForEachObjectAndForTheNode() {
+    rig.log.confirms = false;
+    String large = "x".repeat(100_000);
+    for (int crowd = 0; crowd < 4; crowd++) {
+      Answer last = null;
+      for (int i = 0; i < 20; i++) {
+        last = rig.a.send(rig.get("crowded" + crowd, _ -> large));
+      }
+      assertThat(last.status).isEqualTo(429);
+    }
+
+    assertThat(rig.a.shards.stats().waitingBytes()).isLessThan(3 << 20);
+    assertThat(rig.turn("quiet", thing -> thing.count.next()).status).isEqualTo(200);
+    rig.log.confirmRoundsSoFar();
+    assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @Test
+  void aShardWithNoOwnerHoldsABoundedNumberOfRequests() {
+    rig.log.fence();
+    ObjectRequest request = rig.get("x", _ -> "");
+
+    var answers = IntStream.range(0, 10_000).mapToObj(_ -> rig.b.submit(request)).toList();
+
+    assertThat(answers.getFirst().status).isZero();
+    assertThat(answers.getLast().status).isEqualTo(429);
+  }
+}

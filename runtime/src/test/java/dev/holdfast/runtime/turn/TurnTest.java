@@ -1,0 +1,160 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Rig.Answer;
+import dev.holdfast.runtime.rig.Thing;
+import dev.holdfast.runtime.state.ShardStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TurnTest {
+  private Rig rig = new Rig();
+
+  @Test
+  void aTurnThatThrowsLeavesNoTraceAndItsInstanceIsRebuiltFromUnfoldedWrites() {
+    rig.log.folds = false;
+    rig.turn("x", thing -> thing.count.next());
+
+    Answer failure =
+        rig.turn(
+            "x",
+            thing -> {
+              thing.count.next();
+              thing.fieldInMemory = 7;
+              thing.calls.post("/", "charge");
+              thing.notes.send("y", "note");
+              thing.timers.set("alarm", Duration.ZERO);
+              throw new StackOverflowError();
+            });
+    rig.passMillis(100);
+
+    assertThat(failure.status).isEqualTo(500);
+    assertThat(rig.log.length()).isEqualTo(1);
+    assertThat(rig.calls).isEmpty();
+    assertThat(rig.a.send(rig.get("x", x -> List.of(x.count.get(), x.fieldInMemory))).body)
+        .isEqualTo("[1,0]");
+  }
+
+  @Test
+  void aTurnTooLargeForTheLogFailsAlone() {
+    assertThat(rig.turn("x", thing -> thing.label.set("x".repeat(5 << 20))).status).isEqualTo(500);
+    assertThat(rig.a.send(rig.get("x", thing -> thing.label.get().isEmpty())).body)
+        .isEqualTo("true");
+  }
+
+  @Test
+  void aGetCannotWrite() {
+    assertThat(rig.a.send(rig.get("x", thing -> thing.count.next())).status).isEqualTo(500);
+    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void stateCannotBeUsedOutsideItsObjectsTurn() {
+    var leaked = new ArrayList<Thing>();
+    rig.turn("x", leaked::add);
+
+    assertThatThrownBy(() -> leaked.getFirst().count.get()).hasMessageContaining("own turns");
+    assertThat(rig.turn("y", _ -> leaked.getFirst().label.set("y")).status).isEqualTo(500);
+  }
+
+  @Test
+  void stateCannotBeDeclaredAfterTheConstructor() {
+    assertThat(rig.turn("x", thing -> thing.self.counter("late")).status).isEqualTo(500);
+  }
+
+  @Test
+  void aStoreThatCannotBeReadStopsTheNodeRatherThanTheTurn() {
+    rig.store.broken = true;
+
+    assertThatThrownBy(() -> rig.a.send(rig.get("x", thing -> thing.count.get())))
+        .isInstanceOf(ShardStore.Failure.class);
+  }
+
+  @Test
+  void anObjectIsEvictedOnlyOnceTheStoreHasItsWrites() {
+    rig.log.folds = false;
+    rig.turn("x", thing -> thing.count.next());
+    rig.leap(Duration.ofMinutes(11));
+    assertThat(rig.a.shards.stats().objects()).isEqualTo(1);
+
+    rig.log.folds = true;
+    rig.passMillis(20);
+
+    assertThat(rig.a.shards.stats().objects()).isZero();
+    assertThat(rig.a.shards.stats().cachedBytes()).isZero();
+    assertThat(rig.a.send(rig.get("x", thing -> thing.count.get())).body).isEqualTo("1");
+  }
+
+  @Test
+  void theLeastUsedObjectsGoFirstWhenMemoryIsShort() {
+    rig = new Rig(Rig.limits(1 << 20, 50_000), Rig.SERVICE);
+    for (int i = 0; i < 200; i++) {
+      rig.turn("cold" + i, thing -> thing.count.next());
+      rig.turn("hot", thing -> thing.count.next());
+      rig.passMillis(10);
+    }
+
+    assertThat(rig.a.shards.stats().cachedBytes()).isLessThanOrEqualTo(50_000);
+    assertThat(rig.constructed).isEqualTo(201);
+  }
+
+  @Test
+  void whatATurnWroteIsReadBackWithoutTheStore() {
+    rig.turn("x", thing -> thing.items.put(1L, "one"));
+    int getsBefore = rig.store.gets;
+
+    assertThat(rig.a.send(rig.get("x", thing -> thing.items.get(1L).orElseThrow())).status)
+        .isEqualTo(200);
+    assertThat(rig.store.gets).isEqualTo(getsBefore);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aMapBehavesLikeATreeMapHoweverFarTheStoreLags(long seed) {
+    var random = new Random(seed);
+    var model = new TreeMap<Long, String>();
+    for (int step = 0; step < 2000; step++) {
+      rig.log.folds = random.nextInt(20) == 0;
+      long key = random.nextLong(-20, 20) * 50;
+      long from = random.nextLong(-20, 20) * 50;
+      int limit = random.nextInt(10);
+      String value = random.nextBoolean() ? "v" + step : null;
+      model.compute(key, (_, _) -> value);
+      Answer checked =
+          rig.turn(
+              "x",
+              thing -> {
+                if (value == null) {
+                  thing.items.remove(key);
+                } else {
+                  thing.items.put(key, value);
+                }
+                assertThat(thing.items.get(from)).isEqualTo(Optional.ofNullable(model.get(from)));
+                assertThat(thing.items.entries()).containsExactlyElementsOf(model.entrySet());
+                assertThat(thing.items.after(from, limit))
+                    .isEqualTo(
+                        model.tailMap(from, false).entrySet().stream().limit(limit).toList());
+              });
+      assertThat(checked.status).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void iteratingAMapReadsPastItsFirstPage() {
+    rig.turn("x", thing -> IntStream.range(0, 2048).forEach(i -> thing.items.put((long) i, "")));
+
+    assertThat(rig.turn("x", thing -> assertThat(thing.items.entries()).hasSize(2048)).status)
+        .isEqualTo(200);
+  }
+}

@@ -1,0 +1,4 @@
+<!-- Many tests have handlers throw on purpose. -->
+<configuration>
+  <root level="OFF"/>
+</configuration>
