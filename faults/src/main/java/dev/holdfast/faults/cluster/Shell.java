@@ -15,6 +15,13 @@ public final class Shell {
     succeeds("kill -s \"$1\" \"$2\" 2>/dev/null", name, Long.toString(pid));
   }
 
+  /**
+   * Returns whether children are born deaf to a signal, as a script's background jobs are to INT.
+   */
+  public static boolean ignores(String name) {
+    return succeeds("kill -s \"$1\" $$", name);
+  }
+
   static boolean succeeds(String script, String... arguments) {
     var command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
     command.addAll(List.of(arguments));

@@ -1,0 +1,167 @@
+package dev.holdfast.faults.it;
+
+import static dev.holdfast.faults.it.HttpContractIT.expectFields;
+import static dev.holdfast.faults.it.Site.await;
+import static dev.holdfast.faults.it.Site.awaitState;
+import static dev.holdfast.faults.it.Site.expect;
+import static dev.holdfast.faults.it.Site.insist;
+import static dev.holdfast.faults.it.Site.read;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.faults.Json;
+import dev.holdfast.faults.Time;
+import dev.holdfast.faults.cluster.Node;
+import dev.holdfast.faults.cluster.Placement;
+import dev.holdfast.faults.history.Event.Payment;
+import dev.holdfast.faults.http.Answer;
+import dev.holdfast.faults.http.Call;
+import dev.holdfast.faults.http.Provider.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The life of a hold, as the provider sees it. This one speaks HTTP/2; the other tests' do not. */
+class PaymentsIT {
+  @AutoClose private static final Site SITE = new Site("payments", "h2c", List.of("--nodes=3"));
+
+  private final Node node = SITE.node(0);
+
+  @BeforeEach
+  void restore() {
+    SITE.restore();
+  }
+
+  @Test
+  void aPaidHoldIsChargedAndItsReleaseIsRefundedUnderAnotherKey() {
+    String show = SITE.newShow();
+    String hold = SITE.buy(node, show, 3, 4);
+
+    expect(200, insist(node, Call.release(show, hold)));
+
+    Payment charge = awaitCall("/charges", show);
+    Payment refund = awaitCall("/refunds", show);
+    expectFields(
+        Json.parse(charge.request()),
+        "{'hold':'%s','buyer':'buyer','seats':[3,4],'version':1}",
+        hold);
+    expectFields(Json.parse(refund.request()), "{'hold':'%s','version':3}", hold);
+    assertThat(List.of("", charge.key(), refund.key())).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aDeclinedHoldFreesItsSeatsAndIsNotRefunded() {
+    String show = SITE.newShow();
+    String hold = SITE.hold(node, show, "poor", 1);
+
+    Answer declined = awaitState(node, show, hold, "declined");
+
+    expectFields(declined.json(), "{'heldAt':1,'paidAt':null,'endedAt':2,'version':2}");
+    assertThat(insist(node, Call.release(show, hold)).json()).isEqualTo(declined.json());
+    SITE.buy(node, show, 1);
+    assertThat(SITE.calls("/refunds", show)).isEmpty();
+  }
+
+  @Test
+  void anyAnswerButA200IsTriedAgainUnderTheSameKey() {
+    String show = SITE.newShow();
+    var answers = new ConcurrentLinkedQueue<>(List.of(400, 202, Answer.SILENCE, 503));
+    SITE.provider.setPolicy((path, body) ->
+        body.contains('"' + show + '"') && !answers.isEmpty()
+            ? new Verdict(answers.remove(), "{\"status\":\"declined\"}", 0)
+            : Verdict.of(path, true, 300));
+
+    SITE.buy(node, show, 1);
+
+    List<Payment> attempts = SITE.calls("/charges", show);
+    assertThat(attempts).hasSizeGreaterThanOrEqualTo(5);
+    assertThat(attempts.stream().map(call -> call.key() + call.request()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aChargeGoesOutAfterItsHoldHasEndedAndItsAnswerChangesNothing() {
+    String show = SITE.newShow();
+    String hold = SITE.hold(node, show, "unlucky", 1);
+    Answer released = expect(200, insist(node, Call.release(show, hold)));
+    expectFields(released.json(), "{'state':'released','paidAt':null,'endedAt':2}");
+    awaitCall("/refunds", show);
+
+    SITE.provider.setPolicy((path, _) -> Verdict.of(path, true, 0));
+
+    awaitCall("/charges", show);
+    SITE.buy(node, show, 1);
+    expectFields(
+        read(node, "/shows/" + show + "/holds/" + hold).json(),
+        "{'state':'released','paidAt':null,'version':4}");
+  }
+
+  @Test
+  void anUnansweredHoldExpiresOnTime() {
+    String show = SITE.newShow(10, 1500);
+    long sent = Time.now();
+    String hold = SITE.hold(node, show, "unlucky", 1);
+
+    expectExpiryBetween(node, show, hold, sent + 1_500_000, Time.now() + 1_500_000);
+  }
+
+  @Test
+  void aNewOwnerExpiresTheHoldOnTimeAndSendsItsChargeUnderTheSameKey() {
+    String show = SITE.newShow(10, 4000);
+    Placement placement = SITE.placement(show);
+    Node survivor = placement.followers().getFirst();
+    long sent = Time.now();
+    String hold = SITE.hold(survivor, show, "unlucky", 1);
+    long due = Time.now() + 4_000_000;
+    await("the first owner has called", () -> !SITE.calls("/charges", show).isEmpty());
+
+    placement.owner().kill();
+
+    read(survivor, "/shows/" + show);
+    expectExpiryBetween(survivor, show, hold, sent + 4_000_000, Math.max(due, Time.now()));
+    SITE.provider.setPolicy((path, _) -> Verdict.of(path, true, 0));
+    awaitCall("/charges", show);
+    assertThat(SITE.calls("/charges", show).stream().map(Payment::key).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aHoldExpiresAfterATakeoverThoughNobodyAsksAboutItsShow() {
+    String show = SITE.newShow(10, 2000);
+    Node owner = SITE.placement(show).owner();
+    SITE.hold(owner, show, "unlucky", 1);
+
+    owner.kill();
+
+    expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+  }
+
+  /** The deadline lies somewhere between two times, and the contract allows a second after it. */
+  private static void expectExpiryBetween(
+      Node node, String show, String hold, long earliest, long latest) {
+    while (true) {
+      long began = Time.now();
+      Answer record = read(node, "/shows/" + show + "/holds/" + hold);
+      if (!record.text("state").equals("held")) {
+        assertThat(Time.now()).as("when it was seen to have expired").isGreaterThan(earliest);
+        expectFields(record.json(), "{'state':'expired','paidAt':null,'endedAt':2}");
+        break;
+      }
+      assertThat(began).as("when it was still held").isLessThan(latest + Time.SECOND);
+      Time.sleep(Duration.ofMillis(20));
+    }
+    expectFields(read(node, "/shows/" + show).json(), "{'free':10,'version':2}");
+    expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+  }
+
+  /** Returns the first call about a show that the provider answered with a 200. */
+  private static Payment awaitCall(String path, String show) {
+    await(
+        path + " has had a call",
+        () -> SITE.calls(path, show).stream().anyMatch(it -> it.status() == 200));
+    return SITE.calls(path, show).stream()
+        .filter(it -> it.status() == 200)
+        .findFirst()
+        .orElseThrow();
+  }
+}
