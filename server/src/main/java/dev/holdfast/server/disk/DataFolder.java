@@ -66,7 +66,7 @@ public final class DataFolder implements AutoCloseable {
     Folders.create(folder);
     var lock = FolderLock.acquire(folder);
     try {
-      var catalog = openStore(folder, clusterId, node, stopNode);
+      var catalog = openStore(folder, clusterId, node);
       return new DataFolder(folder.resolve(WAL), lock, catalog, loop, stopNode);
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -137,8 +137,7 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static Catalog openStore(
-      Path folder, String clusterId, NodeId node, Consumer<Throwable> stopNode) throws IOException {
+  private static Catalog openStore(Path folder, String clusterId, NodeId node) throws IOException {
     Optional<Identity> identity = readIdentity(folder);
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
@@ -148,13 +147,13 @@ public final class DataFolder implements AutoCloseable {
       setAside(folder, "its identity file is missing or unreadable");
     } else {
       try {
-        return Catalog.open(folder.resolve(STORE), identity.get().disk(), stopNode);
+        return Catalog.open(folder.resolve(STORE), identity.get().disk());
       } catch (DamagedStoreException e) {
         setAside(folder, "its store is damaged (" + e.getMessage() + ")");
       }
     }
     var fresh = new Identity(clusterId, node, RANDOM.nextLong(1, Long.MAX_VALUE));
-    var catalog = Catalog.create(folder.resolve(STORE), fresh.disk(), stopNode);
+    var catalog = Catalog.create(folder.resolve(STORE), fresh.disk());
     Folders.publish(folder, IDENTITY, ByteBuffer.wrap(fresh.encode()));
     return catalog;
   }

@@ -6,13 +6,13 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +36,17 @@ public final class Catalog {
     this.database = database;
   }
 
-  public static Catalog create(Path folder, long disk, Consumer<Throwable> stopNode)
-      throws IOException {
-    var catalog = new Catalog(Database.create(folder, stopNode));
+  public static Catalog create(Path folder, long disk) throws IOException {
+    var catalog = new Catalog(Database.create(folder));
     catalog.disk = disk;
-    catalog.database.write(put(new Batch(), key(DISK), new Encoder().number(disk)));
-    catalog.database.flush();
-    return catalog;
+    try {
+      catalog.database.write(put(new Batch(), key(DISK), new Encoder().number(disk)));
+      catalog.database.flush();
+      return catalog;
+    } catch (UncheckedIOException e) {
+      catalog.database.close();
+      throw e.getCause();
+    }
   }
 
   /**
@@ -50,21 +54,22 @@ public final class Catalog {
    *
    * @throws DamagedStoreException if it should be given up
    */
-  public static Catalog open(Path folder, long disk, Consumer<Throwable> stopNode)
-      throws IOException {
-    var catalog = new Catalog(Database.open(folder, stopNode));
+  public static Catalog open(Path folder, long disk) throws IOException {
+    var catalog = new Catalog(Database.open(folder));
     try {
       catalog.database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, catalog::read);
+      if (catalog.disk != disk) {
+        throw new MalformedException("it is not this disk's");
+      }
+      catalog.sweep();
+      return catalog;
     } catch (MalformedException e) {
       catalog.database.close();
       throw new DamagedStoreException(e);
-    }
-    if (catalog.disk != disk) {
+    } catch (UncheckedIOException e) {
       catalog.database.close();
-      throw new DamagedStoreException("it is not this disk's");
+      throw catalog.database.wasFoundCorrupt() ? new DamagedStoreException(e) : e.getCause();
     }
-    catalog.sweep();
-    return catalog;
   }
 
   public long disk() {
@@ -144,6 +149,9 @@ public final class Catalog {
     var batch = new Batch();
     Space previous = Space.CATALOG;
     for (Space bound : bounds) {
+      if (bound.number() <= previous.number()) {
+        throw new MalformedException("a shard has a space that is reserved, or another's");
+      }
       if (database.scan(previous.end(), bound.start(), true, (_, _) -> false)) {
         batch.deleteSpaces(previous.next(), bound);
       }

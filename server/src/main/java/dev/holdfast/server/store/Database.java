@@ -20,7 +20,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB, for any thread. Once it is open, any error stops the node before it is thrown. */
+/** RocksDB, for any thread. Its errors are noted for the next start, and thrown unchecked. */
 public final class Database implements AutoCloseable {
   /** A store that takes only moments to read is verified at every start. */
   static final long ALWAYS_VERIFIED_BYTES_MAX = 256 << 20;
@@ -30,23 +30,23 @@ public final class Database implements AutoCloseable {
   private final Tuning tuning;
   private final RocksDB rocks;
   private final Diagnosis diagnosis;
-  private final Consumer<Throwable> stopNode;
+
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
   /** Shared by all who use the database, because using a closed one would crash the process. */
   private final ReadWriteLock life = new ReentrantReadWriteLock();
 
+  private volatile Consumer<Throwable> onFailure = _ -> {};
   private boolean closed;
 
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException;
   }
 
-  private Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis, Consumer<Throwable> stop) {
+  private Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
     this.tuning = tuning;
     this.rocks = rocks;
     this.diagnosis = diagnosis;
-    this.stopNode = stop;
   }
 
   /** Unpacks the native library into {@code scratch}, which may be deleted afterwards. */
@@ -55,18 +55,18 @@ public final class Database implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
-  static Database create(Path folder, Consumer<Throwable> stopNode) throws IOException {
+  static Database create(Path folder) throws IOException {
     var tuning = new Tuning(true);
     try {
       var rocks = RocksDB.open(tuning.options(), folder.toString());
-      return new Database(tuning, rocks, new Diagnosis(folder), stopNode);
+      return new Database(tuning, rocks, new Diagnosis(folder));
     } catch (RocksDBException e) {
       tuning.close();
       throw new IOException("cannot make a store in " + folder + ": " + e.getMessage(), e);
     }
   }
 
-  static Database open(Path folder, Consumer<Throwable> stopNode) throws IOException {
+  static Database open(Path folder) throws IOException {
     var diagnosis = new Diagnosis(folder);
     if (Files.notExists(folder)) {
       throw new DamagedStoreException("it is missing");
@@ -82,7 +82,7 @@ public final class Database implements AutoCloseable {
         rocks.verifyChecksum();
         diagnosis.acquit();
       }
-      return new Database(tuning, rocks, diagnosis, stopNode);
+      return new Database(tuning, rocks, diagnosis);
     } catch (RocksDBException e) {
       if (rocks != null) {
         rocks.close();
@@ -90,6 +90,15 @@ public final class Database implements AutoCloseable {
       tuning.close();
       throw diagnosis.explain(e);
     }
+  }
+
+  /** From now on, an error stops the node before any caller can catch it and carry on. */
+  void onFailure(Consumer<Throwable> stopNode) {
+    onFailure = stopNode;
+  }
+
+  boolean wasFoundCorrupt() {
+    return diagnosis.wasFoundCorrupt();
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -175,7 +184,7 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       diagnosis.record(e);
       var failure = new IOException("the store has failed: " + e.getMessage(), e);
-      stopNode.accept(failure);
+      onFailure.accept(failure);
       throw new UncheckedIOException(failure);
     } finally {
       life.readLock().unlock();

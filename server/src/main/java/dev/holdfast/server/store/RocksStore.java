@@ -40,6 +40,7 @@ public final class RocksStore implements Store, AutoCloseable {
     this.logSalt = logSalt;
     this.loop = loop;
     database = catalog.database();
+    database.onFailure(stopNode);
     shards = new Shards(catalog);
     threads =
         List.of(

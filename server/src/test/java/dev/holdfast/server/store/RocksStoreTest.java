@@ -42,7 +42,7 @@ class RocksStoreTest {
   @BeforeEach
   void create(@TempDir Path scratch) throws IOException {
     Database.loadLibrary(scratch);
-    catalog = Catalog.create(folder, 1, stops::add);
+    catalog = Catalog.create(folder, 1);
     store = new RocksStore(catalog, 77, Runnable::run, stops::add);
   }
 
@@ -187,7 +187,7 @@ class RocksStoreTest {
 
   private void restart() throws IOException {
     store.close();
-    catalog = Catalog.open(folder, 1, stops::add);
+    catalog = Catalog.open(folder, 1);
     store = new RocksStore(catalog, 78, Runnable::run, stops::add);
   }
 

@@ -1,0 +1,58 @@
+package dev.holdfast.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.server.Mutations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Damage that RocksDB's checksums cannot see, because it was done before they were taken. */
+class CatalogFuzzTest {
+  private static final int MUTANTS = 3 * Integer.getInteger("fuzz.seeds", 50);
+
+  @TempDir Path folder;
+
+  @Test
+  void aMutatedCatalogIsGivenUpOrKeepsItsShardsApart() throws IOException {
+    Database.loadLibrary(folder);
+    var random = new Random(1);
+    int givenUp = 0;
+    for (int i = 0; i < MUTANTS; i++) {
+      Path store = folder.resolve("store" + i);
+      writeMutant(store, random);
+      try {
+        var catalog = Catalog.open(store, 7);
+        catalog.database().close();
+        assertThat(catalog.spaces().values()).doesNotHaveDuplicates().doesNotContain(Space.CATALOG);
+      } catch (DamagedStoreException expected) {
+        givenUp++;
+      }
+    }
+    assertThat(givenUp).isBetween(1, MUTANTS - 1);
+  }
+
+  private static void writeMutant(Path store, Random random) throws IOException {
+    try (var database = Catalog.create(store, 7).database()) {
+      var batch = Catalog.putCheckpoint(new Batch(), new Checkpoint(3, 70_000), -5);
+      Catalog.putShard(batch, 0, new Space(1), new LogPoint(2, 300));
+      database.write(Catalog.putShard(batch, 200, new Space(3), LogPoint.ORIGIN));
+
+      var keys = new ArrayList<byte[]>();
+      database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, (key, _) -> keys.add(key));
+      byte[] qualified = keys.get(random.nextInt(keys.size()));
+      byte[] key = Space.unqualify(qualified);
+      byte[] value = database.get(qualified);
+      database.write(
+          random.nextBoolean()
+              ? new Batch().put(Space.CATALOG, Mutations.of(key, random), value)
+              : new Batch().put(Space.CATALOG, key, Mutations.of(value, random)));
+      database.flush();
+    }
+  }
+}
