@@ -93,7 +93,7 @@ final class ReplicaChange {
     ShardRecord record = replica.record();
     for (ReplicaId seat : record.seats().toList()) {
       ReplicaId disk = shippers.trustedDisk(seat.node());
-      if (disk != null && !disk.equals(seat)) {
+      if (disk != null && !disk.equals(seat) && shippers.hasCaughtUp(seat.node())) {
         propose(record.reseated(disk));
         return true;
       }

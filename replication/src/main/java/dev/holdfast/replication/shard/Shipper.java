@@ -69,6 +69,11 @@ final class Shipper {
     return contact != null && contact.trusted ? contact.disk : null;
   }
 
+  /** Whether the member holds all that was written before this run of it was first heard from. */
+  boolean hasCaughtUp() {
+    return contact != null && contact.acknowledged >= contact.trustAt;
+  }
+
   /** The member can do without a snapshot as long as the entries after this stay in memory. */
   long needsAfter() {
     return snapshot == null ? needsAfter : snapshot.position();

@@ -122,6 +122,12 @@ final class Shippers {
     return seat.equals(trustedDisk(seat.node())) && (shipper == null || shipper.isCloseBehind());
   }
 
+  /** A disk that an earlier owner made trusted may lack what its predecessor took from this one. */
+  boolean hasCaughtUp(NodeId member) {
+    Shipper shipper = byNode.get(member);
+    return shipper == null || shipper.hasCaughtUp();
+  }
+
   boolean hasWholeLog(NodeId member) {
     Shipper shipper = byNode.get(member);
     return shipper != null && shipper.acknowledged() == replica.copy.log().end();
