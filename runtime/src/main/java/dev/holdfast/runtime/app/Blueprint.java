@@ -5,7 +5,6 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -45,11 +44,6 @@ public final class Blueprint {
   /** Returns the outside services that the application calls, by name. */
   public List<Destination> destinations() {
     return List.copyOf(destinations.values());
-  }
-
-  /** Returns the outside service called {@code name}. */
-  public Optional<Destination> destination(String name) {
-    return Optional.ofNullable(destinations.get(name));
   }
 
   /** Runs the constructor of a type. */

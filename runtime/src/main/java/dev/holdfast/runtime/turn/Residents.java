@@ -2,10 +2,11 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ public final class Residents {
   private static final int MODEST_SHARE = 256;
 
   private final Limits limits;
-  private final Map<ObjectAddress, Resident> leastUsedFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<ObjectAddress, Resident> leastUsedFirst =
+      new LinkedHashMap<>(16, 0.75f, true);
   private long waitingBytes;
   private long cachedBytes;
   private volatile long objectCacheBytesMax;
@@ -32,6 +34,7 @@ public final class Residents {
 
   /** Evicts objects that have been idle for long, and more if memory is short. */
   public void evict(long nowNanos) {
+    var busy = new ArrayList<ObjectAddress>();
     Iterator<Resident> residents = leastUsedFirst.values().iterator();
     for (int visits = 0; visits < EVICTION_VISITS_MAX && residents.hasNext(); visits++) {
       Resident resident = residents.next();
@@ -41,8 +44,12 @@ public final class Residents {
       if (resident.isEvictable()) {
         residents.remove();
         cachedBytes -= resident.objectBytes();
+      } else {
+        busy.add(resident.address());
       }
     }
+    // To the back, or the objects of a shard with no majority would use up every round's visits.
+    busy.forEach(address -> leastUsedFirst.putLast(address, leastUsedFirst.get(address)));
     // Busy objects cannot be evicted, so they give up their caches instead.
     objectCacheBytesMax = limits.objectCacheBytes() / (isOverBudget() ? MODEST_SHARE : 1);
   }

@@ -110,6 +110,18 @@ class TurnTest {
   }
 
   @Test
+  void aCrowdOfObjectsThatCannotBeEvictedDoesNotShieldTheRest() {
+    rig = new Rig(Rig.limits(1 << 20, 50_000), Rig.SERVICE);
+    rig.log.folds = false;
+    IntStream.range(0, 5000).forEach(i -> rig.turn("unfolded" + i, thing -> thing.count.next()));
+    rig.a.send(rig.get("read", thing -> thing.count.get()));
+
+    rig.passMillis(20);
+
+    assertThat(rig.a.shards.stats().objects()).isEqualTo(5000);
+  }
+
+  @Test
   void whatATurnWroteIsReadBackWithoutTheStore() {
     rig.turn("x", thing -> thing.items.put(1L, "one"));
     int getsBefore = rig.store.gets;
