@@ -29,8 +29,9 @@ Options:
 3. One elected node writes the pages rarely, and between times one small znode of all that has changed since.
 
 We chose 3. With 1,000 registered nodes and 16,000 shards, a joining node made 49 requests and read 431 KB. When 16
-shards then changed hands, a bystander made one request and read 499 bytes. (One run, with two live clients; a thousand
-live clients have not been tried on this code.)
+shards then changed hands, a bystander made one request and read 499 bytes. That was one run with two live
+clients. We also tried 1,000 live clients in one process, against three members, on a busy machine: all had joined and claimed
+their shards after 19 s, and all knew the whole map after 27 s. That shows that it works at this size, not how fast it is.
 
 The price is that the map goes stale for one session time-out, 6 s, when the publisher dies. Nothing waits for it: each
 node watches its own shards directly, and a forwarder can read one record fresh. A restarted node evicts its own dead
@@ -38,3 +39,6 @@ session rather than wait for it, which is why the election is a single znode and
 
 The publisher also places a new cluster's shards, because a thousand nodes need not all do so. It writes down the list
 of founders first, so a successor computes the same placement and finishes it.
+
+**Not done.** A *paused* ZooKeeper leader holds its clients until their read time-out, 4 s. Opening a second session after
+400 ms cut such a stall to about 2 s in the early measurement. It matters only if an owner fails at the same moment.
