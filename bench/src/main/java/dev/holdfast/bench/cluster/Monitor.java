@@ -78,6 +78,9 @@ public final class Monitor {
     usage.addLog(
         now.get(Metrics.SYNCS) - before.get(Metrics.SYNCS),
         now.get(Metrics.LOG_ENTRIES) - before.get(Metrics.LOG_ENTRIES));
+    usage.setShare(
+        node.name(),
+        new Usage.Share((int) now.get(Metrics.REPLICAS), (int) now.get(Metrics.OWNED_SHARDS)));
     if (node.pid() == 0) {
       double cpuSeconds = now.get(Metrics.CPU_SECONDS) - before.get(Metrics.CPU_SECONDS);
       usage.addProcess(node.name(), cpuSeconds, (long) now.get(Metrics.RESIDENT_BYTES));

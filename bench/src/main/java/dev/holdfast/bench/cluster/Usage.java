@@ -10,9 +10,13 @@ public final class Usage {
   private final Map<String, Double> cpuSeconds = new TreeMap<>();
   private final Map<String, Long> peakBytes = new TreeMap<>();
   private final NavigableMap<Double, Double> gateWaitsUpTo = new TreeMap<>();
+  private final Map<String, Share> shares = new TreeMap<>();
   private double loadCpuSeconds;
   private double syncs;
   private double logEntries;
+
+  /** How many shards a node holds, and how many of them it owns. */
+  public record Share(int replicas, int owned) {}
 
   public static Usage sum(List<Usage> stretches) {
     var sum = new Usage();
@@ -22,6 +26,7 @@ public final class Usage {
             (name, seconds) -> sum.cpuSeconds.merge(name, seconds, Double::sum));
         stretch.peakBytes.forEach((name, bytes) -> sum.peakBytes.merge(name, bytes, Math::max));
         stretch.gateWaitsUpTo.forEach(sum::addGateWaits);
+        sum.shares.putAll(stretch.shares);
         sum.addLoad(stretch.loadCpuSeconds);
         sum.addLog(stretch.syncs, stretch.logEntries);
       }
@@ -32,6 +37,10 @@ public final class Usage {
   synchronized void addProcess(String name, double seconds, long residentBytes) {
     cpuSeconds.merge(name, seconds, Double::sum);
     peakBytes.merge(name, residentBytes, Math::max);
+  }
+
+  synchronized void setShare(String name, Share share) {
+    shares.put(name, share);
   }
 
   synchronized void addLoad(double seconds) {
@@ -49,6 +58,11 @@ public final class Usage {
 
   public synchronized Map<String, Double> cpuSeconds() {
     return new TreeMap<>(cpuSeconds);
+  }
+
+  /** As each node last reported it. */
+  public synchronized Map<String, Share> shares() {
+    return new TreeMap<>(shares);
   }
 
   public synchronized Map<String, Long> peakBytes() {

@@ -67,7 +67,7 @@ final class Dispatcher implements Pool.Listener {
       var connection = pool.take();
       if (connection == null) return;
       var call = waiting.remove();
-      call.attempts++;
+      if (call.attempts++ == 0) record(call, Measure.FIRST_SEND);
       connection.send(call, writer, clock.micros());
     }
   }

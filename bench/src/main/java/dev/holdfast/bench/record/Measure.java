@@ -24,6 +24,8 @@ public enum Measure {
   RETRIED_LOST,
   /** Until the generator got round to the request. */
   OWN_LAG,
+  /** Until it also had a free connection, and was sent for the first time. */
+  FIRST_SEND,
   /** Until the provider had the hold's charge. */
   CHARGE_LAG,
   /** Until a watcher had the hold, for every pair of a hold and a watcher. */

@@ -52,6 +52,7 @@ public final class Report {
       row(label + ": refusals", traffic.path("refusalMs"));
       row(label + ": hold to charge", traffic.path("holdToChargeMs"));
       row(label + ": hold to watcher", traffic.path("holdToWatcherMs"));
+      row(label + ": until first sent", traffic.path("untilSentMs"));
       row(label + ": generator's lag", traffic.path("ownLagMs"));
     }
     row("gate wait, at most", measured.path("gateWaitMs"));
@@ -61,12 +62,17 @@ public final class Report {
       line("writes per sync", Text.number(measured.path("writesPerSync")));
     for (var server : measured.path("servers").properties().stream().limit(20).toList()) {
       var figures = server.getValue();
+      var shards =
+          figures.has("replicas")
+              ? ", " + figures.path("replicas") + " shards, " + figures.path("owned") + " owned"
+              : "";
       line(
           server.getKey(),
           Text.number(figures.path("cores"))
               + " cores, "
               + Text.whole(figures.path("peakMb"))
-              + " MB");
+              + " MB"
+              + shards);
     }
     line("this worker's load", Text.number(measured.path("loadCores")) + " cores");
     for (var count : run.path("counts").properties()) {

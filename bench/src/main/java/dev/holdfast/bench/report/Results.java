@@ -112,11 +112,14 @@ public record Results(
         peaks.values().stream().mapToDouble(bytes -> bytes / 1e6).max().orElse(Double.NaN));
     if (to - from > 1) {
       var servers = json.putObject("servers");
+      var shares = sum.shares();
       sum.cpuSeconds()
           .forEach((name, seconds) -> {
             var server = servers.putObject(name);
             put(server, "cores", seconds / (to - from));
             put(server, "peakMb", peaks.getOrDefault(name, 0L) / 1e6);
+            var share = shares.get(name);
+            if (share != null) server.put("replicas", share.replicas()).put("owned", share.owned());
           });
     }
     return json;
@@ -144,6 +147,7 @@ public record Results(
     put(json, "refusalMs", times.apply(Measure.REFUSED));
     put(json, "holdToChargeMs", times.apply(Measure.CHARGE_LAG));
     put(json, "holdToWatcherMs", times.apply(Measure.WATCHER_LAG));
+    put(json, "untilSentMs", times.apply(Measure.FIRST_SEND));
     put(json, "ownLagMs", times.apply(Measure.OWN_LAG));
     json.put(
         "longestStallMs",

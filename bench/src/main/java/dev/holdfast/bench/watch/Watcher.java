@@ -49,7 +49,8 @@ final class Watcher {
     watching = false;
     var random = ThreadLocalRandom.current();
     var nodes = gallery.setup().nodes();
-    node = nodes.get(random.nextInt(nodes.size()));
+    int step = 1 + random.nextInt(Math.max(1, nodes.size() - 1));
+    node = nodes.get((nodes.indexOf(node) + step) % nodes.size());
     thread.schedule(
         Fatal.guard(this::connect), random.nextInt(RECONNECT_MILLIS_MAX), TimeUnit.MILLISECONDS);
   }
