@@ -53,6 +53,12 @@ public final class Main {
         .registerConverter(InetSocketAddress.class, Flags::address)
         .registerConverter(Event.class, Flags::event)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((failure, _) -> {
+          var command = failure.getCommandLine();
+          command.getErr().println("bench: " + failure.getMessage());
+          command.getErr().println("See " + command.getCommandSpec().qualifiedName() + " --help");
+          return CommandLine.ExitCode.USAGE;
+        })
         .setExecutionExceptionHandler((failure, command, _) -> {
           if (failure instanceof IOException)
             command.getErr().println("bench: " + failure.getMessage());
