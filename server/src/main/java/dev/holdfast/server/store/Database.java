@@ -148,6 +148,19 @@ public final class Database implements AutoCloseable {
     });
   }
 
+  /**
+   * Fails if a flush or a compaction has. RocksDB would report corruption only to the next write,
+   * and a full disk to nobody: it lets a flush wait for space for ever.
+   */
+  void checkBackgroundWork() {
+    if (use(() -> rocks.getLongProperty("rocksdb.background-errors")) > 0) {
+      write(new Batch());
+      use(() -> {
+        throw new RocksDBException("a table could not be written; the disk may be full");
+      });
+    }
+  }
+
   long diskBytes() {
     return use(() -> tableBytes(rocks));
   }

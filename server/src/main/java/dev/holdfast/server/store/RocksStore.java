@@ -20,7 +20,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;
 
-  private static final long IDLE_CHECK_SECONDS = 1;
+  private static final long CHECK_SECONDS = 1;
 
   private final Database database;
   private final Shards shards;
@@ -134,13 +134,11 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private void operate() throws InterruptedException {
-    Runnable operation = operations.poll(IDLE_CHECK_SECONDS, TimeUnit.SECONDS);
+    Runnable operation = operations.poll(CHECK_SECONDS, TimeUnit.SECONDS);
     if (operation != null) {
       operation.run();
-    } else {
-      // RocksDB reports a failed compaction by failing the next write, so an idle store makes one.
-      database.write(new Batch());
     }
+    database.checkBackgroundWork();
   }
 
   private void flush() throws InterruptedException {

@@ -1,0 +1,48 @@
+# Carrying outside calls
+
+## The problem
+
+20,000 calls a second to a provider that takes 200 ms are 4,000 in flight. Over HTTP/1.1 that is
+4,000 sockets, in a process that may have 20,000 files and wants most of them for watchers.
+
+## Choices
+
+We did not use the JDK's client, since it takes no batches and has no bound on its sockets, nor
+Netty's channel pool, which knows nothing of HTTP/2's streams. One small pool serves both protocols:
+a connection has room or it has none.
+
+Each of a few threads has its own pool, so nothing is locked. Dealt out in turn, calls could leave
+each pool with sockets for the whole peak. So the loop deals to the pool with the fewest calls, and
+all pools together need few more sockets than the destination's concurrency. The connection that
+was used last is used first, so that a surplus falls idle and is closed.
+
+A call does not wait for the connection that was opened for it, but takes the first with room. When
+no more can be opened, as when descriptors run out, the open ones carry on.
+
+The transport never repeats an attempt, even on a connection that turns out stale. The runtime does
+that anyway, and is the one that keeps to the destination's rate.
+
+All calls to a destination have the same time-out, so their deadlines are in order and one timer
+serves a pool. If an HTTP/2 connection has answered nothing for a whole time-out it gets no more
+calls: it may be cut off, and TCP would take minutes to say so.
+
+## Measured
+
+200,000 calls at 20,000 a second to Node.js servers that answer in 200 ms, on a busy machine, one
+run each. All were answered, each with its own key. Latency leaves out the first four seconds; CPU
+time includes them.
+
+| | p50 | p99 | CPU for a call | descriptors at the peak |
+|---|---|---|---|---|
+| HTTP/1.1 | 201.0 ms | 208.7 ms | 31 µs | 8,431 |
+| HTTP/2, 250 streams a connection | 202.0 ms | 227.9 ms | 21 µs | 159 |
+
+The run allowed 8,192 calls at once, and opened about that many sockets, not 4,000, presumably
+while all was cold. So the concurrency, and not the steady state, is what to budget descriptors for.
+
+## A bug that a test found
+
+In HTTP/1.1 only order ties a response to its call. We closed a connection on an extra response, or
+on bytes left in the decoder's buffer. But an extra status line alone is consumed without yielding
+anything, and would have become the status of the next buyer's charge. Now any byte that arrives
+while no call waits closes the connection.
