@@ -15,7 +15,7 @@ once. Yet the usual turn takes microseconds, so the hand-off has to be cheap.
 
 Every 10 ms the loop looks at the workers. One that is still in the same task is stuck, and two more
 may run in its place. With one replacement each, a queue of 200 blocking handlers would take a
-hundred inspections to get through on two threads; with two it takes seven. Progress is a counter and
+hundred such steps to get through on two threads; with two it takes seven. Progress is a counter and
 not a time, so a garbage collection does not make every worker look stuck.
 
 New threads do not make new cores, and fifty endless loops would leave the node's loop a sliver of

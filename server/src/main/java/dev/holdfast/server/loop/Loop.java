@@ -5,7 +5,9 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -27,6 +29,7 @@ public final class Loop implements Executor, AutoCloseable {
 
   private final String name;
   private final List<Runnable> flushes = new ArrayList<>();
+  private final Map<Long, List<Runnable>> ticks = new HashMap<>();
   private final SingleThreadIoEventLoop thread;
 
   public Loop(String name) {
@@ -43,9 +46,7 @@ public final class Loop implements Executor, AutoCloseable {
           @Override
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
-            for (int i = 0; i < flushes.size(); i++) {
-              guard(flushes.get(i));
-            }
+            runAll(flushes);
           }
         };
   }
@@ -79,24 +80,17 @@ public final class Loop implements Executor, AutoCloseable {
     }
   }
 
-  /** Runs {@code tick} again and again. Ticks that a pause swallowed are not made up for. */
+  /**
+   * Runs {@code tick} again and again. Ticks that a pause swallowed are not made up for. Those of
+   * one period share a timer, since waking up is most of what an idle node does.
+   */
   public void every(long periodNanos, Runnable tick) {
-    thread.scheduleWithFixedDelay(
-        () -> guard(tick), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    execute(() -> ticks.computeIfAbsent(periodNanos, this::startTimer).add(tick));
   }
 
   /** Runs {@code task} once, later. Call it on the loop. */
   public void after(long delayNanos, Runnable task) {
     thread.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
-  }
-
-  /** Runs {@code task} here and now. For Netty's callbacks, whose exceptions it would only log. */
-  public void guard(Runnable task) {
-    try {
-      task.run();
-    } catch (Throwable unexpected) {
-      Halt.because("an unexpected exception on the thread '" + name + "'", unexpected);
-    }
   }
 
   /** The same thread, for registering channels. */
@@ -110,5 +104,27 @@ public final class Loop implements Executor, AutoCloseable {
     thread
         .shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private List<Runnable> startTimer(long periodNanos) {
+    var due = new ArrayList<Runnable>();
+    thread.scheduleWithFixedDelay(
+        () -> runAll(due), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    return due;
+  }
+
+  private void runAll(List<Runnable> tasks) {
+    for (int i = 0; i < tasks.size(); i++) {
+      guard(tasks.get(i));
+    }
+  }
+
+  /** Netty would only log the exception, and carry on. */
+  private void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable unexpected) {
+      Halt.because("an unexpected exception on the thread '" + name + "'", unexpected);
+    }
   }
 }

@@ -1,0 +1,114 @@
+package dev.holdfast.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.server.Mutations;
+import dev.holdfast.server.loop.Loop;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The asker and its one peer, with the test carrying the frames between them. */
+@Timeout(120)
+class CensusTest {
+  private static final Peer ASKER = new Peer(new NodeId("a"), 1, 1);
+  private static final Peer OWNER = new Peer(new NodeId("b"), 1, 1);
+  private static final ShardRecord RECORD =
+      ShardRecord.initial(0, List.of(OWNER.replica())).claimedBy(OWNER);
+
+  private final Loop loop = new Loop("test-loop");
+  private final BlockingQueue<byte[]> questions = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> reports = new LinkedBlockingQueue<>();
+  private final Census asker = census(ASKER, questions);
+  private final Census owner = census(OWNER, reports);
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void aReportCountsOnlyForTheRoundThatAskedForIt() throws Exception {
+    byte[] report = reportOn(asker);
+    CompletableFuture<ClusterHealth> next = asker.take();
+
+    // The first copy ends the first round, and the second arrives during the next.
+    loop.execute(() -> List.of(report, report).forEach(copy -> asker.onFrame(OWNER, copy)));
+
+    assertThat(next.get().underReplicatedShards()).isOne();
+    assertThat(next.get().nodes().getFirst().up()).isFalse();
+  }
+
+  @Test
+  void aLostQuestionIsAskedAgain() throws Exception {
+    asker.take();
+
+    assertThat(questions.take()).isEqualTo(questions.take());
+  }
+
+  @Test
+  void aDamagedFrameIsMalformedAtWorst() throws Exception {
+    int whole = 0;
+    for (int seed = 0; seed < 2000; seed++) {
+      CompletableFuture<ClusterHealth> health = asker.take();
+      byte[] question = questions.take();
+      loop.execute(() -> owner.onFrame(ASKER, question));
+      byte[] damaged = Mutations.of(reports.take(), new Random(seed));
+
+      CompletableFuture.runAsync(
+              () -> {
+                try {
+                  asker.onFrame(OWNER, damaged);
+                } catch (MalformedException expected) {
+                  // Anything else fails the test, as it would halt a node.
+                }
+                asker.onLinkClosed(OWNER.node());
+                questions.clear();
+              },
+              loop)
+          .get();
+      whole += 1 - health.get().underReplicatedShards();
+    }
+    assertThat(whole).as("reports whose damage was harmless").isBetween(1, 1000);
+  }
+
+  private byte[] reportOn(Census census) throws InterruptedException {
+    census.take();
+    byte[] question = questions.take();
+    loop.execute(() -> owner.onFrame(ASKER, question));
+    return reports.take();
+  }
+
+  private Census census(Peer self, BlockingQueue<byte[]> outbox) {
+    var network =
+        new Network() {
+          @Override
+          public void send(NodeId to, Lane lane, byte[] frame) {
+            outbox.add(frame);
+          }
+
+          @Override
+          public boolean hasRoom(NodeId to) {
+            return true;
+          }
+        };
+    var member = new Member(OWNER.replica(), "zone", Member.State.ACTIVE);
+    var status =
+        new ShardStatus(RECORD, Trust.TRUSTED, LogPoint.ORIGIN, 0, true, List.of(OWNER.node()));
+    return new Census(loop, network, self, 1, () -> List.of(member), () -> List.of(status));
+  }
+}
