@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +145,47 @@ class CallsTest {
         .filteredOn(key -> key.isIn(Layout.CALLS, Layout.CALLS.end()))
         .singleElement()
         .matches(key -> firstTenure.number(3000).isBelow(key));
+  }
+
+  @Test
+  void pagingDoesNotTakeACallAroundItsGate() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    call("y", 100);
+    rig.log.confirms = false;
+    rig.a.send(rig.get("x", _ -> "a read that holds the gate"));
+    rig.turn("x", thing -> thing.calls.post("/", "behind the read"));
+    assertThat(answerAll()).hasSize(100).doesNotContain("behind the read");
+
+    rig.log.confirms = true;
+    rig.settle();
+
+    assertThat(answerAll()).containsExactly("behind the read");
+  }
+
+  @Test
+  void aCallThatIsSentTwiceByOneOwnerIsHandledOnce() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    call("x", 60);
+    rig.a.submit(rig.get("x", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(2000);
+    worker.run();
+    rig.passMillis(4000);
+
+    assertThat(answerAll()).hasSizeGreaterThan(60);
+    assertThat(rig.diary("x")).hasSize(60);
+  }
+
+  /** Answers calls until no more come, and returns what they asked. */
+  private List<String> answerAll() {
+    var asked = new ArrayList<String>();
+    while (!rig.calls.isEmpty()) {
+      Rig.Call call = rig.calls.removeFirst();
+      asked.add(call.request());
+      call.answer(200, "ok");
+      rig.settle();
+    }
+    return asked;
   }
 
   private void call(String id, int count) {

@@ -99,6 +99,18 @@ class TimersTest {
     assertThat(rig.diary("x")).hasSize(40).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aNewOwnerFindsATimerSetBelowTheSavedFloor() {
+    Duration day = Duration.ofDays(1);
+    rig.turn("x", x -> IntStream.range(0, 5000).forEach(i -> x.timers.set("t" + i, day)));
+    rig.turn("x", thing -> thing.timers.set("soon", SECOND));
+    rig.takeOver(rig.b);
+
+    rig.passMillis(1010);
+
+    assertThat(rig.diary("x")).containsExactly("soon");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingFoldsAndTakeovers(long seed) {
