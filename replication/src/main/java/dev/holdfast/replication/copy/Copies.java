@@ -102,6 +102,8 @@ public final class Copies {
       Store.Fold fold = copy.beginFold(settings.windowBytes());
       if (fold != null) {
         folds.add(fold);
+        // A backlog must not wait a whole period for each bite, or that would cap the write rate.
+        foldWanted |= copy.hasMoreToFold();
         endings.add(() -> copy.endFold(fold.through().position()));
       }
     }

@@ -26,6 +26,7 @@ public final class Copy {
   private final Runnable onProgress;
 
   private Trust trust;
+  private Trust loggedTrust;
   private long written;
   private long synced;
   private long durable;
@@ -46,6 +47,7 @@ public final class Copy {
     this.shard = shard;
     this.log = recovered.log();
     this.trust = recovered.trust();
+    this.loggedTrust = trust;
     this.ledger = ledger;
     this.store = store;
     this.batchBytes = batchBytes;
@@ -123,12 +125,21 @@ public final class Copy {
     retainAfter = position;
   }
 
-  /** D3: the copy has caught up with a current owner, and that much of it is synced. */
-  public void markTrusted() {
-    trust = Trust.TRUSTED;
-    ledger.append(new LogRecord.TrustChanged(shard, trust));
-    // Synced now, or an idle shard would forget its trust at the next crash.
-    afterSync(onProgress);
+  /**
+   * D3: the copy has caught up with a current owner, and that much of it is synced. It says so only
+   * once the verdict is synced too. Otherwise it could be made a voter on its word, and then be
+   * "lost" again after a mere kill.
+   */
+  public void markTrusted(Runnable trusted) {
+    if (loggedTrust != Trust.TRUSTED) {
+      loggedTrust = Trust.TRUSTED;
+      ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
+      afterSync(() -> {
+        trust = Trust.TRUSTED;
+        trusted.run();
+        onProgress.run();
+      });
+    }
   }
 
   /** Hands new entries to the write-ahead log. */
@@ -183,14 +194,17 @@ public final class Copy {
    * the store never runs ahead of a truncation that the write-ahead log might lose.
    */
   Store.@Nullable Fold beginFold(long bytesMax) {
-    long limit = Math.min(durable, synced);
-    if (installing || limit <= folding) {
+    if (!hasMoreToFold()) {
       return null;
     }
-    List<Entry> entries = log.slice(folding, limit, bytesMax);
+    List<Entry> entries = log.slice(folding, Math.min(durable, synced), bytesMax);
     folding += entries.size();
     return new Store.Fold(
         shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
+  }
+
+  boolean hasMoreToFold() {
+    return !installing && folding < Math.min(durable, synced);
   }
 
   void endFold(long position) {
@@ -214,9 +228,10 @@ public final class Copy {
 
   /** Writes again all that the store will not have, so that no older record is needed. */
   void copyForward() {
-    write();
-    ledger.append(new LogRecord.TrustChanged(shard, trust));
+    ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
+    // From the store's end and in order: a restart takes any jump ahead for lost data.
     writeAfter(folding);
+    awaitSync(onProgress);
   }
 
   void drop() {

@@ -66,10 +66,12 @@ public sealed interface Message {
   /**
    * Answers a fence.
    *
+   * @param version of the newest record that the sender has seen
    * @param incarnation tells this copy from any that the sender's run held and dropped before
    * @param history of a log that is synced to its end
    */
-  record Promise(int shard, long epoch, long incarnation, List<LogPoint> history, Trust trust)
+  record Promise(
+      int shard, long epoch, long version, long incarnation, List<LogPoint> history, Trust trust)
       implements AboutShard {}
 
   /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */

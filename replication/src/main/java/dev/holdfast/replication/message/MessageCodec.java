@@ -77,6 +77,7 @@ public final class MessageCodec {
       }
       case Promise m ->
           writeSubject(m, out.tag(PROMISE))
+              .number(m.version())
               .number(m.incarnation())
               .list(m.history(), LogPoint::write)
               .choice(m.trust());
@@ -130,7 +131,13 @@ public final class MessageCodec {
       case INVITE -> new Invite(ShardRecord.read(in));
       case FENCE -> new Fence(ShardRecord.read(in));
       case PROMISE ->
-          new Promise(in.count(), in.number(), in.number(), readHistory(in), in.choice(TRUSTS));
+          new Promise(
+              in.count(),
+              in.number(),
+              in.number(),
+              in.number(),
+              readHistory(in),
+              in.choice(TRUSTS));
       case APPEND ->
           new Append(
               in.count(),

@@ -82,6 +82,9 @@ public final class Recovery {
     Trust trust = Trust.LOST;
     boolean hasGap;
 
+    /** The records so far tell of a tail that was cut before the store got to where it is. */
+    boolean leadsElsewhere;
+
     Replay(ShardLog log) {
       this.log = log;
     }
@@ -89,12 +92,11 @@ public final class Recovery {
     void apply(LogRecord record) {
       switch (record) {
         case LogRecord.Appended(_, long after, List<Entry> entries) -> append(after, entries);
-        case LogRecord.Truncated(_, long after) ->
-            log.truncateAfter(Math.max(after, log.base().position()));
+        case LogRecord.Truncated(_, long after) -> truncate(after);
         case LogRecord.TrustChanged(_, Trust changed) -> trust = changed;
         case LogRecord.Installed(_, long position) -> hasGap |= log.base().position() < position;
         case LogRecord.Dropped _ -> {
-          log.truncateAfter(log.base().position());
+          truncate(0);
           trust = Trust.LOST;
           hasGap = false;
         }
@@ -102,10 +104,22 @@ public final class Recovery {
     }
 
     private void append(long after, List<Entry> entries) {
+      LogPoint base = log.base();
+      if (after < base.position() && base.position() <= after + entries.size()) {
+        leadsElsewhere = entries.get((int) (base.position() - after - 1)).epoch() != base.epoch();
+      }
+      if (leadsElsewhere) {
+        return;
+      }
       hasGap |= after > log.end();
       if (!hasGap) {
         entries.stream().skip(log.end() - after).forEachOrdered(log::append);
       }
+    }
+
+    private void truncate(long after) {
+      log.truncateAfter(Math.max(after, log.base().position()));
+      leadsElsewhere &= after >= log.base().position();
     }
   }
 }

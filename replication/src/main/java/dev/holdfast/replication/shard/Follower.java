@@ -56,6 +56,7 @@ final class Follower implements Role {
         new Message.Promise(
             replica.shard(),
             replica.epoch(),
+            replica.record().version(),
             replica.incarnation,
             copy.log().history(),
             copy.trust());

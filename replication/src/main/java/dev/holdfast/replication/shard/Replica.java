@@ -9,7 +9,6 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.copy.Copy;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Recovery;
-import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -166,9 +165,8 @@ public final class Replica {
 
   /** D3: trusts the copy, if it is synced as far as a current owner requires. */
   void trustIf(boolean caughtUp) {
-    if (caughtUp && copy.trust() != Trust.TRUSTED) {
-      copy.markTrusted();
-      report(Event.Kind.TRUSTED);
+    if (caughtUp) {
+      copy.markTrusted(() -> report(Event.Kind.TRUSTED));
     }
   }
 

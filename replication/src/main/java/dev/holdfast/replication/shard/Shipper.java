@@ -21,6 +21,9 @@ final class Shipper {
   private final ShardLog log;
   private final NodeId node;
 
+  /** The version of the record from which on the node has been a member without a break. */
+  private final long memberSince;
+
   private @Nullable Contact contact;
   private boolean streaming;
   private @Nullable SnapshotSender snapshot;
@@ -53,6 +56,7 @@ final class Shipper {
     this.host = replica.host;
     this.log = replica.copy.log();
     this.node = node;
+    memberSince = replica.record().version();
     needsAfter = replica.copy.retainAfter();
     ask();
   }
@@ -140,6 +144,9 @@ final class Shipper {
   }
 
   private void onPromise(Peer from, Message.Promise promise) {
+    if (promise.version() < memberSince) {
+      return; // It may speak for a copy that was removed and deleted before the node joined again.
+    }
     if (contact == null || promise.incarnation() > contact.addressee.incarnation()) {
       contact = new Contact(from, promise.incarnation(), log.end());
     } else if (streaming

@@ -43,7 +43,7 @@ class DecodersTest {
           new Message.Doubt(RECORD, POINT, Trust.UNPROVEN),
           new Message.Invite(RECORD),
           new Message.Fence(RECORD),
-          new Message.Promise(5, 2, 9, List.of(POINT), Trust.LOST),
+          new Message.Promise(5, 2, 7, 9, List.of(POINT), Trust.LOST),
           new Message.Append(5, 2, TO, POINT, ENTRIES, 290, 280, 7, 100),
           new Message.Ack(5, 2, 9, 301, 7, Trust.TRUSTED),
           new Message.Gap(5, 2),
