@@ -44,7 +44,8 @@ public final class PagedIndex<R extends Row> {
   private volatile long size;
   private boolean paging;
   private long reviewAtNanos;
-  private long rewindAtNanos;
+  private long firstAsideAtNanos;
+  private long lastAsideAtNanos;
 
   /** Opens the index under {@code prefix}. Its rows start to load at the first {@link #tick}. */
   public PagedIndex(
@@ -108,11 +109,23 @@ public final class PagedIndex<R extends Row> {
     long burstNanos = host.limits().burstNanos();
     reviewAtNanos = nowNanos + burstNanos / REVIEWS_PER_BURST;
     if (!window.hasAside()) {
-      rewindAtNanos = nowNanos + burstNanos * BURSTS_ASIDE;
+      firstAsideAtNanos = nowNanos;
     }
-    if (!window.setAsideStuck() && nowNanos - rewindAtNanos >= 0) {
+    if (window.setAsideStuck()) {
+      lastAsideAtNanos = nowNanos;
+    } else if (window.hasAside() && mayRewind(nowNanos - lastAsideAtNanos)) {
       window.rewind();
     }
+  }
+
+  /**
+   * Getting past the stuck rows must pay before they come back. Those that took their place may be
+   * stuck too, and slow to show it, and then the rows behind would never have a turn.
+   */
+  private boolean mayRewind(long sinceAsideNanos) {
+    boolean paid = window.hasGained() && sinceAsideNanos >= lastAsideAtNanos - firstAsideAtNanos;
+    return sinceAsideNanos >= host.limits().burstNanos() * BURSTS_ASIDE
+        && (paid || !window.keepsWorkOut());
   }
 
   private void pageIfWanted() {
@@ -196,7 +209,7 @@ public final class PagedIndex<R extends Row> {
     void apply(long position) {
       loggedBy = position;
       if (value == null) {
-        window.remove(key);
+        window.finish(key);
         count(-1);
         pageIfWanted();
       } else {

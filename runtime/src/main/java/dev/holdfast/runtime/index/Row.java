@@ -39,6 +39,11 @@ public abstract class Row {
   /** Returns whether the row is getting nowhere, and should make way for those behind it. */
   protected abstract boolean isStuck();
 
+  /** Returns whether it is too early to work on this row, and so on any behind it. */
+  protected boolean isEarly() {
+    return false;
+  }
+
   final void leave() {
     gone = true;
   }

@@ -17,6 +17,7 @@ final class Window<R extends Row> {
   private long bytes;
   private Key horizon;
   private @Nullable Key firstAside;
+  private boolean gainedSinceAside;
 
   Window(Key horizon, Key end, long bytesMax) {
     this.horizon = horizon;
@@ -46,7 +47,13 @@ final class Window<R extends Row> {
     }
   }
 
-  void remove(Key key) {
+  /** Takes out a row whose work is done. */
+  void finish(Key key) {
+    gainedSinceAside |= rows.containsKey(key);
+    remove(key);
+  }
+
+  private void remove(Key key) {
     R row = rows.remove(key);
     if (row != null) {
       bytes -= row.weightBytes();
@@ -70,6 +77,7 @@ final class Window<R extends Row> {
     List<Key> stuck = rows.values().stream().filter(Row::isStuck).map(Row::key).toList();
     for (Key key : stuck) {
       firstAside = firstAside == null ? key : key.min(firstAside);
+      gainedSinceAside = false;
       remove(key);
     }
     return !stuck.isEmpty();
@@ -77,6 +85,16 @@ final class Window<R extends Row> {
 
   boolean hasAside() {
     return firstAside != null;
+  }
+
+  /** Returns whether any row has been finished since the last was set aside. */
+  boolean hasGained() {
+    return gainedSinceAside;
+  }
+
+  /** Returns whether rows above the horizon may be ready to be worked on. */
+  boolean keepsWorkOut() {
+    return horizon.isBelow(end) && (rows.isEmpty() || !rows.lastEntry().getValue().isEarly());
   }
 
   /** Brings the horizon down to the first row set aside, so that paging finds them all again. */

@@ -109,6 +109,11 @@ public final class ShardTimers {
       return lane != null && host.isStuck(lane.object);
     }
 
+    @Override
+    protected boolean isEarly() {
+      return lane == null;
+    }
+
     void queueIfDue() {
       if (lane == null && !isGone() && dueMillis <= sweptThroughMillis) {
         lane = lanes.computeIfAbsent(TimerId.ofRow(key()).object(), Lane::new);
