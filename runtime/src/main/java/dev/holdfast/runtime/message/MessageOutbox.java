@@ -111,7 +111,12 @@ public final class MessageOutbox {
 
     @Override
     protected void loaded() {
-      conversations.computeIfAbsent(pair, _ -> new Conversation()).add(this);
+      // Rows that were set aside start afresh. With their old back-off and their old record of
+      // being
+      // stuck, they would be set aside again before they were ever sent.
+      conversations
+          .compute(pair, (_, was) -> was == null || was.isOver() ? new Conversation() : was)
+          .add(this);
     }
 
     @Override
@@ -161,7 +166,7 @@ public final class MessageOutbox {
     }
 
     boolean isOver() {
-      return inFlight == 0 && unsent.isEmpty();
+      return inFlight == 0 && unsent.values().stream().allMatch(Row::isGone);
     }
 
     private boolean maySend() {
