@@ -1,0 +1,151 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Promise.CHARGED_ONCE;
+import static dev.holdfast.simulator.core.Promise.HOLDS_EXPIRE_ON_TIME;
+import static dev.holdfast.simulator.core.Promise.PROGRESS;
+import static dev.holdfast.simulator.core.Promise.TICKETS_ONCE_IN_ORDER;
+import static dev.holdfast.simulator.core.Promise.WATCHERS_FOLLOW;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+
+import dev.holdfast.simulator.check.Hold;
+import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.users.Account;
+import dev.holdfast.simulator.users.Answer;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.users.Watcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/** Once nothing is broken any more: does the cluster recover, and do all the books agree? */
+final class Reckoning {
+  /** Longer than the longest back-off, and than a repair's grace period. */
+  private static final long PATIENCE = seconds(90);
+
+  private static final long STANDSTILL = seconds(45);
+  private static final long POLL = millis(100);
+
+  private record FinalShow(BoxOffice office, List<Hold> holds, long version) {
+    String id() {
+      return office.show().id();
+    }
+  }
+
+  private final World world;
+
+  Reckoning(World world) {
+    this.world = world;
+  }
+
+  void awaitFullStrength() {
+    await(
+        PROGRESS,
+        world.cluster::isAtFullStrength,
+        () -> "the cluster is not back at full strength:" + world.cluster.describe());
+  }
+
+  /** Takes each show's last seat with a card that gets no verdict, and times the hold's end. */
+  void timeExpiry(BoxOffice office) {
+    // With bounds this tiny, a backlog of other holds would be an overload, and rightly delay it.
+    awaitNoHolds();
+    List<Integer> lastSeat = List.of(office.show().seats() - 1);
+    Answer granted = answer(office.hold(Provider.UNDECIDED + "last", lastSeat, null, true));
+    PROGRESS.check(granted.status() == 201, () -> "a free seat could not be held: " + granted);
+    String hold = granted.json().required("hold").stringValue();
+    long deadline = world.scheduler.now() + millis(office.show().holdMillis()) + seconds(1);
+    world.scheduler.runFor(millis(office.show().holdMillis()));
+    while (true) {
+      long askedAt = world.scheduler.now();
+      if (!answer(office.readHold(hold)).json().required("endedAt").isNull()) {
+        return;
+      }
+      HOLDS_EXPIRE_ON_TIME.check(askedAt < deadline, () -> hold + " is over a second late");
+      world.scheduler.runFor(POLL);
+    }
+  }
+
+  private void awaitNoHolds() {
+    for (BoxOffice office : world.offices) {
+      await(
+          HOLDS_EXPIRE_ON_TIME,
+          () -> answer(office.readCounts()).json().required("held").intValue() == 0,
+          () -> "some holds of " + office.show().id() + " are neither answered nor expired");
+    }
+  }
+
+  void audit() {
+    awaitNoHolds();
+    await(
+        WATCHERS_FOLLOW,
+        () -> world.watchers.stream().allMatch(Watcher::isUpToDate),
+        () -> "a watcher never reached the newest version");
+    List<FinalShow> shows = world.offices.stream().map(this::list).toList();
+    awaitCalls(shows);
+    shows.forEach(this::audit);
+  }
+
+  private FinalShow list(BoxOffice office) {
+    var holds = new ArrayList<Hold>();
+    JsonNode page;
+    do {
+      page = answer(office.readPage(holds.isEmpty() ? 0 : holds.getLast().heldAt(), 200)).json();
+    } while (holds.addAll(BoxOffice.holdsOf(page)));
+    return new FinalShow(office, holds, page.required("version").longValue());
+  }
+
+  /** An outbox with room for two calls takes long over a backlog, but it must never stand still. */
+  private void awaitCalls(List<FinalShow> shows) {
+    LongSupplier awaited =
+        () ->
+            shows.stream().mapToLong(show -> world.provider.awaited(show.id(), show.holds())).sum();
+    for (long left = awaited.getAsLong(); left > 0; left = awaited.getAsLong()) {
+      long before = left;
+      await(
+          CHARGED_ONCE,
+          STANDSTILL,
+          () -> awaited.getAsLong() < before,
+          () -> before + " charges and refunds are not reaching the provider");
+    }
+  }
+
+  private void audit(FinalShow show) {
+    BoxOffice office = show.office();
+    List<Hold> holds = show.holds();
+    for (Account account : world.accounts) {
+      await(
+          TICKETS_ONCE_IN_ORDER,
+          () -> answer(account.read()).isDefinite() && account.matches(office, holds),
+          () -> account.id() + " does not have the tickets of " + show.id() + "'s paid holds");
+    }
+    office.show().audit(holds, show.version());
+    office.audit(holds, world.clocks);
+    world.provider.audit(show.id(), holds);
+  }
+
+  Answer answer(Errand errand) {
+    errand.persist();
+    world.scheduler.runUntil(() -> errand.outcome().isPresent(), PATIENCE);
+    return errand
+        .outcome()
+        .orElseThrow(() -> PROGRESS.broken("no answer to " + errand + world.cluster.describe()));
+  }
+
+  void await(Promise promise, BooleanSupplier done, Supplier<String> otherwise) {
+    await(promise, PATIENCE, done, otherwise);
+  }
+
+  private void await(
+      Promise promise, long patience, BooleanSupplier done, Supplier<String> otherwise) {
+    long deadline = world.scheduler.now() + patience;
+    while (!done.getAsBoolean()) {
+      promise.check(world.scheduler.now() < deadline, otherwise);
+      world.scheduler.runFor(POLL);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Promise.PROGRESS;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.faults.Storm;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Crowd;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster is drawn and started, sells seats through a storm, and is then audited. */
+final class Simulation {
+  /** The longest that a request or a frame can still be on its way after a storm. */
+  private static final long STRAGGLERS = seconds(3);
+
+  /** How a seed went. */
+  record Outcome(
+      long seed, Story story, long nanos, long steps, Promise.@Nullable Broken failure) {}
+
+  private final Dice dice;
+  private final World world;
+  private final Reckoning reckoning;
+  private final List<BoxOffice> onSale = new ArrayList<>();
+
+  private Simulation(long seed, Options options) {
+    dice = new Dice(seed);
+    Layout layout = Layout.draw(dice.fork());
+    world = new World(layout, dice.fork(), options);
+    world.story.tell("seed " + seed, layout::toString);
+    reckoning = new Reckoning(world);
+  }
+
+  static Outcome run(long seed, Options options) {
+    var simulation = new Simulation(seed, options);
+    Promise.Broken failure = null;
+    try {
+      simulation.play();
+    } catch (Promise.Broken broken) {
+      failure = broken;
+    } catch (RuntimeException | Error thrown) {
+      failure = Promise.NODES_STAY_SOUND.broken(thrown.toString(), thrown);
+    }
+    World world = simulation.world;
+    return new Outcome(
+        seed, world.story, world.scheduler.now(), world.scheduler.stepsTaken(), failure);
+  }
+
+  private void play() {
+    int founders = world.cluster.layout().nodes() - world.cluster.layout().spares();
+    for (int i = 0; i < world.cluster.machines().size(); i++) {
+      Machine machine = world.cluster.machines().get(i);
+      // A spare is a node that an operator adds, perhaps in the middle of the storm.
+      long latest = i < founders || dice.chance(0.5) ? millis(50) : seconds(4);
+      world.scheduler.after(dice.between(0, latest), machine::start);
+    }
+    for (int i = dice.between(1, 3); i > 0; i--) {
+      world.addAccount("account" + i);
+    }
+    for (int i = dice.between(1, 3); i > 0; i--) {
+      open(world.addShow("show" + i, (int) dice.scaled(8, 400), dice.scaled(100, 2000)));
+    }
+    var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
+    var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
+    crowd.arrive();
+
+    // Now and then the storm catches the cluster while it is still forming.
+    world.scheduler.runFor(dice.chance(0.1) ? dice.between(0, millis(100)) : seconds(1));
+    world.internet.setStraggling(dice.pick(List.of(0.0, 0.02, 0.2)));
+    storm.begin();
+    world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
+    storm.end();
+    world.internet.setStraggling(0);
+    world.clocks.agree();
+
+    world.scheduler.runFor(dice.between(0, seconds(1)));
+    crowd.leave();
+    world.scheduler.runFor(STRAGGLERS);
+    reckoning.awaitFullStrength();
+    reckoning.await(
+        PROGRESS,
+        () -> crowd.waiting().isEmpty() && onSale.size() == world.offices.size(),
+        () -> "buyers are still waiting: " + crowd.waiting().stream().limit(3).toList());
+    // A new connection would hide an old one that has stopped following.
+    world.watchers.forEach(watcher -> watcher.setRestlessness(0));
+    reckoning.timeExpiry(world.offices.getFirst());
+    reckoning.audit();
+    reckoning.awaitFullStrength();
+  }
+
+  private void open(BoxOffice office) {
+    Runnable created =
+        () -> {
+          onSale.add(office);
+          for (int i = dice.between(0, 2); i > 0; i--) {
+            world
+                .addWatcher(office, dice.pick(world.cluster.machines()))
+                .setRestlessness(dice.pick(List.of(0.0, 0.05)));
+          }
+        };
+    office.create(created).persist();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.holdfast.simulator;
+
+import dev.holdfast.larkfield.Larkfield;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.simulator.check.Clocks;
+import dev.holdfast.simulator.check.Insight;
+import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.check.ShowHistory;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.users.Account;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Internet;
+import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.users.Watcher;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster that runs Larkfield, the people around it, and the checks on both. */
+final class World {
+  private static final Blueprint LARKFIELD =
+      Blueprint.of(new Larkfield(), Map.of("payments", "http://provider.invalid"));
+
+  final Scheduler scheduler = new Scheduler();
+  final Story story;
+  final Provider provider;
+  final Cluster cluster;
+  final Internet internet;
+  final Clocks clocks;
+  final List<BoxOffice> offices = new ArrayList<>();
+  final List<Account> accounts = new ArrayList<>();
+  final List<Watcher> watchers = new ArrayList<>();
+
+  private final Map<String, ShowHistory> shows = new HashMap<>();
+  private final Dice dice;
+  private final Insight insight;
+
+  World(Layout layout, Dice dice, Options options) {
+    this.dice = dice;
+    story = new Story(scheduler, options.trace(), options.frames());
+    provider = new Provider(scheduler, dice.fork(), story, shows);
+    cluster = new Cluster(layout, scheduler, dice.fork(), story, LARKFIELD, provider);
+    insight = options.omniscient() ? new Oracle(cluster) : Insight.NONE;
+    cluster.admit(insight);
+    internet = new Internet(cluster, LARKFIELD.router(), dice.fork());
+    clocks = new Clocks(cluster);
+  }
+
+  /** The show has yet to be created. */
+  BoxOffice addShow(String id, int seats, long holdMillis) {
+    var show = new ShowHistory(id, seats, holdMillis, scheduler, insight);
+    shows.put(id, show);
+    offices.add(new BoxOffice(show, internet, story));
+    return offices.getLast();
+  }
+
+  Watcher addWatcher(BoxOffice office, Machine machine) {
+    watchers.add(new Watcher(office.show(), internet, story, dice.fork()).watchOn(machine));
+    return watchers.getLast();
+  }
+
+  Account addAccount(String id) {
+    accounts.add(new Account(id, internet, shows, insight, story));
+    return accounts.getLast();
+  }
+}

@@ -1,0 +1,16 @@
+package dev.holdfast.simulator.check;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.simulator.world.Witness;
+
+/** Checks what outsiders are told against what only the simulator can know. */
+public interface Insight extends Witness {
+  /** Knows nothing, which shows what the checks on outsiders' records can catch by themselves. */
+  Insight NONE = new Insight() {};
+
+  /** An output has revealed that one of an object's counters has reached {@code value}. */
+  default void released(ObjectAddress object, String counter, long value) {}
+
+  /** The object has answered a request that was sent at {@code sentAt}. */
+  default void answered(ObjectAddress object, long sentAt) {}
+}

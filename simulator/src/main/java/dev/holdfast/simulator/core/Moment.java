@@ -1,0 +1,51 @@
+package dev.holdfast.simulator.core;
+
+import java.util.Locale;
+
+/** Things worth reaching. They are counted, told in the trace, and faults are aimed at them. */
+public enum Moment {
+  OWNER_DOUBTED,
+  CLAIM,
+  CLAIM_ABANDONED,
+  RACE_LOST,
+  UNKNOWN_OUTCOME,
+  TAKEOVER,
+  HANDOVER,
+  OWNER_FENCED,
+  ENTRY_WRITTEN,
+  TAIL_TRUNCATED,
+  UNSYNCED_WRITES_LOST,
+  RESTART,
+  UNPROVEN_RESTART,
+  LOST_RESTART,
+  TRUST_REGAINED,
+  CHECKPOINT,
+  SNAPSHOT_STARTED,
+  SNAPSHOT_READ,
+  SNAPSHOT_STAGED,
+  SNAPSHOT_INSTALLED,
+  CHANGE_PLANNED,
+  CHANGE_JOINT,
+  CHANGE_SETTLED,
+  NEW_DISK_SEATED,
+  REPLICA_DROPPED,
+  OBJECT_LOADED,
+  TURN_OVERTAKEN,
+  HOLD_GRANTED,
+  SEAT_TAKEN,
+  READ_ANSWERED,
+  REFUSED_OVERLOADED,
+  REFUSED_UNAVAILABLE,
+  REQUEST_CARRIED_OVER,
+  ANSWER_REPLAYED,
+  CALL_REPEATED,
+  HOLD_EXPIRED,
+  TICKET_DELIVERED,
+  WATCHER_UPDATED,
+  FAULT,
+  AIMED_FAULT;
+
+  public String words() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,69 @@
+package dev.holdfast.simulator.core;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The invariants, by name. The first four are Holdfast's promises, as outsiders can test them. */
+public enum Promise {
+  /** A write is saved once any output that depends on it has been released. */
+  SAVED_WRITES_SURVIVE,
+  /** No client, service or object sees the effect of a write that is later lost. */
+  NOBODY_SEES_A_LOST_WRITE,
+  /** An object has one write order, and a client sees all that was released to anyone before. */
+  ONE_ORDER_AND_FRESH_ANSWERS,
+  /** Without a majority, a request is delayed or refused. */
+  NO_ANSWER_WITHOUT_A_MAJORITY,
+
+  /** Only the run that claimed an epoch serves it, and only once. */
+  ONE_OWNER_FOR_EACH_EPOCH,
+  /** Whatever is called durable, or is released, is synced on a majority of the disks. */
+  RELEASED_MEANS_SYNCED,
+  /** A position's durable entry, and the state that it leads to, are the same everywhere. */
+  REPLICAS_AGREE,
+
+  /** A request takes effect at most once, and its repeats get the first answer. */
+  IDEMPOTENCY,
+  /** Every answer is the one that Larkfield's contract gives at the answer's version. */
+  RIGHT_ANSWERS,
+  /** Each hold is charged under one key, and refunded under one if it expires or is released. */
+  CHARGED_ONCE,
+  /** Each paid hold reaches its account exactly once, and one show's in order. */
+  TICKETS_ONCE_IN_ORDER,
+  /** A hold without an answer expires, and never early. */
+  HOLDS_EXPIRE_ON_TIME,
+  /** A watcher's map equals the show's at each version, and reaches the newest. */
+  WATCHERS_FOLLOW,
+
+  /** No node fails a check of its own, throws, or breaks the contract of a port. */
+  NODES_STAY_SOUND,
+  /** Once the faults stop, requests are answered and every shard returns to full strength. */
+  PROGRESS;
+
+  public void check(boolean kept, Supplier<String> how) {
+    if (!kept) {
+      throw broken(how.get());
+    }
+  }
+
+  public Broken broken(String how) {
+    return new Broken(this, how, null);
+  }
+
+  public Broken broken(String how, Throwable cause) {
+    return new Broken(this, how, cause);
+  }
+
+  /** Ends a simulation. It is an error, so that no handler in the code under test swallows it. */
+  public static final class Broken extends AssertionError {
+    private final Promise promise;
+
+    private Broken(Promise promise, String how, @Nullable Throwable cause) {
+      super(promise + ": " + how, cause);
+      this.promise = promise;
+    }
+
+    public Promise promise() {
+      return promise;
+    }
+  }
+}

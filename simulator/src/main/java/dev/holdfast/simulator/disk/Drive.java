@@ -1,0 +1,74 @@
+package dev.holdfast.simulator.disk;
+
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How fast a machine's disk is. */
+public final class Drive {
+  private final Dice dice;
+  private final long syncNanos;
+  private final List<Runnable> held = new ArrayList<>();
+  private int slowdown = 1;
+  private boolean stalled;
+
+  public Drive(Dice dice, long syncNanos) {
+    this.dice = dice;
+    this.syncNanos = syncNanos;
+  }
+
+  public void slowDown(int factor) {
+    slowdown = factor;
+  }
+
+  /** Nothing completes until {@link #carryOn}. */
+  public void stall() {
+    stalled = true;
+  }
+
+  public void carryOn() {
+    stalled = false;
+    held.forEach(Runnable::run);
+    held.clear();
+  }
+
+  /** A thread that does one job on this drive at a time, in order. */
+  final class Worker {
+    private record Job(int syncs, Runnable work) {}
+
+    private final Loop loop;
+    private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+
+    Worker(Loop loop) {
+      this.loop = loop;
+    }
+
+    /**
+     * @param syncs how long the job takes, in syncs
+     */
+    void submit(int syncs, Runnable work) {
+      jobs.add(new Job(syncs, work));
+      if (jobs.size() == 1) {
+        begin();
+      }
+    }
+
+    private void begin() {
+      loop.offLoop(dice.around(syncNanos * slowdown * jobs.element().syncs()), this::finish);
+    }
+
+    private void finish() {
+      if (stalled) {
+        held.add(this::begin);
+        return;
+      }
+      jobs.element().work().run();
+      jobs.remove();
+      if (!jobs.isEmpty()) {
+        begin();
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.holdfast.simulator.disk;
+
+import dev.holdfast.replication.port.MarkFile;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A machine's volatile run folder. */
+public final class FakeMarkFile implements MarkFile {
+  private @Nullable Mark mark;
+
+  @Override
+  public Optional<Mark> read() {
+    return Optional.ofNullable(mark);
+  }
+
+  @Override
+  public void write(Mark mark) {
+    this.mark = mark;
+  }
+
+  public void reboot() {
+    mark = null;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.holdfast.simulator.disk;
+
+import static dev.holdfast.simulator.core.Promise.NODES_STAY_SOUND;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.simulator.core.Loop;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.core.Story;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A store whose operations take effect late, and reach the disk only when they are said to. */
+public final class FakeStore implements Store {
+  /** Is shown each state that a shard reaches in a store. */
+  public interface Inspector {
+    void stored(NodeId node, int shard, ShardState state);
+  }
+
+  private final NodeId node;
+  private final DataFolder folder;
+  private final Story story;
+  private final Inspector inspector;
+  private final Runnable aroundReads;
+  private final Drive.Worker worker;
+  private final Drive.Worker flusher;
+  private final Loop.Source callbacks;
+  private final StoreContents visible;
+  private final Map<Integer, ShardState> staging = new HashMap<>();
+
+  public FakeStore(
+      NodeId node,
+      DataFolder folder,
+      Drive drive,
+      Loop loop,
+      Story story,
+      Inspector inspector,
+      Runnable aroundReads) {
+    this.aroundReads = aroundReads;
+    this.node = node;
+    this.folder = folder;
+    this.story = story;
+    this.inspector = inspector;
+    worker = drive.new Worker(loop);
+    flusher = drive.new Worker(loop);
+    callbacks = loop.newSource();
+    visible = folder.readStore();
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) {
+    aroundReads.run();
+    byte[] value = values(shard).get(key);
+    aroundReads.run();
+    return value == null ? null : value.clone();
+  }
+
+  @Override
+  public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    aroundReads.run();
+    for (var entry : values(shard).tailMap(from, true).entrySet()) {
+      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
+          || !cursor.visit(entry.getKey().clone(), entry.getValue().clone())) {
+        break;
+      }
+    }
+    aroundReads.run();
+  }
+
+  @Override
+  public void fold(List<Fold> folds, Runnable done) {
+    worker.submit(
+        1,
+        () -> {
+          write(contents -> contents.fold(folds));
+          folds.forEach(fold -> inspect(fold.shard()));
+          callbacks.post(done);
+        });
+  }
+
+  @Override
+  public void checkpoint(Checkpoint checkpoint, Runnable done) {
+    NODES_STAY_SOUND.check(
+        folder.isSynced(checkpoint), () -> node + " took a checkpoint beyond its synced log");
+    worker.submit(1, () -> write(contents -> contents.record(checkpoint)));
+    story.reach(Moment.CHECKPOINT, node, () -> "at offset " + checkpoint.offset());
+    flush(done);
+  }
+
+  @Override
+  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
+    worker.submit(
+        1,
+        () -> {
+          Chunk chunk = chunk(shard, from, bytesMax);
+          story.reach(Moment.SNAPSHOT_READ, node, () -> "a part of shard " + shard);
+          callbacks.post(() -> done.accept(chunk));
+        });
+  }
+
+  @Override
+  public void clearStaging(int shard) {
+    worker.submit(0, () -> staging.remove(shard));
+  }
+
+  @Override
+  public void stage(int shard, List<byte[]> changes, Runnable done) {
+    worker.submit(
+        1,
+        () -> {
+          changes.forEach(staging.computeIfAbsent(shard, _ -> new ShardState())::apply);
+          story.reach(Moment.SNAPSHOT_STAGED, node, () -> "a part of shard " + shard);
+          callbacks.post(done);
+        });
+  }
+
+  @Override
+  public void install(int shard, LogPoint through, Runnable done) {
+    worker.submit(
+        1,
+        () -> {
+          ShardState staged = staging.computeIfAbsent(shard, _ -> new ShardState());
+          staging.remove(shard);
+          staged.reach(through);
+          write(contents -> contents.install(shard, staged));
+          story.reach(Moment.SNAPSHOT_INSTALLED, node, () -> "shard " + shard + " at " + through);
+          inspect(shard);
+        });
+    flush(done);
+  }
+
+  @Override
+  public void drop(int shard) {
+    worker.submit(
+        1,
+        () -> {
+          staging.remove(shard);
+          write(contents -> contents.drop(shard));
+          story.reach(Moment.REPLICA_DROPPED, node, () -> "shard " + shard);
+        });
+  }
+
+  private void write(Consumer<StoreContents> operation) {
+    operation.accept(visible);
+    folder.writeStore(operation);
+  }
+
+  private void flush(Runnable done) {
+    worker.submit(
+        0,
+        () -> {
+          long writes = folder.storeWrites();
+          flusher.submit(
+              16,
+              () -> {
+                folder.flushStore(writes);
+                callbacks.post(done);
+              });
+        });
+  }
+
+  private void inspect(int shard) {
+    ShardState state = visible.shard(shard);
+    if (state != null) {
+      inspector.stored(node, shard, state);
+    }
+  }
+
+  private Chunk chunk(int shard, byte[] from, int bytesMax) {
+    var changes = new Changes();
+    for (var entry : values(shard).tailMap(from, true).entrySet()) {
+      if (changes.sizeBytes() >= Math.max(1, bytesMax)) {
+        return new Chunk(changes.toBytes(), entry.getKey().clone());
+      }
+      changes.put(entry.getKey(), entry.getValue());
+    }
+    return new Chunk(changes.toBytes(), null);
+  }
+
+  private NavigableMap<byte[], byte[]> values(int shard) {
+    ShardState state = visible.shard(shard);
+    return (state == null ? new ShardState() : state).values();
+  }
+}

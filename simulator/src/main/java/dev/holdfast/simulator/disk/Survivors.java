@@ -1,0 +1,92 @@
+package dev.holdfast.simulator.disk;
+
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.LogRecord;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The entries that are beyond doubt on a disk: flushed in the store, or synced in the log that a
+ * restart would read. It is worked out from the bytes, and asks the node nothing.
+ */
+public final class Survivors {
+  private static final class Shard {
+    final long folded;
+    final List<Long> epochs = new ArrayList<>();
+    Trust trust = Trust.LOST;
+
+    Shard(long folded) {
+      this.folded = folded;
+    }
+
+    long end() {
+      return folded + epochs.size();
+    }
+
+    void cutAfter(long position) {
+      epochs.subList(Math.clamp(position - folded, 0, epochs.size()), epochs.size()).clear();
+    }
+  }
+
+  private final Map<Integer, Shard> shards = new HashMap<>();
+  private long offset;
+
+  Survivors(Map<Integer, LogPoint> folded, long offset) {
+    this.offset = offset;
+    folded.forEach((shard, through) -> shards.put(shard, new Shard(through.position())));
+  }
+
+  /** Whether the disk has the log up to {@code point}. What a store has is checked elsewhere. */
+  public boolean include(int shard, LogPoint point) {
+    Shard held = shard(shard);
+    long position = point.position();
+    return position <= held.folded
+        || (position <= held.end()
+            && held.epochs.get((int) (position - held.folded - 1)) == point.epoch());
+  }
+
+  public long end(int shard) {
+    return shard(shard).end();
+  }
+
+  /** The last verdict that the node has saved on its copy. */
+  public Trust trust(int shard) {
+    return shard(shard).trust;
+  }
+
+  void readOn(LogFile log) {
+    for (byte[] record : log.between(offset, log.synced())) {
+      read(LogRecord.decode(record));
+    }
+    offset = Math.max(offset, log.synced());
+  }
+
+  private void read(LogRecord record) {
+    Shard shard = shard(record.shard());
+    switch (record) {
+      case LogRecord.Appended appended -> {
+        long position = appended.after();
+        for (Entry entry : appended.entries()) {
+          if (position++ == shard.end()) {
+            shard.epochs.add(entry.epoch());
+          }
+        }
+      }
+      case LogRecord.Truncated truncated -> shard.cutAfter(truncated.after());
+      case LogRecord.TrustChanged changed -> shard.trust = changed.trust();
+      case LogRecord.Installed _ -> {}
+      case LogRecord.Dropped _ -> {
+        shard.cutAfter(0);
+        shard.trust = Trust.LOST;
+      }
+    }
+  }
+
+  private Shard shard(int shard) {
+    return shards.computeIfAbsent(shard, _ -> new Shard(0));
+  }
+}

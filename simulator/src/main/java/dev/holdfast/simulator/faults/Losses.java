@@ -1,0 +1,55 @@
+package dev.holdfast.simulator.faults;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.simulator.disk.Survivors;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Machine;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the loss of disks within the promise, which covers any minority. A disk counts as lost
+ * until its node has caught up again in every shard.
+ */
+final class Losses {
+  private final Cluster cluster;
+
+  /** For each node with a lost disk, how far that disk had each shard's log. */
+  private final Map<NodeId, long[]> owed = new TreeMap<>();
+
+  Losses(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns whether the machine may lose its disk now, and if so takes it that it does. */
+  boolean claim(Machine machine) {
+    owed.entrySet().removeIf(debt -> hasRecovered(cluster.machine(debt.getKey()), debt.getValue()));
+    if (!owed.containsKey(machine.id()) && owed.size() >= cluster.layout().replicas() / 2) {
+      return false;
+    }
+    long[] ends = owed.computeIfAbsent(machine.id(), _ -> new long[cluster.layout().shards()]);
+    Arrays.setAll(ends, shard -> Math.max(ends[shard], machine.folder().survivors().end(shard)));
+    return true;
+  }
+
+  private boolean hasRecovered(Machine machine, long[] ends) {
+    Survivors disk = machine.folder().survivors();
+    for (ShardRecord record : cluster.coordinator().records()) {
+      int shard = record.shard();
+      if (record.members().contains(machine.id())
+          && !(record
+                  .seats()
+                  .filter(seat -> seat.node().equals(machine.id()))
+                  .allMatch(machine.replica()::equals)
+              && machine.status(shard).filter(s -> s.trust() == Trust.TRUSTED).isPresent()
+              && disk.trust(shard) == Trust.TRUSTED
+              && disk.end(shard) >= ends[shard])) {
+        return false;
+      }
+    }
+    return machine.node().isPresent() || machine.isDestroyed();
+  }
+}

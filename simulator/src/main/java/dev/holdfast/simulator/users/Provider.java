@@ -1,0 +1,161 @@
+package dev.holdfast.simulator.users;
+
+import static dev.holdfast.simulator.check.ShowHistory.Observer.PROVIDER;
+import static dev.holdfast.simulator.core.Promise.CHARGED_ONCE;
+import static dev.holdfast.simulator.core.Time.millis;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.simulator.check.Hold;
+import dev.holdfast.simulator.check.ShowHistory;
+import dev.holdfast.simulator.check.Sighting;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** The payment provider. It acts once for each key, and remembers every call that it is sent. */
+public final class Provider implements CallTransport {
+  /** A buyer whose name starts so has a card that always works. */
+  public static final String APPROVED = "approved-";
+
+  public static final String DECLINED = "declined-";
+
+  /** Such a buyer's charge gets no verdict until it is refunded, so their hold has to expire. */
+  public static final String UNDECIDED = "undecided-";
+
+  private record Subject(String path, String show, String hold) {}
+
+  private record Call(Subject subject, String body) {}
+
+  private final Scheduler scheduler;
+  private final Dice dice;
+  private final Story story;
+  private final Map<String, ShowHistory> shows;
+  private final long delayNanos;
+  private final Map<String, Call> callsByKey = new HashMap<>();
+  private final Map<Subject, String> keys = new HashMap<>();
+  private long extraDelayNanos;
+  private double failureRate;
+
+  /** {@code shows} is a live view. */
+  public Provider(Scheduler scheduler, Dice dice, Story story, Map<String, ShowHistory> shows) {
+    this.scheduler = scheduler;
+    this.dice = dice;
+    this.story = story;
+    this.shows = shows;
+    delayNanos = dice.scaled(millis(1), millis(200));
+  }
+
+  public void setExtraDelay(long nanos) {
+    extraDelayNanos = nanos;
+  }
+
+  public void setFailureRate(double rate) {
+    failureRate = rate;
+  }
+
+  @Override
+  public void send(Attempt attempt, Consumer<Outcome> done) {
+    scheduler.after(
+        0,
+        () -> {
+          Outcome outcome = handle(attempt);
+          long delay = dice.around(delayNanos) + dice.between(0, extraDelayNanos);
+          long timeout = attempt.destination().timeout().toNanos();
+          scheduler.after(
+              Math.min(delay, timeout),
+              () -> done.accept(delay < timeout ? outcome : new Failed("timed out")));
+        });
+  }
+
+  public boolean hasCharged(String show, String hold) {
+    return keys.containsKey(new Subject("/charges", show, hold));
+  }
+
+  /** How many of the calls that these holds should cause have yet to arrive. */
+  public long awaited(String show, List<Hold> holds) {
+    return holds.stream().filter(hold -> !hasCharged(show, hold.id())).count()
+        + holds.stream().filter(hold -> hold.isRefunded() && !hasRefunded(show, hold.id())).count();
+  }
+
+  /** Checks that each hold ended up as this provider's verdict says. */
+  public void audit(String show, List<Hold> holds) {
+    for (Hold hold : holds) {
+      CHARGED_ONCE.check(
+          (hold.paidAt() == null || hold.buyer().startsWith(APPROVED))
+              && (!hold.state().equals("declined") || hold.buyer().startsWith(DECLINED))
+              && hold.isRefunded() == hasRefunded(show, hold.id()),
+          () -> "the provider's books do not agree with " + hold);
+    }
+  }
+
+  private boolean hasRefunded(String show, String hold) {
+    return keys.containsKey(new Subject("/refunds", show, hold));
+  }
+
+  private Outcome handle(Attempt attempt) {
+    if (dice.chance(failureRate / 2)) {
+      return new Failed("connection refused");
+    }
+    String body = new String(attempt.body(), UTF_8);
+    JsonNode json = Answer.parse(body);
+    var subject =
+        new Subject(
+            attempt.path(),
+            json.required("show").stringValue(),
+            json.required("hold").stringValue());
+    story.tell("provider", () -> attempt.path() + " " + body + " key " + attempt.idempotencyKey());
+    String status =
+        attempt.path().equals("/charges") ? charge(subject, json) : refund(subject, json);
+    remember(attempt.idempotencyKey(), new Call(subject, body));
+    if (dice.chance(failureRate)) {
+      return dice.chance(0.5) ? new Failed("connection reset") : new Answered(500, new byte[0]);
+    }
+    return new Answered(
+        status.equals("undecided") ? 503 : 200,
+        ("{\"status\":\"" + status + "\"}").getBytes(UTF_8));
+  }
+
+  private String charge(Subject subject, JsonNode json) {
+    String buyer = json.required("buyer").stringValue();
+    long version = Answer.version(json);
+    Hold hold = Hold.granted(subject.hold(), buyer, Answer.seats(json), version);
+    showOf(subject).saw(PROVIDER, version, new Sighting.OfHold(hold));
+    if (buyer.startsWith(UNDECIDED) && !hasRefunded(subject.show(), subject.hold())) {
+      return "undecided";
+    }
+    return buyer.startsWith(APPROVED) ? "approved" : "declined";
+  }
+
+  private String refund(Subject subject, JsonNode json) {
+    showOf(subject).saw(PROVIDER, Answer.version(json), new Sighting.Ended(subject.hold()));
+    return "refunded";
+  }
+
+  private void remember(String key, Call call) {
+    Call earlier = callsByKey.putIfAbsent(key, call);
+    if (earlier != null) {
+      story.count(Moment.CALL_REPEATED);
+      CHARGED_ONCE.check(
+          earlier.equals(call), () -> key + " is the key of " + earlier + " and " + call);
+    }
+    String otherKey = keys.putIfAbsent(call.subject(), key);
+    CHARGED_ONCE.check(
+        otherKey == null || otherKey.equals(key),
+        () -> call.subject() + " came under both " + otherKey + " and " + key);
+  }
+
+  private ShowHistory showOf(Subject subject) {
+    ShowHistory show = shows.get(subject.show());
+    if (show == null) {
+      throw CHARGED_ONCE.broken("there is no show for " + subject);
+    }
+    return show;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.holdfast.simulator.world;
+
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Machines named a, b, c and so on, with the network and the coordinator between them. */
+public final class Cluster {
+  final Layout layout;
+  final Scheduler scheduler;
+  final Story story;
+  final Blueprint application;
+  final CallTransport outside;
+  final long startMillis;
+  Witness witness = new Witness() {};
+
+  private final FakeNetwork network;
+  private final FakeCoordinator coordinator;
+  private final List<Machine> machines = new ArrayList<>();
+  private long disksMade;
+
+  /** The machines are on, and their nodes not yet started. */
+  public Cluster(
+      Layout layout,
+      Scheduler scheduler,
+      Dice dice,
+      Story story,
+      Blueprint application,
+      CallTransport outside) {
+    this.application = application;
+    this.outside = outside;
+    startMillis = dice.between(1_700_000_000_000L, 1_900_000_000_000L);
+    this.layout = layout;
+    this.scheduler = scheduler;
+    this.story = story;
+    network =
+        new FakeNetwork(
+            scheduler, dice.fork(), story, frame -> witness.sent(frame), layout.latencyNanos());
+    coordinator = new FakeCoordinator(scheduler, dice.fork(), story);
+    for (int i = 0; i < layout.nodes(); i++) {
+      machines.add(new Machine(new NodeId(Character.toString('a' + i)), this, dice.fork()));
+    }
+    List<Member> founders =
+        machines.stream()
+            .limit(layout.nodes() - layout.spares())
+            .map(machine -> new Member(machine.replica(), machine.id().name(), Member.State.ACTIVE))
+            .toList();
+    coordinator.found(founders, layout.shards(), layout.replicas());
+  }
+
+  /** To be called before any node starts. */
+  public void admit(Witness witness) {
+    this.witness = witness;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public Story story() {
+    return story;
+  }
+
+  public FakeNetwork network() {
+    return network;
+  }
+
+  public FakeCoordinator coordinator() {
+    return coordinator;
+  }
+
+  public List<Machine> machines() {
+    return machines;
+  }
+
+  public Machine machine(NodeId node) {
+    return machines.get(node.name().charAt(0) - 'a');
+  }
+
+  public int shardOf(ObjectAddress object) {
+    return object.shard(new ShardMap(layout.shards()));
+  }
+
+  /** The machine that last claimed the shard, whatever has become of it. */
+  public Optional<Machine> claimantOf(int shard) {
+    return Optional.ofNullable(coordinator.record(shard).owner()).map(peer -> machine(peer.node()));
+  }
+
+  /** What the run that claimed the present epoch says of the shard, if it is serving it. */
+  public Optional<ShardStatus> service(int shard) {
+    ShardRecord record = coordinator.record(shard);
+    return claimantOf(shard)
+        .flatMap(machine -> machine.status(shard))
+        .filter(status -> status.serving() && status.record().equals(record));
+  }
+
+  public boolean isAtFullStrength() {
+    for (int shard = 0; shard < layout.shards(); shard++) {
+      if (service(shard).filter(ShardStatus::isAtFullStrength).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Each shard's record and each copy of it, to explain why a cluster is stuck. */
+  public String describe() {
+    var text = new StringBuilder();
+    for (ShardRecord record : coordinator.records()) {
+      text.append("\n  ").append(Words.of(record));
+      for (Machine machine : machines) {
+        machine
+            .status(record.shard())
+            .ifPresent(status ->
+                text.append("\n    ")
+                    .append(Words.of(List.of(machine.replica())))
+                    .append(' ')
+                    .append(Words.of(status)));
+      }
+    }
+    return text.toString();
+  }
+
+  long newDiskId() {
+    return ++disksMade;
+  }
+}

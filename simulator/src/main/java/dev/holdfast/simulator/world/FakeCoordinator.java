@@ -1,0 +1,282 @@
+package dev.holdfast.simulator.world;
+
+import static dev.holdfast.simulator.core.Promise.NODES_STAY_SOUND;
+import static dev.holdfast.simulator.core.Time.millis;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.replication.port.Coordinator;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Loop;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The coordinator. Its records are always right, and all else about it is unreliable: an attempt
+ * may land long after its sender has died, a winner may not learn that it won, and hints get lost.
+ */
+public final class FakeCoordinator {
+  private static final long RETRY = millis(40);
+  private static final long SESSION_CHECK = millis(1500);
+
+  private final Scheduler scheduler;
+  private final Dice dice;
+  private final Story story;
+  private final List<List<ShardRecord>> history = new ArrayList<>();
+  private final TreeMap<NodeId, Member> members = new TreeMap<>();
+  private final TreeMap<NodeId, Long> runs = new TreeMap<>();
+  private final TreeMap<NodeId, Session> sessions = new TreeMap<>();
+  private final Set<NodeId> cutOff = new TreeSet<>();
+  private List<NodeId> absent = List.of();
+  private boolean erratic;
+
+  /** Where a node takes its hints. */
+  interface Hints {
+    void learn(ShardRecord record);
+
+    void learn(Roster roster);
+  }
+
+  FakeCoordinator(Scheduler scheduler, Dice dice, Story story) {
+    this.scheduler = scheduler;
+    this.dice = dice;
+    this.story = story;
+    expireSessions();
+  }
+
+  /** Places a new cluster's shards on its first nodes. */
+  void found(List<Member> founders, int shards, int replicas) {
+    founders.forEach(founder -> members.put(founder.node(), founder));
+    for (ShardRecord initial : Copysets.place(founders, shards, replicas)) {
+      history.add(new ArrayList<>(List.of(initial)));
+    }
+  }
+
+  public ShardRecord record(int shard) {
+    return history(shard).getLast();
+  }
+
+  /** Every version of a shard's record. */
+  public List<ShardRecord> history(int shard) {
+    return Collections.unmodifiableList(history.get(shard));
+  }
+
+  public List<ShardRecord> records() {
+    return history.stream().map(List::getLast).toList();
+  }
+
+  public Roster roster() {
+    return Roster.of(members.values()).withAbsent(absent);
+  }
+
+  public void cutOff(NodeId node) {
+    cutOff.add(node);
+  }
+
+  /** As a real client does, the node reads everything again when it is back in touch. */
+  public void reconnect(NodeId node) {
+    Session session = sessions.get(node);
+    if (cutOff.remove(node) && session != null) {
+      session.rescan();
+    }
+  }
+
+  /** While erratic it is slow, loses hints, and leaves many outcomes unknown. */
+  public void setErratic(boolean erratic) {
+    if (this.erratic && !erratic) {
+      sessions.values().forEach(Session::rescan);
+    }
+    this.erratic = erratic;
+  }
+
+  /** What an operator's command does to a node's entry. */
+  public void setState(NodeId node, Member.State state) {
+    Member was = members.get(node);
+    if (was != null && was.state() != Member.State.BARRED) {
+      story.tell("operator", () -> "declares " + node + " " + state);
+      members.put(node, new Member(was.replica(), was.zone(), state));
+    }
+    sessions.values().forEach(Session::hintRoster);
+  }
+
+  /** What an operator's command does to a shard's record. */
+  public void overrule(ShardRecord record) {
+    history.get(record.shard()).add(record);
+    sessions.values().forEach(session -> session.hint(record));
+  }
+
+  /** Counts a new run, and then reads the records that it must have fresh (D1). */
+  void register(ReplicaId replica, Set<Integer> stored, Loop loop, Consumer<Registration> done) {
+    NodeId node = replica.node();
+    whenReachable(
+        node,
+        loop,
+        () -> {
+          if (loop.isDead() || roster().isBarred(node)) {
+            return;
+          }
+          long run = runs.merge(node, 1L, Long::sum);
+          Member was = members.get(node);
+          Member.State state = was == null ? Member.State.ACTIVE : was.state();
+          members.put(node, new Member(replica, node.name(), state));
+          sessions.values().forEach(Session::hintRoster);
+          List<ShardRecord> records =
+              records().stream()
+                  .filter(r -> stored.contains(r.shard()) || r.members().contains(node))
+                  .toList();
+          var self = new Peer(node, replica.disk(), run);
+          var registration = new Registration(self, run - 1, history.size(), roster(), records);
+          loop.offLoop(delay(), () -> loop.newSource().post(() -> done.accept(registration)));
+        });
+  }
+
+  Session connect(NodeId node, Loop loop, Hints hints) {
+    var session = new Session(node, loop, hints);
+    sessions.put(node, session);
+    session.rescan();
+    return session;
+  }
+
+  /** One process's connection. */
+  final class Session implements Coordinator {
+    private final NodeId node;
+    private final Loop loop;
+    private final Hints hints;
+    private final Loop.Source rosters;
+
+    private Session(NodeId node, Loop loop, Hints hints) {
+      this.node = node;
+      this.loop = loop;
+      this.hints = hints;
+      rosters = loop.newSource();
+    }
+
+    @Override
+    public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
+      int shard = proposed.shard();
+      NODES_STAY_SOUND.check(
+          proposed.version() <= record(shard).version() + 1,
+          () -> node + " proposed a record whose predecessor does not exist: " + proposed);
+      whenReachable(
+          node,
+          loop,
+          () -> {
+            boolean won = attempt(node, proposed);
+            if (won && !(erratic && dice.chance(0.4))) {
+              answer(settled, proposed);
+              return;
+            }
+            if (won) {
+              story.reach(Moment.UNKNOWN_OUTCOME, node, () -> "shard " + shard);
+            }
+            whenReachable(node, loop, () -> answer(settled, record(shard)));
+          });
+    }
+
+    @Override
+    public void readFresh(int shard, Consumer<ShardRecord> done) {
+      whenReachable(node, loop, () -> answer(done, record(shard)));
+    }
+
+    private void answer(Consumer<ShardRecord> settled, ShardRecord record) {
+      whenReachable(node, loop, () -> loop.newSource().post(() -> settled.accept(record)));
+    }
+
+    private void rescan() {
+      scheduler.after(
+          delay(),
+          () -> {
+            records().forEach(record -> loop.newSource().post(() -> hints.learn(record)));
+            postRoster();
+          });
+    }
+
+    private void hint(ShardRecord record) {
+      if (hearsHints()) {
+        scheduler.after(delay(), () -> loop.newSource().post(() -> hints.learn(record)));
+      }
+    }
+
+    private void hintRoster() {
+      if (hearsHints()) {
+        scheduler.after(delay(), this::postRoster);
+      }
+    }
+
+    private void postRoster() {
+      Roster roster = roster();
+      rosters.post(() -> hints.learn(roster));
+    }
+
+    private boolean isSilent() {
+      return loop.isDead() || loop.isPaused() || cutOff.contains(node);
+    }
+
+    private boolean hearsHints() {
+      return !loop.isDead() && !cutOff.contains(node) && !(erratic && dice.chance(0.5));
+    }
+  }
+
+  private void expireSessions() {
+    List<NodeId> silent =
+        sessions.values().stream().filter(Session::isSilent).map(session -> session.node).toList();
+    if (!silent.equals(absent)) {
+      absent = silent;
+      sessions.values().forEach(Session::hintRoster);
+    }
+    scheduler.after(SESSION_CHECK, this::expireSessions);
+  }
+
+  private boolean attempt(NodeId node, ShardRecord proposed) {
+    ShardRecord current = record(proposed.shard());
+    if (proposed.version() != current.version() + 1) {
+      story.reach(Moment.RACE_LOST, node, () -> Words.of(proposed));
+      return false;
+    }
+    overrule(proposed);
+    story.reach(kindOfChange(current, proposed), node, () -> Words.of(proposed));
+    return true;
+  }
+
+  private static Moment kindOfChange(ShardRecord before, ShardRecord after) {
+    if (after.epoch() > before.epoch()) {
+      return Moment.CLAIM;
+    }
+    if (before.next().isEmpty() != after.next().isEmpty()) {
+      return after.next().isEmpty() ? Moment.CHANGE_SETTLED : Moment.CHANGE_JOINT;
+    }
+    return before.members().equals(after.members()) && before.isChanging() == after.isChanging()
+        ? Moment.NEW_DISK_SEATED
+        : Moment.CHANGE_PLANNED;
+  }
+
+  private void whenReachable(NodeId node, Loop loop, Runnable step) {
+    scheduler.after(
+        delay(),
+        () -> {
+          if (!cutOff.contains(node)) {
+            step.run();
+          } else if (!loop.isDead()) {
+            scheduler.after(RETRY, () -> whenReachable(node, loop, step));
+          }
+        });
+  }
+
+  private long delay() {
+    return erratic ? dice.scaled(millis(1), millis(800)) : dice.around(millis(1));
+  }
+}

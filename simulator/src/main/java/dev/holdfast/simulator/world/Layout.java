@@ -1,0 +1,92 @@
+package dev.holdfast.simulator.world;
+
+import static dev.holdfast.simulator.core.Time.micros;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.simulator.core.Dice;
+import java.util.List;
+
+/**
+ * A cluster's shape, speed and settings.
+ *
+ * @param spares how many of the nodes start with no shard
+ */
+public record Layout(
+    int nodes,
+    int spares,
+    int replicas,
+    int shards,
+    long latencyNanos,
+    long syncNanos,
+    Settings settings,
+    Limits limits) {
+
+  /** One shard on the first {@code replicas} nodes, with the settings that are shipped. */
+  public static Layout oneShard(int replicas, int spares) {
+    return new Layout(
+        replicas + spares,
+        spares,
+        replicas,
+        1,
+        micros(200),
+        micros(300),
+        Settings.DEFAULTS,
+        Limits.DEFAULTS);
+  }
+
+  /** Bounds are tiny, so that a few hundred writes reach what millions do in production. */
+  public static Layout draw(Dice dice) {
+    int replicas = dice.chance(0.7) ? 3 : 5;
+    int extra = dice.pick(List.of(0, 0, 1, 1, 2));
+    return new Layout(
+        replicas + extra,
+        dice.between(0, extra),
+        replicas,
+        dice.pick(List.of(1, 1, 2, 3, 5)),
+        dice.scaled(micros(50), millis(4)),
+        dice.scaled(micros(100), millis(4)),
+        drawSettings(dice),
+        drawLimits(dice));
+  }
+
+  public Layout with(Settings other) {
+    return new Layout(nodes, spares, replicas, shards, latencyNanos, syncNanos, other, limits);
+  }
+
+  private static Settings drawSettings(Dice dice) {
+    long heartbeat = dice.between(millis(30), millis(100));
+    int batchBytes = (int) dice.scaled(200, 16 << 10);
+    return new Settings(
+        heartbeat,
+        heartbeat * dice.between(4, 6),
+        heartbeat * dice.between(1, 2),
+        heartbeat * dice.between(1, 4),
+        dice.scaled(millis(10), millis(300)),
+        dice.scaled(seconds(1), seconds(30)),
+        dice.scaled(100 << 10, 32 << 20),
+        batchBytes,
+        batchBytes * dice.scaled(1, 32),
+        dice.scaled(2 << 10, 1 << 20),
+        dice.scaled(100, 200 << 10),
+        dice.scaled(1 << 10, 500 << 10));
+  }
+
+  private static Limits drawLimits(Dice dice) {
+    long objectWaitingBytes = dice.scaled(2 << 10, 1 << 20);
+    return new Limits(
+        dice.scaled(millis(300), seconds(10)),
+        dice.scaled(millis(20), seconds(1)),
+        dice.scaled(millis(5), millis(50)),
+        objectWaitingBytes,
+        objectWaitingBytes * 4,
+        dice.scaled(200, 1 << 20),
+        dice.scaled(4 << 10, 4 << 20),
+        dice.scaled(millis(20), seconds(10)),
+        dice.scaled(1 << 10, 1 << 20),
+        dice.scaled(4, 10_000),
+        dice.scaled(seconds(40), seconds(3900)));
+  }
+}

@@ -1,0 +1,218 @@
+package dev.holdfast.simulator.world;
+
+import static dev.holdfast.simulator.core.Time.micros;
+
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Loop;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.disk.Drive;
+import dev.holdfast.simulator.disk.FakeMarkFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One computer, and all that can be done to it. Asking for what is already so does nothing. */
+public final class Machine {
+  final FakeMarkFile mark = new FakeMarkFile();
+
+  private final NodeId id;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final Drive drive;
+  private final List<DataFolder> folders = new ArrayList<>();
+  private @Nullable Loop loop;
+  private @Nullable NodeProcess process;
+  private boolean destroyed;
+  private boolean tamperedWith;
+  private long clockErrorMillis;
+  private long turnNanos = micros(30);
+
+  Machine(NodeId id, Cluster cluster, Dice dice) {
+    this.id = id;
+    this.cluster = cluster;
+    this.dice = dice;
+    drive = new Drive(dice.fork(), cluster.layout.syncNanos());
+    folders.add(new DataFolder(cluster.newDiskId()));
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  public ReplicaId replica() {
+    return new ReplicaId(id, folder().id());
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public DataFolder folder() {
+    return folders.getLast();
+  }
+
+  /** The present folder, and each earlier one as it was when it was lost. */
+  public List<DataFolder> everyFolder() {
+    return folders;
+  }
+
+  public boolean isRunning() {
+    return loop != null;
+  }
+
+  /** The node, once it takes requests. It may be paused. */
+  public Optional<NodeProcess> node() {
+    return Optional.ofNullable(process).filter(NodeProcess::isReady);
+  }
+
+  public Optional<ShardStatus> status(int shard) {
+    return node().flatMap(node -> node.status(shard));
+  }
+
+  public void start() {
+    if (loop != null || destroyed) {
+      return;
+    }
+    tell("starts");
+    var started = new Loop(cluster.scheduler, dice.fork());
+    loop = started;
+    cluster.network().setPowered(id, true);
+    FoundDisk found = folder().open();
+    cluster
+        .coordinator()
+        .register(
+            replica(),
+            found.folded().keySet(),
+            started,
+            registration ->
+                process =
+                    new NodeProcess(cluster, this, started, dice.fork(), registration, found));
+  }
+
+  /** As by kill -9: the page cache and the mark stay, and what the process had only queued goes. */
+  public void kill() {
+    if (loop != null) {
+      tell("is killed");
+      stop();
+      dropUnsynced();
+    }
+  }
+
+  /** Nothing closes its connections, and the mark is gone. */
+  public void cutPower() {
+    tell("loses power");
+    cluster.network().setPowered(id, false);
+    stop();
+    dropUnsynced();
+    mark.reboot();
+  }
+
+  /** It never comes back. */
+  public void destroy() {
+    cutPower();
+    tell("is gone for good");
+    destroyed = true;
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  public void pause() {
+    if (loop != null && !loop.isPaused()) {
+      tell("is paused");
+      loop.pause();
+    }
+  }
+
+  public void resume() {
+    if (loop != null && loop.isPaused()) {
+      tell("wakes");
+      loop.resume();
+    }
+  }
+
+  public void wipeDisk() {
+    replaceFolder(new DataFolder(cluster.newDiskId()), "gets an empty disk");
+  }
+
+  public void restoreDisk(DataFolder image) {
+    replaceFolder(image.image(), "gets an old copy of its disk");
+  }
+
+  public void damageDisk(String how, Consumer<DataFolder> damage) {
+    kill();
+    DataFolder damaged = folder().image();
+    damage.accept(damaged);
+    replaceFolder(damaged, "has " + how);
+  }
+
+  public long clockErrorMillis() {
+    return clockErrorMillis;
+  }
+
+  public void setClockError(long millis) {
+    if (millis != clockErrorMillis) {
+      tell("has its clock off by " + millis + " ms");
+    }
+    clockErrorMillis = millis;
+  }
+
+  public void setTurnNanos(long nanos) {
+    turnNanos = nanos;
+  }
+
+  /** Whether the disk has been harmed since a node last saved its verdict on it. */
+  boolean isTamperedWith() {
+    return tamperedWith;
+  }
+
+  void verdictSaved() {
+    tamperedWith = false;
+  }
+
+  long turnNanos() {
+    return turnNanos;
+  }
+
+  @Override
+  public String toString() {
+    return id.name();
+  }
+
+  private void replaceFolder(DataFolder folder, String what) {
+    kill();
+    tell(what);
+    folders.add(folder);
+    tamperedWith = true;
+  }
+
+  private void stop() {
+    if (loop != null) {
+      loop.kill();
+      cluster.network().stopListening(id);
+    }
+    if (process != null) {
+      process.died();
+    }
+    loop = null;
+    process = null;
+  }
+
+  private void dropUnsynced() {
+    if (folder().crash(dice)) {
+      cluster.story.count(Moment.UNSYNCED_WRITES_LOST);
+    }
+  }
+
+  private void tell(String what) {
+    cluster.story.tell(id, () -> what);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.holdfast.simulator.world;
+
+import dev.holdfast.replication.Replicator;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.port.Ports;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Loop;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.core.Time;
+import dev.holdfast.simulator.disk.FakeLog;
+import dev.holdfast.simulator.disk.FakeStore;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One run of the production {@link Node}, wired to fakes where the server has the real things. */
+public final class NodeProcess {
+  private record Socket(NodeId peer, Network.Lane lane) {}
+
+  private final Cluster cluster;
+  private final Machine machine;
+  private final Loop loop;
+  private final Dice dice;
+  private final long origin;
+  private final Workers workers;
+  private final Node node;
+  private final Reporter reporter;
+  private final Loop.Source ticks;
+  private final Map<Socket, Loop.Source> sockets = new HashMap<>();
+  private boolean ready;
+
+  NodeProcess(
+      Cluster cluster,
+      Machine machine,
+      Loop loop,
+      Dice dice,
+      Registration registration,
+      FoundDisk found) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.loop = loop;
+    this.dice = dice;
+    origin = dice.between(-Time.seconds(1_000_000), Time.seconds(1_000_000));
+    workers = new Workers(cluster, machine, loop, dice.fork());
+    ticks = loop.newSource();
+    node =
+        new Node(
+            registration,
+            found,
+            ports(registration.self()),
+            cluster.layout.settings(),
+            cluster.application,
+            runtimePorts(),
+            cluster.layout.limits());
+    reporter = new Reporter(cluster, node.replicator());
+    loop.afterEachBurst(node::flush, reporter::checkDurable);
+    if (registration.previousRun() > 0) {
+      cluster.story.reach(Moment.RESTART, machine.id(), () -> "run " + registration.self().run());
+    }
+    node.start(() -> {
+      ready = true;
+      machine.verdictSaved();
+    });
+    scheduleTick();
+  }
+
+  /** Runs {@code action} on the loop, as something from a connection of its own would. */
+  public void post(Consumer<Node> action) {
+    loop.newSource().post(() -> action.accept(node));
+  }
+
+  /** Each process counts from somewhere else, so that no one gets away with comparing counts. */
+  public long nanos() {
+    return origin + cluster.scheduler.now();
+  }
+
+  public boolean isPaused() {
+    return loop.isPaused();
+  }
+
+  public boolean isDead() {
+    return loop.isDead();
+  }
+
+  /** For looking at, between steps. To act on it, {@link #post}. */
+  public Replicator replicator() {
+    return node.replicator();
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  Optional<ShardStatus> status(int shard) {
+    return replicator().status().stream().filter(s -> s.record().shard() == shard).findFirst();
+  }
+
+  void died() {
+    reporter.died();
+  }
+
+  private Ports ports(Peer self) {
+    var folder = machine.folder();
+    return new Ports(
+        cluster.network().listen(self, new Inbound()),
+        new FakeLog(folder, self.run(), machine.drive(), loop),
+        machine.mark,
+        new FakeStore(
+            self.node(),
+            folder,
+            machine.drive(),
+            loop,
+            cluster.story,
+            cluster.witness,
+            workers::onRead),
+        cluster.coordinator().connect(self.node(), loop, new Inbound()));
+  }
+
+  private RuntimePorts runtimePorts() {
+    var clock =
+        new Clock() {
+          @Override
+          public long nanos() {
+            return NodeProcess.this.nanos();
+          }
+
+          @Override
+          public long wallMillis() {
+            workers.mayBlock();
+            long elapsedMillis = cluster.scheduler.now() / Time.millis(1);
+            return cluster.startMillis + elapsedMillis + machine.clockErrorMillis();
+          }
+        };
+    CallTransport calls =
+        (attempt, done) ->
+            cluster.outside.send(attempt, outcome -> loop.offLoop(0, () -> done.accept(outcome)));
+    return new RuntimePorts(
+        loop.newSource()::post,
+        workers,
+        clock,
+        dice.generator(),
+        calls,
+        Reporter.metrics(cluster, machine));
+  }
+
+  private void scheduleTick() {
+    loop.offLoop(
+        Settings.TICK_NANOS,
+        () ->
+            ticks.post(() -> {
+              node.tick();
+              scheduleTick();
+            }));
+  }
+
+  private final class Inbound implements FakeNetwork.Listener, FakeCoordinator.Hints {
+    @Override
+    public void onFrame(Frame frame) {
+      socket(frame.from().node(), frame.lane())
+          .post(() -> {
+            cluster.story.whisper(
+                machine, () -> "from " + frame.from().node() + ": " + Words.ofFrame(frame.bytes()));
+            cluster.witness.received(frame);
+            node.onFrame(frame.from(), frame.bytes());
+          });
+    }
+
+    @Override
+    public void onLinkClosed(NodeId peer) {
+      socket(peer, Network.Lane.LIVE).post(() -> node.onLinkClosed(peer));
+    }
+
+    @Override
+    public void learn(ShardRecord record) {
+      replicator().map().learn(record);
+    }
+
+    @Override
+    public void learn(Roster roster) {
+      replicator().onRoster(roster);
+    }
+
+    private Loop.Source socket(NodeId peer, Network.Lane lane) {
+      return sockets.computeIfAbsent(new Socket(peer, lane), _ -> loop.newSource());
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.holdfast.simulator.world;
+
+import static dev.holdfast.simulator.core.Promise.PROGRESS;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Replicator;
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.simulator.core.Moment;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Passes on what one node says of itself, to the story and to the witness. */
+final class Reporter {
+  private final Cluster cluster;
+  private final Replicator replicator;
+
+  /** How far each shard that the node serves was last seen to be durable. */
+  private final Map<Integer, LogPoint> serving = new TreeMap<>();
+
+  Reporter(Cluster cluster, Replicator replicator) {
+    this.cluster = cluster;
+    this.replicator = replicator;
+    replicator.observe(this::onEvent);
+  }
+
+  static RuntimeMetrics metrics(Cluster cluster, Machine machine) {
+    return new RuntimeMetrics() {
+      @Override
+      public void count(Count what) {
+        switch (what) {
+          case WRITE_TURNS -> cluster.story.note(Moment.ENTRY_WRITTEN, machine.id());
+          case REPLAYED_REQUESTS -> cluster.story.count(Moment.ANSWER_REPLAYED);
+          case RESENT_REQUESTS -> cluster.story.count(Moment.REQUEST_CARRIED_OVER);
+          case LOADED_OBJECTS -> cluster.story.count(Moment.OBJECT_LOADED);
+          default -> {}
+        }
+      }
+    };
+  }
+
+  /** Must run in the same step as any change of a durable position, before any disk moves on. */
+  void checkDurable() {
+    if (serving.isEmpty()) {
+      return;
+    }
+    for (ShardStatus status : replicator.status()) {
+      int shard = status.record().shard();
+      LogPoint known = serving.get(shard);
+      if (known != null && known.position() != status.durable()) {
+        var durable = new LogPoint(known.epoch(), status.durable());
+        serving.put(shard, durable);
+        cluster.witness.advanced(shard, durable);
+      }
+    }
+  }
+
+  void died() {
+    checkDurable();
+    serving.forEach((shard, durable) -> cluster.witness.fenced(shard, durable.epoch()));
+    serving.clear();
+  }
+
+  private void onEvent(Event event) {
+    String which = "shard " + event.shard() + ", epoch " + event.epoch();
+    Moment moment = momentOf(event.kind());
+    if (moment != null) {
+      cluster.story.reach(moment, replicator.self().node(), () -> which);
+    }
+    if (event.kind() == Event.Kind.STARTED_LOST) {
+      requireCause(event.shard());
+    } else if (event.kind() == Event.Kind.SERVING) {
+      opened(event);
+    } else if (event.kind() == Event.Kind.FENCED) {
+      checkDurable();
+      LogPoint durable = serving.remove(event.shard());
+      if (durable != null) {
+        cluster.witness.fenced(event.shard(), durable.epoch());
+      }
+    }
+  }
+
+  /** Each needless "lost" uses up the one lost copy that a shard of three can afford. */
+  private void requireCause(int shard) {
+    Machine machine = cluster.machine(replicator.self().node());
+    PROGRESS.check(
+        machine.isTamperedWith() || machine.folder().survivors().trust(shard) == Trust.LOST,
+        () -> machine + " calls its copy of shard " + shard + " lost, though its disk is sound");
+  }
+
+  private void opened(Event event) {
+    for (ShardStatus status : replicator.status()) {
+      if (status.record().shard() == event.shard()) {
+        var durable = new LogPoint(event.epoch(), status.durable());
+        serving.put(event.shard(), durable);
+        cluster.witness.opened(replicator.self(), event.shard(), durable);
+      }
+    }
+  }
+
+  /** The store and the coordinator tell of the rest themselves. */
+  private static @Nullable Moment momentOf(Event.Kind kind) {
+    return switch (kind) {
+      case OWNER_DOUBTED -> Moment.OWNER_DOUBTED;
+      case CLAIM_ABANDONED -> Moment.CLAIM_ABANDONED;
+      case SERVING -> Moment.TAKEOVER;
+      case FENCED -> Moment.OWNER_FENCED;
+      case HANDING_OVER -> Moment.HANDOVER;
+      case TAIL_CUT -> Moment.TAIL_TRUNCATED;
+      case STARTED_UNPROVEN -> Moment.UNPROVEN_RESTART;
+      case STARTED_LOST -> Moment.LOST_RESTART;
+      case TRUSTED -> Moment.TRUST_REGAINED;
+      case SNAPSHOT_STARTED -> Moment.SNAPSHOT_STARTED;
+      default -> null;
+    };
+  }
+}

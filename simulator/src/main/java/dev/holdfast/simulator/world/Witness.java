@@ -1,0 +1,26 @@
+package dev.holdfast.simulator.world;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.simulator.disk.FakeStore;
+import dev.holdfast.simulator.disk.ShardState;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+
+/** Sees what no real observer could. It only looks. */
+public interface Witness extends FakeStore.Inspector {
+  default void sent(Frame frame) {}
+
+  /** A node's loop is about to handle the frame. */
+  default void received(Frame frame) {}
+
+  /** An owner has begun to serve, and holds its log to be durable up to {@code durable}. */
+  default void opened(Peer owner, int shard, LogPoint durable) {}
+
+  default void advanced(int shard, LogPoint durable) {}
+
+  default void fenced(int shard, long epoch) {}
+
+  @Override
+  default void stored(NodeId node, int shard, ShardState state) {}
+}

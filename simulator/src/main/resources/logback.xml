@@ -1,0 +1,4 @@
+<configuration>
+  <!-- Thousands of nodes would all log at once. The trace of one seed tells more. -->
+  <root level="OFF"/>
+</configuration>
