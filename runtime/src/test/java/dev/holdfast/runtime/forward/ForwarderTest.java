@@ -113,6 +113,7 @@ class ForwarderTest {
     rig.turn("x", thing -> thing.label.set("free"));
 
     rig.deliver(request);
+    rig.settle();
     rig.takeOver(rig.b);
     rig.deliver(new Rig.Frame(rig.outsider, rig.b.self.node(), request.bytes()));
 

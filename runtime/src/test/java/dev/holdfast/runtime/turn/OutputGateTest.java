@@ -39,9 +39,10 @@ class OutputGateTest {
 
   @Test
   void aReadWaitsForARoundThatBeganAfterItArrived() {
+    rig.a.send(rig.get("x", _ -> "an earlier read, whose round is confirmed"));
     rig.log.confirms = false;
-    rig.log.confirmRoundsSoFar();
     Answer read = rig.a.send(rig.get("x", thing -> thing.count.get()));
+    rig.turn("y", thing -> thing.count.next());
     assertThat(read.status).isZero();
 
     rig.log.confirmRoundsSoFar();
