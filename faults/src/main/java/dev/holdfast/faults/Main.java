@@ -1,6 +1,7 @@
 package dev.holdfast.faults;
 
 import dev.holdfast.faults.cluster.Cluster;
+import dev.holdfast.faults.cluster.Plant;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.history.History;
 import dev.holdfast.faults.history.Recorder;
@@ -101,10 +102,16 @@ public final class Main implements Callable<Integer> {
   private int repairGraceSeconds = 8;
 
   @Option(
-      names = "--checkout",
-      description = "Whose ./holdfast cluster to check.",
-      showDefaultValue = CommandLine.Help.Visibility.NEVER)
-  private Path checkout = Cluster.checkout();
+      names = "--plant",
+      paramLabel = "NAME",
+      description = "Check a server with this bug from plants/ in it, to see the check fail.")
+  private @Nullable String plant;
+
+  @Option(
+      names = "--cluster-option",
+      paramLabel = "OPTION",
+      description = "For holdfast cluster, as in --cluster-option=--shards=16.")
+  private List<String> clusterOptions = new ArrayList<>();
 
   @Option(names = "--dir", description = "A new folder for the records. Default: a temporary one.")
   private @Nullable Path folder;
@@ -135,6 +142,12 @@ public final class Main implements Callable<Integer> {
     var options = new ArrayList<String>();
     options.addAll(List.of("--nodes=" + nodes, "--replicas=" + replicas));
     options.addAll(List.of("--coordinators=" + coordinators));
+    options.add("--node-option=--repair-grace=" + repairGraceSeconds + "s");
+    options.addAll(clusterOptions);
+    Path checkout = plant == null ? Cluster.checkout() : root.resolve("planted");
+    if (plant != null) {
+      plant(plant, checkout);
+    }
     out().printf("Seed %d. The records go to %s%n", seed, root);
     return conclude(
         new Campaign(faults, operations)
@@ -196,6 +209,16 @@ public final class Main implements Callable<Integer> {
               description = "A folder with a faults.tsv.")
           List<Path> records) {
     return conclude(records.stream().map(History::new).map(Report::of).toList());
+  }
+
+  @Command(
+      description =
+          "Makes a folder whose ./holdfast runs a server with a planted bug, for faults from"
+              + " outside.")
+  void plant(
+      @Parameters(paramLabel = "NAME") String name, @Parameters(paramLabel = "FOLDER") Path target)
+      throws IOException {
+    new Plant(Cluster.checkout(), name).grow(target.toAbsolutePath());
   }
 
   private int conclude(List<Report> reports) {

@@ -27,7 +27,7 @@ final class Buyers {
     this.doors = doors;
   }
 
-  /** Does one operation, and returns whether it got a definite answer. */
+  /** Does one operation, and returns whether it was a new one and got a definite answer. */
   boolean visit(Show show) {
     return (show.wantsWrite() ? write(show) : read(show)).isPresent();
   }
@@ -58,11 +58,11 @@ final class Buyers {
     Grant grant = earlier.get();
     boolean repeatable =
         !grant.call().key().isEmpty() && Time.now() - grant.time() < REPEAT_AGE_MAX;
-    if (repeatable && dice < 5) {
-      return doors.once(show.season(), grant.call().withAttempt(1 + dice % 2));
-    }
-    if (repeatable && dice == 5) {
-      return doors.once(show.season(), newHold(show).withKey(grant.call().key()));
+    if (repeatable && dice < 6) {
+      Call repeat = grant.call().withAttempt(1 + dice % 2);
+      Call reuse = newHold(show).withKey(grant.call().key());
+      doors.send(doors.any(), show.season(), dice == 0 ? reuse : repeat).join();
+      return Optional.empty();
     }
     return change(show, sometimesKeyed(Call.release(show.name(), grant.hold())));
   }
