@@ -18,7 +18,7 @@ import java.util.function.Function;
  *   <li>A watcher's first message is the whole view, as fresh as a read begun when it connected.
  *   <li>No watcher sees a version that is later lost, and versions never go back.
  *   <li>Changes are merged over a short tick. A watcher that falls far behind, or whose relay
- *       missed a change, gets the whole view again. One that keeps reading reaches the newest
+ *       missed a change, may get the whole view again. One that keeps reading reaches the newest
  *       version, through any change of owner.
  * </ul>
  *

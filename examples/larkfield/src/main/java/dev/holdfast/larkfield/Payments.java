@@ -16,6 +16,9 @@ sealed interface Payments {
   /** The name of both the setting and the destination. */
   String NAME = "payments";
 
+  /** The setting for how many calls a shard may have unanswered before new holds get 429. */
+  String BACKLOG = "payments.backlog";
+
   void charge(Hold hold);
 
   /** Cancels an ended hold's charge, whichever of the two reaches the provider first. */
@@ -39,13 +42,22 @@ sealed interface Payments {
     // 20,000 charges a second that take 200 ms each are 4,000 at once. Over HTTP/1.1, each of
     // those is a connection, and the node needs most of its file descriptors for watchers.
     int concurrency = "h2c".equals(url.getScheme()) ? 32_768 : 8_192;
+    var provider =
+        Destination.at(NAME, url).withConcurrency(concurrency).withAnswers(code -> code == 200);
     app.destination(
-        Destination.at(NAME, url).withConcurrency(concurrency).withAnswers(code -> code == 200));
+        app.setting(BACKLOG).map(calls -> provider.withBacklog(count(calls))).orElse(provider));
     return (show, charged) ->
         new On(
             show.id(),
             show.calls("charges", NAME, Charge.class, Verdict.class, charged),
             show.calls("refunds", NAME, Refund.class, Refunded.class, (_, _) -> {}));
+  }
+
+  private static int count(String text) {
+    if (!text.matches("[1-9][0-9]{0,8}")) {
+      throw new IllegalArgumentException("Set " + BACKLOG + " to a number of calls, not " + text);
+    }
+    return Integer.parseInt(text);
   }
 
   record On(String show, Calls<Charge> charges, Calls<Refund> refunds) implements Payments {

@@ -106,9 +106,8 @@ public final class Feeds {
   }
 
   private void probe(Topic topic, Subscription subscription, long now) {
-    subscription.probeSent(now);
     submit.accept(
-        new Probe(self, subscription.isBehind()).toRequest(topic),
+        subscription.beginProbe(self, now).toRequest(topic),
         response -> {
           subscription.onAnswer(response, clock.nanos());
           stirred.add(topic);

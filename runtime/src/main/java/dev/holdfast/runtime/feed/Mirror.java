@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Mirror {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
 
-  private static final int QUEUED_BYTES_MAX = 1 << 20;
+  private static final int QUEUED_BYTES_MAX = 2 << 20;
   private static final int HISTORY_BYTES_MIN = 512 << 10;
   private static final long HISTORY_NANOS = 10_000_000_000L;
 

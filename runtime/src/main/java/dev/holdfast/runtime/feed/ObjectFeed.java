@@ -2,9 +2,11 @@ package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
+import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.feed.Probe.Extra;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
@@ -26,6 +28,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private final Codec<C> changeCodec;
   private final Supplier<Optional<V>> view;
   private final Counter version;
+  private final RecentChanges recent;
   private final Consumer<Output> gate;
   private final Subscribers subscribers;
 
@@ -35,6 +38,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
       Feed<V, C> feed,
       Supplier<Optional<V>> view,
       Counter version,
+      OrderedMap<Integer, RecentChanges.Run> recent,
       Consumer<Output> gate,
       Subscribers subscribers) {
     this.topic = new Topic(object, feed.name());
@@ -42,6 +46,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     this.changeCodec = Codec.of(feed.changeType());
     this.view = view;
     this.version = version;
+    this.recent = new RecentChanges(recent);
     this.gate = gate;
     this.subscribers = subscribers;
   }
@@ -55,6 +60,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   public long publish(C change) {
     byte[] bytes = within(CHANGE_BYTES_MAX, "a change", changeCodec.encode(change));
     var published = new Published(version.next(), bytes);
+    recent.add(published.made, bytes);
     gate.accept(published);
     return published.made;
   }
@@ -62,17 +68,31 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   /** Runs a relay's probe, within a turn that only reads. */
   public Response answer(ObjectRequest request) {
     Probe probe = Probe.read(request);
-    byte[] whole = null;
-    if (probe.wantsView()) {
-      Optional<V> present = view.get();
-      if (present.isEmpty()) {
-        return NOTHING_TO_WATCH;
-      }
-      whole = within(VIEW_BYTES_MAX, "the view", viewCodec.encode(present.get()));
+    Optional<Probe.Answer> answer =
+        switch (probe.wanted()) {
+          case NOTHING -> Optional.of(new Probe.Answer(version(), Extra.NOTHING, new byte[0]));
+          case CHANGES -> changesAfter(probe.have()).or(this::wholeView);
+          case VIEW -> wholeView();
+        };
+    if (answer.isEmpty()) {
+      return NOTHING_TO_WATCH;
     }
+    recent.watched(version(), answer.get().extra() == Extra.VIEW ? answer.get().bytes().length : 0);
     // The gate keeps the order of turns, so the relay will be pushed exactly the later changes.
     gate.accept(() -> subscribers.probed(topic, probe.relay()));
-    return new Probe.Answer(version(), whole).toResponse();
+    return answer.get().toResponse();
+  }
+
+  private Optional<Probe.Answer> changesAfter(long have) {
+    return recent
+        .after(topic, Math.min(have, version()), version())
+        .map(push -> new Probe.Answer(version(), Extra.CHANGES, push.toFrame()));
+  }
+
+  private Optional<Probe.Answer> wholeView() {
+    return view.get()
+        .map(whole -> within(VIEW_BYTES_MAX, "the view", viewCodec.encode(whole)))
+        .map(bytes -> new Probe.Answer(version(), Extra.VIEW, bytes));
   }
 
   private byte[] within(int bytesMax, String what, byte[] bytes) {

@@ -36,7 +36,7 @@ public final class Subscribers {
   void probed(Topic topic, NodeId relay) {
     Outlet outlet = outlets.computeIfAbsent(topic, Outlet::new);
     // Changes must not be overtaken by an answer that counts them: the relay would take them for
-    // lost, and fetch the whole view.
+    // lost, and ask for them.
     outlet.send();
     outlet.probedAtNanos.put(relay, clock.nanos());
   }

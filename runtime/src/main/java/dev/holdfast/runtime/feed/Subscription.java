@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.feed;
 
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.feed.Probe.Extra;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's side of one topic. It keeps a {@link Mirror} supplied with an unbroken run of changes,
- * starts it again from a whole view when that run breaks, and decides when to probe. It runs on the
- * loop, and so never calls the application.
+ * asks the owner for what is missing when that run breaks, and decides when to probe. It runs on
+ * the loop, and so never calls the application.
  */
 final class Subscription {
   /** How often a relay probes when it has no other reason to. */
@@ -24,7 +26,7 @@ final class Subscription {
   private static final long NO_VERSION = -1;
 
   /** A probe that is under way, and all who had joined before it began. */
-  private record Flight(List<Joiner> joiners, long versionBefore) {}
+  private record Flight(List<Joiner> joiners, long newestBefore) {}
 
   private final Mirror mirror;
   private final ArrayDeque<Push> early = new ArrayDeque<>(); // beyond a gap
@@ -32,6 +34,7 @@ final class Subscription {
   private @Nullable Flight flight;
   private long version = NO_VERSION; // what the mirror has been given
   private long newest; // the highest version known to be saved
+  private boolean needsView = true;
   private int earlyBytes;
   private long probeAtNanos;
   private long retryAtNanos;
@@ -66,10 +69,12 @@ final class Subscription {
     return flight == null && (!waiting.isEmpty() || (due && nowNanos - retryAtNanos >= 0));
   }
 
-  void probeSent(long nowNanos) {
-    flight = new Flight(waiting, version);
+  Probe beginProbe(NodeId self, long nowNanos) {
+    flight = new Flight(waiting, newest);
     waiting = new ArrayList<>();
     probeAtNanos = nowNanos + PROBE_NANOS;
+    Extra wanted = !isBehind() ? Extra.NOTHING : needsView ? Extra.VIEW : Extra.CHANGES;
+    return new Probe(self, wanted, Math.max(version, 0));
   }
 
   void onAnswer(Response response, long nowNanos) {
@@ -85,16 +90,14 @@ final class Subscription {
       return;
     }
     var answer = Probe.Answer.read(response);
-    if (answer.version() < landed.versionBefore) {
+    if (answer.version() < landed.newestBefore) {
       // Only an operator who accepts a loss (D4) can cause this. The watchers have seen what is no
       // more, and a connection's versions never go back, so they must connect again.
       mirror.end();
     }
     newest = Math.max(newest, answer.version());
-    if (answer.view() != null && answer.version() > version) {
-      version = answer.version();
-      mirror.offerView(version, answer.view());
-      replayEarly(nowNanos);
+    if (answer.extra() != Extra.NOTHING && answer.version() > version) {
+      catchUp(answer, nowNanos);
     }
     if (version >= answer.version() && !mirror.hasEnded()) {
       landed.joiners.forEach(joiner -> joiner.admitted(new Watch(mirror, answer.version())));
@@ -108,11 +111,14 @@ final class Subscription {
     if (push.version() <= version) {
       return;
     }
-    if (push.from() <= version && mirror.offerChanges(push, nowNanos)) {
-      version = push.version();
-      return;
+    if (push.from() <= version) {
+      needsView = !mirror.offerChanges(push, nowNanos);
+      if (!needsView) {
+        version = push.version();
+        return;
+      }
     }
-    // The view that closes the gap may be a little older than this push.
+    // The answer that closes the gap may be a little older than this push.
     early.add(push);
     earlyBytes += push.changes().length;
     while (earlyBytes > EARLY_BYTES_MAX) {
@@ -120,7 +126,14 @@ final class Subscription {
     }
   }
 
-  private void replayEarly(long nowNanos) {
+  private void catchUp(Probe.Answer answer, long nowNanos) {
+    if (answer.extra() == Extra.VIEW) {
+      version = answer.version();
+      needsView = false;
+      mirror.offerView(version, answer.bytes());
+    } else {
+      onPush(Push.read(answer.bytes()), nowNanos);
+    }
     List<Push> pushes = new ArrayList<>(early);
     early.clear();
     earlyBytes = 0;

@@ -12,6 +12,7 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.feed.ObjectFeed;
+import dev.holdfast.runtime.feed.RecentChanges;
 import dev.holdfast.runtime.message.Correspondence;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
@@ -108,8 +109,10 @@ final class ObjectContext implements Context {
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
     Counter version = counter(feed.name());
+    var recent = map(feed.name() + ".recent", Integer.class, RecentChanges.Run.class);
     var publisher =
-        new ObjectFeed<>(turn.address(), feed, view, version, turn::emit, shard.subscribers());
+        new ObjectFeed<>(
+            turn.address(), feed, view, version, recent, turn::emit, shard.subscribers());
     return instance.register(ObjectFeed.class, feed.name(), publisher);
   }
 

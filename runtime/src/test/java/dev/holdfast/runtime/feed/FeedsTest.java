@@ -133,6 +133,21 @@ class FeedsTest {
   }
 
   @Test
+  void aTakeoverCostsTheWatchersOfALargeViewOnlyTheChangesThatTheyMissed() {
+    room.write("a".repeat(RecentChanges.VIEW_BYTES_MIN));
+    Reader reader = watching();
+    write("b");
+    room.write("c");
+    room.takeOver();
+    room.write("d");
+
+    room.run(1_200);
+
+    assertThat(reader.read()).isEqualTo("{'from':1,'version':4,'changes':['b','c','d']}");
+    assertThat(room.viewsRead).isEqualTo(1);
+  }
+
+  @Test
   void aLostPushIsMadeUpForAtOnce() {
     Reader reader = watching();
     push("a");
@@ -187,7 +202,7 @@ class FeedsTest {
   void aRelayWhoseWatchersAllStopReadingQueuesNoMoreThanItsBound() {
     Reader reader = watching();
     for (int i = 0; i < 6; i++) {
-      write("a".repeat(300_000));
+      write("a".repeat(600_000));
     }
     room.run(30);
 

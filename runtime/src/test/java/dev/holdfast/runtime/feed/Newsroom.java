@@ -38,6 +38,7 @@ final class Newsroom implements Clock, Network {
   int viewsRead;
   int probesRun;
 
+  private final StoredRuns runs = new StoredRuns();
   private Feeds owner;
   private ObjectFeed<String, String> feed;
   private String words = "";
@@ -64,7 +65,8 @@ final class Newsroom implements Clock, Network {
             return version += amount;
           }
         };
-    feed = new ObjectFeed<>(OBJECT, WORDS, this::view, counter, gate::add, owner.subscribers());
+    feed =
+        new ObjectFeed<>(OBJECT, WORDS, this::view, counter, runs, gate::add, owner.subscribers());
   }
 
   void loseEverything() {

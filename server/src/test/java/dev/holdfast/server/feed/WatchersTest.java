@@ -7,12 +7,14 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
+import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.ObjectFeed;
+import dev.holdfast.runtime.feed.RecentChanges.Run;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.turn.Output;
@@ -28,6 +30,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +188,7 @@ class WatchersTest {
             SIGN,
             () -> Optional.ofNullable(shown),
             new Tally(),
+            new Forgetful(),
             Output::release,
             feeds.subscribers());
     loop.every(Settings.TICK_NANOS, feeds::tick);
@@ -220,6 +225,35 @@ class WatchersTest {
     @Override
     public long wallMillis() {
       return System.currentTimeMillis();
+    }
+  }
+
+  /** Recent changes may always be missing. */
+  private record Forgetful() implements OrderedMap<Integer, Run> {
+    @Override
+    public Optional<Run> get(Integer key) {
+      return Optional.empty();
+    }
+
+    @Override
+    public void put(Integer key, Run value) {}
+
+    @Override
+    public void remove(Integer key) {}
+
+    @Override
+    public List<Map.Entry<Integer, Run>> first(int limit) {
+      return List.of();
+    }
+
+    @Override
+    public List<Map.Entry<Integer, Run>> after(Integer key, int limit) {
+      return List.of();
+    }
+
+    @Override
+    public Iterable<Map.Entry<Integer, Run>> entries() {
+      return List.of();
     }
   }
 
