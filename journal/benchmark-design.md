@@ -31,7 +31,8 @@ only "so many went from version A to B in this millisecond", and the audit joins
 watchers would have been simpler, and would have missed the tail, which is the last sockets that a relay writes to.
 
 **A rehearsal for `rush`.** Its servers must be cold and its generator must not be, so buyers and provider first run for
-a few seconds against stand-ins in their own process.
+a few seconds against stand-ins in their own process. With it, two workers that went from nothing to 40,000 holds a
+second against Ratis had a lag of 0.20 ms at the p99 in their first second, and 0.19 ms in their third.
 
 **The provider is called over HTTP/2 by default.** At 200 ms, HTTP/1.1 needs 12,000 connections for 60,000 holds a second,
 which with 10,000 watchers is more than a node may open. A default has to serve every figure that we want to compare.
@@ -42,3 +43,7 @@ its socket writes in a way that real buyers never allow.
 **A mistake: rates by the second in which requests were due.** Times must be filed that way, and at first counts were too.
 The first full `onsale`, on a busy machine, fell seven seconds behind, answered about 15,000 a second, and was reported as
 "20,065 granted a second", because all were granted in the end. Rates now count answers when they come.
+
+**A fixed number of connections.** Opening more whenever all are busy is what a real crowd does, but it would make every
+stall end in a storm of connections whose size differs from run to run. The price is that beyond 50 ms of backlog the
+queue is in the generator, where no server can refuse it. The wait still counts, and `untilSentMs` shows when it happens.
