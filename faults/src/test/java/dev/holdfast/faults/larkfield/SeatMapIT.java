@@ -87,7 +87,7 @@ class SeatMapIT {
     browser.awaitText("#sold", "8,000");
     browser.find("401A");
     browser.awaitColourAtCentre("free");
-    browser.find("400T");
+    browser.find("400V");
     browser.element("#buy").click();
     browser.awaitText("#orders span", "Someone was quicker");
   }

@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 
 /**
  * All that the command line knows of the example application: where its jar is built, a stand-in
@@ -23,7 +23,8 @@ final class LarkfieldDemo {
   /** Long enough to see a seat held before it is sold. */
   private static final Duration CHARGE_TIME = Duration.ofMillis(400);
 
-  private static final int DECLINES_ONE_IN = 10;
+  private static final int DECLINES_ONE_IN = 11;
+  private static final Pattern VERSION = Pattern.compile("\"version\":([0-9]+)");
   private static final int BACKLOG = 1_024;
   private static final int SHOW_ATTEMPTS_MAX = 20;
 
@@ -50,7 +51,7 @@ final class LarkfieldDemo {
   /** Makes the demo show unless it is there, and returns words on how to try it. */
   static String openShow(String node) throws IOException, InterruptedException {
     String show = node + "/shows/demo";
-    for (int attempt = 1; Http.status("PUT", show, "{\"seats\":600}") >= 429; attempt++) {
+    for (int attempt = 1; Http.status("PUT", show, "{\"seats\":60000}") >= 429; attempt++) {
       if (attempt == SHOW_ATTEMPTS_MAX) {
         throw new IOException("the cluster does not answer PUT " + show);
       }
@@ -65,11 +66,12 @@ final class LarkfieldDemo {
         .formatted(node, show);
   }
 
-  /** Decided by the call's key, so that a repeat gets the same answer. */
-  private static String charge(HttpExchange call) {
+  /** Decided by the hold's version, so a repeat gets the same answer, and a first try succeeds. */
+  private static String charge(HttpExchange call) throws IOException {
+    var version = VERSION.matcher(new String(call.getRequestBody().readAllBytes(), UTF_8));
     LockSupport.parkNanos(CHARGE_TIME.toNanos());
-    int lot = Objects.hashCode(call.getRequestHeaders().getFirst("Idempotency-Key"));
-    return Math.floorMod(lot, DECLINES_ONE_IN) == 1 ? "declined" : "approved";
+    boolean unlucky = version.find() && Long.parseLong(version.group(1)) % DECLINES_ONE_IN == 0;
+    return unlucky ? "declined" : "approved";
   }
 
   private static void answer(HttpExchange call, String status) throws IOException {

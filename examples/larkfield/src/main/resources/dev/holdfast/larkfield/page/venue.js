@@ -1,6 +1,6 @@
 // Where each seat is, and what it is called. The server knows seats only by number.
 
-export const LETTERS = "ABCDEFGHIJKLMNOPQRST";
+export const LETTERS = "ABCDEFGHJKLMNPQRSTUV"; // I and O would pass for digits
 export const ROWS_PER_BLOCK = 25;
 
 const SEATS_PER_BLOCK = LETTERS.length * ROWS_PER_BLOCK;
@@ -27,9 +27,9 @@ export class Venue {
 
   /** The seat called `name`, or -1. */
   seatNamed(name) {
-    const [, row, letter] = /^([1-9]\d*)\s*([A-T])$/.exec(name.trim().toUpperCase()) ?? [];
+    const [, row, letter] = /^([1-9]\d*)\s*([A-Z])$/.exec(name.trim().toUpperCase()) ?? [];
     const seat = (row - 1) * LETTERS.length + LETTERS.indexOf(letter);
-    return seat < this.seats ? seat : -1;
+    return LETTERS.includes(letter) && seat < this.seats ? seat : -1;
   }
 
   /** A block's top left corner, and its run of seats. */
