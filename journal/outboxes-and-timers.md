@@ -30,3 +30,8 @@ stays in the index, finds when it comes due that it no longer matches, and is de
 **Parking.** A message that has failed four times is moved into its receiver, and later ones from
 that sender queue behind it there. Leaving it at the sender would have been simpler, but its backlog
 would in the end refuse the sender's own clients. Skipping it would break the order.
+
+**What the simulator found.** Set-aside calls came back after a fixed delay. If the calls that took
+their place were stuck too, but slow to show it, the window went back to the first lot every time,
+and the calls behind both never left. Rows now come back only once some work has been finished past
+them, or when the window keeps no work out.

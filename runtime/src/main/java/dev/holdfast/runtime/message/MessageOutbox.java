@@ -111,12 +111,7 @@ public final class MessageOutbox {
 
     @Override
     protected void loaded() {
-      // Rows that were set aside start afresh. With their old back-off and their old record of
-      // being
-      // stuck, they would be set aside again before they were ever sent.
-      conversations
-          .compute(pair, (_, was) -> was == null || was.isOver() ? new Conversation() : was)
-          .add(this);
+      conversations.computeIfAbsent(pair, _ -> new Conversation()).add(this);
     }
 
     @Override
@@ -166,7 +161,7 @@ public final class MessageOutbox {
     }
 
     boolean isOver() {
-      return inFlight == 0 && unsent.values().stream().allMatch(Row::isGone);
+      return inFlight == 0 && unsent.isEmpty();
     }
 
     private boolean maySend() {
