@@ -50,6 +50,14 @@ final class Reckoning {
         () -> "the cluster is not back at full strength:" + world.cluster.describe());
   }
 
+  /** A copy that never hears of it holds its tail in memory, at the cost of the node's shards. */
+  void awaitDurableMarks() {
+    await(
+        PROGRESS,
+        world.cluster::hasNoUndecidedEntries,
+        () -> "a copy was never told that its log is durable:" + world.cluster.describe());
+  }
+
   /** Takes each show's last seat with a card that gets no verdict, and times the hold's end. */
   void timeExpiry(BoxOffice office) {
     // With bounds this tiny, a backlog of other holds would be an overload, and rightly delay it.

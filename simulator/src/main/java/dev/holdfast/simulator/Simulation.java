@@ -93,6 +93,7 @@ final class Simulation {
     reckoning.timeExpiry(world.offices.getFirst());
     reckoning.audit();
     reckoning.awaitFullStrength();
+    reckoning.awaitDurableMarks();
   }
 
   private void open(BoxOffice office) {

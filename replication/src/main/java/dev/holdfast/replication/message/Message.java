@@ -96,8 +96,14 @@ public sealed interface Message {
       long trustAt)
       implements AboutShard {}
 
-  /** The owner's log is synced here through {@code position}, and {@code round} has arrived. */
-  record Ack(int shard, long epoch, long incarnation, long position, long round, Trust trust)
+  /**
+   * The owner's log is synced here through {@code position}, and {@code round} has arrived.
+   *
+   * @param mark the highest durable position that has arrived in an append with no entries. One
+   *     that comes with entries is acknowledged with them.
+   */
+  record Ack(
+      int shard, long epoch, long incarnation, long position, long round, long mark, Trust trust)
       implements AboutShard {}
 
   /** An append did not fit: something before it went missing. */

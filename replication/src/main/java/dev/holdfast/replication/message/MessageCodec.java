@@ -92,6 +92,7 @@ public final class MessageCodec {
               .number(m.incarnation())
               .number(m.position())
               .number(m.round())
+              .number(m.mark())
               .choice(m.trust());
       case Gap m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
@@ -151,7 +152,13 @@ public final class MessageCodec {
               in.number());
       case ACK ->
           new Ack(
-              in.count(), in.number(), in.number(), in.number(), in.number(), in.choice(TRUSTS));
+              in.count(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.choice(TRUSTS));
       case GAP -> new Gap(in.count(), in.number());
       case SNAPSHOT_PART ->
           new SnapshotPart(

@@ -23,6 +23,7 @@ final class Follower implements Role {
   private long matched;
 
   private long round;
+  private long mark;
   private long trustAt = Long.MAX_VALUE;
   private @Nullable NodeId owner;
   private Message.@Nullable Ack lastAck;
@@ -85,6 +86,7 @@ final class Follower implements Role {
     round = Math.max(round, append.round());
     trustAt = append.trustAt();
     if (append.entries().isEmpty()) {
+      mark = Math.max(mark, append.durable());
       lastAck = null;
     }
     replica.flushSoon();
@@ -122,7 +124,13 @@ final class Follower implements Role {
     replica.trustIf(position >= trustAt);
     var ack =
         new Message.Ack(
-            replica.shard(), replica.epoch(), replica.incarnation, position, round, copy.trust());
+            replica.shard(),
+            replica.epoch(),
+            replica.incarnation,
+            position,
+            round,
+            mark,
+            copy.trust());
     if (!ack.equals(lastAck)) {
       lastAck = ack;
       host.send(owner, ack);

@@ -32,6 +32,7 @@ final class Shipper {
   private long sent;
   private long sentRound;
   private long sentDurable;
+  private long sentMark;
   private boolean ackWanted;
   private long activeAt;
 
@@ -42,6 +43,7 @@ final class Shipper {
     final long trustAt;
     long acknowledged;
     long echoedRound;
+    long echoedMark;
     boolean trusted;
 
     Contact(Peer peer, long incarnation, long trustAt) {
@@ -177,6 +179,7 @@ final class Shipper {
     Invariant.check(ack.position() <= log.end(), "acknowledgment of an entry never sent");
     contact.trusted |= ack.trust() == Trust.TRUSTED;
     contact.echoedRound = Math.max(contact.echoedRound, ack.round());
+    contact.echoedMark = Math.max(contact.echoedMark, ack.mark());
     if (ack.position() > contact.acknowledged) {
       contact.acknowledged = ack.position();
       needsAfter = ack.position();
@@ -206,7 +209,13 @@ final class Shipper {
   }
 
   private boolean awaitsAck() {
-    return acknowledged() < sent || echoedRound() < sentRound || trustedDisk() == null;
+    // A follower that missed the last durable mark would keep its tail unfolded for ever, and that
+    // can leave its node no room for the shards that it owns.
+    boolean markMissing = contact != null && contact.echoedMark < sentMark;
+    return acknowledged() < sent
+        || echoedRound() < sentRound
+        || markMissing
+        || trustedDisk() == null;
   }
 
   /** A member that is catching up yields to whatever else fills the link; a live one does not. */
@@ -239,6 +248,7 @@ final class Shipper {
     sent += entries.size();
     sentRound = round;
     sentDurable = durable();
+    sentMark = entries.isEmpty() ? sentDurable : sentMark;
     ackWanted = false;
   }
 }

@@ -118,6 +118,21 @@ public final class Cluster {
     return true;
   }
 
+  /** Whether every copy knows that all of its log is durable, and so is free to fold it. */
+  public boolean hasNoUndecidedEntries() {
+    for (int shard = 0; shard < layout.shards(); shard++) {
+      for (Machine machine : machines) {
+        if (machine
+            .status(shard)
+            .filter(copy -> copy.durable() < copy.end().position())
+            .isPresent()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** Each shard's record and each copy of it, to explain why a cluster is stuck. */
   public String describe() {
     var text = new StringBuilder();
