@@ -4,9 +4,6 @@ import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Plant;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.history.History;
-import dev.holdfast.faults.history.Recorder;
-import dev.holdfast.faults.http.Provider;
-import dev.holdfast.faults.load.Door;
 import dev.holdfast.faults.load.Workload;
 import dev.holdfast.faults.nemesis.Episode;
 import dev.holdfast.faults.nemesis.Harm;
@@ -186,19 +183,8 @@ public final class Main implements Callable<Integer> {
               description = "Each node's HTTP address.")
           List<URI> urls)
       throws IOException {
-    var history = new History(newFolder().resolve("record"));
-    List<Door> doors = urls.stream().map(url -> new Door(url.getAuthority(), url)).toList();
-    try (var recorder = new Recorder(history);
-        var provider = new Provider(address);
-        var workload = new Workload(size(), doors, provider, recorder)) {
-      out()
-          .printf(
-              "The load is on for %d s. The hot show is %s%n",
-              seconds, workload.aimAtHotShow().name());
-      Time.sleep(Duration.ofSeconds(seconds));
-      workload.finish();
-    }
-    return conclude(List.of(Report.of(history)));
+    var observation = new Observation(urls, address, size(), Duration.ofSeconds(seconds));
+    return conclude(List.of(observation.run(new History(newFolder().resolve("record")), out())));
   }
 
   @Command(description = "Judges records again, and redraws their timelines.")

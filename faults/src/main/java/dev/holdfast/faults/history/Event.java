@@ -68,6 +68,9 @@ public sealed interface Event {
   record Fault(long start, long end, String kind, String victims, String episode) implements Event {
     public static final String CLOCK_JUMP = "clock jump";
 
+    /** Stands for faults from outside: anything but a clock jump may have struck, at any time. */
+    public static final String UNKNOWN = "unknown";
+
     public boolean struck(String name) {
       return List.of(victims.split(",")).contains(name);
     }

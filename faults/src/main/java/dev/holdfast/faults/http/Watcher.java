@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -50,6 +51,11 @@ public final class Watcher implements AutoCloseable {
   /** Returns whether the connection is still being made, or is up. */
   public boolean isOpen() {
     return channel.isOpen();
+  }
+
+  /** Sends a ping, to which a machine that has lost its power answers by ending the connection. */
+  public void ping() {
+    channel.writeAndFlush(new PingWebSocketFrame());
   }
 
   /** Stops or resumes reading, to play a slow browser. */

@@ -4,6 +4,8 @@ import dev.holdfast.faults.Time;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Recorder;
+import dev.holdfast.faults.http.Answer;
+import dev.holdfast.faults.http.Call;
 import dev.holdfast.faults.http.MapMessage;
 import dev.holdfast.faults.http.Watcher;
 import java.time.Duration;
@@ -85,7 +87,7 @@ final class Audience {
       }
       int stayMillis = random.nextBoolean() ? random.nextInt(100, 600) : random.nextInt(20_000);
       stay(watcher, Duration.ofMillis(stayMillis), () -> closing);
-      patient = closing && awaitFinalVersion(watcher, show, latest);
+      patient = closing && awaitFinalVersion(watcher, show, latest) && isAlive(door, show);
       dropped = !watcher.isOpen();
     }
     if (latest.get() != null || patient) {
@@ -101,8 +103,16 @@ final class Audience {
     if (version == null) {
       return false;
     }
+    if (latest.get() != null) {
+      watcher.ping();
+    }
     stay(watcher, Workload.RECOVERY_LIMIT, () -> hasReached(latest.get(), version));
     return watcher.isOpen();
+  }
+
+  /** A connection to a machine that was destroyed stays open, and is promised nothing. */
+  private boolean isAlive(Door door, Show show) {
+    return doors.send(door, show.season(), Call.get(show.path())).join().status() > Answer.SILENCE;
   }
 
   private static boolean hasReached(byte @Nullable [] message, int version) {

@@ -100,8 +100,8 @@ final class Audit {
     Time.await(
         Duration.ofMillis((deadline - Time.now()) / 1000),
         () ->
-            doors
-                .once(season, Call.get(path))
+            Optional.of(doors.send(doors.answering(), season, Call.get(path)).join())
+                .filter(Doors::isDefinite)
                 .filter(it -> it.status() != 200 || condition.test(Json.parse(it.response())))
                 .isPresent());
   }
@@ -109,7 +109,7 @@ final class Audit {
   /** Reads for the audit. Only the caller knows whether a 200 is final, so it records those. */
   private Optional<Exchange> read(String path) {
     for (int attempt = 0; attempt < 5; attempt++) {
-      Exchange answer = doors.any().send(Call.get(path), true).join();
+      Exchange answer = doors.answering().send(Call.get(path), true).join();
       if (answer.status() == 200) {
         return Optional.of(answer);
       }

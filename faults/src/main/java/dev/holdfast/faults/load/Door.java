@@ -21,6 +21,7 @@ public final class Door {
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicLong lastTrickle = new AtomicLong();
   private volatile boolean refusing;
+  private volatile boolean answering = true;
 
   public Door(String name, URI address) {
     this.name = name;
@@ -50,6 +51,11 @@ public final class Door {
         && lastTrickle.compareAndSet(last, now);
   }
 
+  /** Returns whether the last attempt to end had a definite answer. */
+  boolean isAnswering() {
+    return answering;
+  }
+
   CompletableFuture<Exchange> send(Call call, boolean audit) {
     inFlight.incrementAndGet();
     long start = Time.now();
@@ -58,6 +64,7 @@ public final class Door {
         .thenApply(answer -> {
           inFlight.decrementAndGet();
           refusing = answer.status() == Answer.NOT_SENT;
+          answering = answer.isDefinite();
           return new Exchange(
               start,
               Time.now(),

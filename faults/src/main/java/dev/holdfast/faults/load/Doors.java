@@ -43,6 +43,12 @@ final class Doors {
     }
   }
 
+  /** Avoids a machine that is gone for good, if it can. */
+  Door answering() {
+    List<Door> sound = doors.stream().filter(Door::isAnswering).toList();
+    return sound.isEmpty() ? any() : sound.get(ThreadLocalRandom.current().nextInt(sound.size()));
+  }
+
   CompletableFuture<Exchange> send(Door door, Season season, Call call) {
     unrecorded.incrementAndGet();
     return door.send(call, false)
@@ -80,7 +86,7 @@ final class Doors {
     return unrecorded.get() == 0;
   }
 
-  static Optional<Exchange> within(Duration wait, CompletableFuture<Exchange> sent) {
+  private static Optional<Exchange> within(Duration wait, CompletableFuture<Exchange> sent) {
     return sent.thenApply(Optional::of)
         .completeOnTimeout(Optional.empty(), wait.toNanos(), TimeUnit.NANOSECONDS)
         .join();

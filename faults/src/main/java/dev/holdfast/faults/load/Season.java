@@ -11,13 +11,18 @@ final class Season {
   private static final int QUIET_SHOWS = 5;
   private static final int ACCOUNTS = 32;
 
+  /**
+   * So many that a relay fills a gap with changes, where for the other shows it takes a new map.
+   */
+  private static final int HOT_SEATS_MIN = 300_000;
+
   private final String name;
   private final List<Show> shows = new ArrayList<>();
   private final List<String> accounts;
 
   Season(String name, int operations) {
     this.name = name;
-    add("hot", Kind.HOT, Math.clamp(2L * operations, 1000, 4_000_000));
+    add("hot", Kind.HOT, Math.clamp(2L * operations, HOT_SEATS_MIN, 4_000_000));
     add("contested", Kind.CONTESTED, 200);
     add("brief", Kind.BRIEF, 10_000);
     IntStream.range(0, QUIET_SHOWS).forEach(i -> add("quiet" + i, Kind.QUIET, 500));

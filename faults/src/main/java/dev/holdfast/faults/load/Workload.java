@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -88,8 +89,12 @@ public final class Workload implements AutoCloseable {
             .filter(door -> nodes.contains(door.name()))
             .map(door -> doors.send(door, show.season(), buyers.newHold(show)))
             .toList();
-    Time.await(Duration.ofSeconds(1), () -> attempts.stream().allMatch(CompletableFuture::isDone));
-    return attempts.stream().anyMatch(sent -> sent.isDone() && Doors.isDefinite(sent.join()));
+    BooleanSupplier served =
+        () -> attempts.stream().anyMatch(sent -> sent.isDone() && Doors.isDefinite(sent.join()));
+    Time.await(
+        Duration.ofSeconds(1),
+        () -> served.getAsBoolean() || attempts.stream().allMatch(CompletableFuture::isDone));
+    return served.getAsBoolean();
   }
 
   /** Returns a show and a node through which it does not answer, if there is such a pair. */

@@ -28,7 +28,7 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
   /** Judges a record, and leaves {@code report.txt} and {@code timeline.svg} beside it. */
   public static Report of(History history) {
     List<Event> log = history.faults();
-    List<Fault> faults = all(log, Fault.class);
+    List<Fault> faults = knownFaults(log);
     var judge = new Judge(log);
     var tally = new Tally();
     history.seasons().parallelStream()
@@ -58,7 +58,7 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
   }
 
   private static String summarise(History history, Tally tally, List<Event> log) {
-    List<Fault> faults = all(log, Fault.class);
+    List<Fault> faults = knownFaults(log);
     long longestWait =
         all(log, Recovery.class).stream().mapToLong(it -> it.end() - it.start()).max().orElse(0);
     return """
@@ -80,6 +80,10 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
             faults.stream().collect(groupingBy(Fault::kind, TreeMap::new, counting())),
             all(log, Shut.class).size(),
             (double) longestWait / Time.SECOND);
+  }
+
+  private static List<Fault> knownFaults(List<Event> log) {
+    return all(log, Fault.class).stream().filter(it -> !it.kind().equals(Fault.UNKNOWN)).toList();
   }
 
   private static <T extends Event> List<T> all(List<Event> log, Class<T> kind) {

@@ -111,15 +111,15 @@ final class Timeline {
     curve(floor, "#8250df", it -> RATE_HEIGHT * (double) it.getTotalCount() / peak);
   }
 
+  /** Leaves a gap for each second in which nothing was answered. */
   private void curve(int floor, String colour, ToDoubleFunction<Histogram> height) {
-    var silence = new Histogram(2);
-    add("<polyline fill='none' stroke='%s' points='", colour);
-    for (long second = first; second < last; second++) {
-      add(
-          "%.1f,%.1f",
-          x(second * Time.SECOND + Time.SECOND / 2),
-          floor - height.applyAsDouble(latencies.getOrDefault(second, silence)));
-    }
+    add("<path fill='none' stroke='%s' d='", colour);
+    latencies.forEach((second, answers) ->
+        add(
+            "%s%.1f %.1f",
+            latencies.containsKey(second - 1) ? "L" : "M",
+            x(second * Time.SECOND + Time.SECOND / 2),
+            floor - height.applyAsDouble(answers)));
     add("'/>");
   }
 

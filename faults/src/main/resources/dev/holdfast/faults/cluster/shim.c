@@ -179,6 +179,17 @@ int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   return real(socket, address, length);
 }
 
+/* Only a listener keeps a port from being bound again. */
+static int is_listening(int port) {
+  struct sockaddr_storage storage;
+  const struct sockaddr *made = (struct sockaddr *)&storage;
+  int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), yes = 1;
+  setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  int taken = bind(probe, made, make_address(&storage, AF_INET, INADDR_LOOPBACK, port));
+  close(probe);
+  return taken;
+}
+
 /* Dials the switchboard instead, from the loopback address 127.(100 + id).(the port wanted). */
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   REAL(connect);
@@ -188,6 +199,8 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   int port = port_of(address.__sockaddr__), family = address.__sockaddr__->sa_family;
   snprintf(path, sizeof path, "%s/port-%d", folder, port);
   if (access(path, F_OK)) return real(socket, address, length);
+  /* The switchboard could only accept and close, which ZooKeeper takes far worse than a refusal. */
+  if (!is_listening(port)) return fail(ECONNREFUSED);
   uint32_t source = 127u << 24 | (100 + id) << 16 | port;
   if (bind(socket, made, make_address(&storage, family, source, 0))) return -1;
   return real(socket, made, make_address(&storage, family, INADDR_LOOPBACK, switchboard));

@@ -25,7 +25,11 @@ import org.junit.jupiter.api.Test;
 
 /** The life of a hold, as the provider sees it. This one speaks HTTP/2; the other tests' do not. */
 class PaymentsIT {
-  @AutoClose private static final Site SITE = new Site("payments", "h2c", List.of("--nodes=3"));
+  private static final int BACKLOG = 50;
+
+  @AutoClose
+  private static final Site SITE =
+      new Site("payments", "h2c", List.of("--nodes=3", "--set=payments.backlog=" + BACKLOG));
 
   private final Node node = SITE.node(0);
 
@@ -134,6 +138,36 @@ class PaymentsIT {
     owner.kill();
 
     expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+  }
+
+  @Test
+  void whileTheProviderIsDownHoldsAreRefusedPastTheBoundAndNoneIsDropped() {
+    String show = SITE.newShow();
+    Placement placement = SITE.placement(show);
+    Node survivor = placement.followers().getFirst();
+    int granted = 0;
+    SITE.provider.close();
+    try {
+      Answer answer = survivor.ask(Call.hold(show, "ann", granted));
+      while (answer.status() == 201 && ++granted < 4 * BACKLOG) {
+        answer = survivor.ask(Call.hold(show, "ann", granted));
+      }
+      Site.expectProblem(429, "overloaded", answer);
+      // Other tests' shows may share the shard, and may have left a call or two.
+      assertThat(granted).isGreaterThan(BACKLOG / 2);
+
+      placement.owner().kill();
+
+      expectFields(read(survivor, "/shows/" + show).json(), "{'held':%d}", granted);
+      Site.expectProblem(429, "overloaded", survivor.ask(Call.hold(show, "refused", 999)));
+    } finally {
+      SITE.provider.open();
+    }
+
+    await("the backlog has drained", () -> read(survivor, "/shows/" + show).integer("held") == 0);
+    expectFields(read(survivor, "/shows/" + show).json(), "{'sold':%d}", granted);
+    assertThat(SITE.calls("/charges", show).stream().map(Payment::key).distinct()).hasSize(granted);
+    SITE.buy(survivor, show, 999);
   }
 
   /** The deadline lies somewhere between two times, and the contract allows a second after it. */

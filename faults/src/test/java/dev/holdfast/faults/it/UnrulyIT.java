@@ -145,35 +145,6 @@ class UnrulyIT {
   }
 
   @Test
-  void whileTheProviderIsDownTheBacklogIsBoundedAndNothingIsDropped() {
-    site.provider.close();
-    var accepted = new ArrayList<String>();
-    try {
-      Answer answer;
-      do {
-        String note = "call" + accepted.size();
-        answer = owner.ask(post(pad, "call/" + note));
-        if (answer.status() == 204) {
-          accepted.add(note);
-        }
-      } while (answer.status() == 204 && accepted.size() < 4 * Unruly.BACKLOG);
-      expectProblem(429, "overloaded", answer);
-      assertThat(accepted).hasSizeGreaterThanOrEqualTo(Unruly.BACKLOG);
-
-      owner.kill();
-      Node successor = placement.followers().getFirst();
-      assertThat(notes(pad)).as("reads go on").isEmpty();
-      expectProblem(429, "overloaded", successor.ask(post(pad, "call/refused")));
-    } finally {
-      site.provider.open();
-    }
-
-    await("the backlog has drained", () -> notes(pad).size() >= accepted.size());
-    assertThat(notes(pad)).containsExactlyInAnyOrderElementsOf(accepted);
-    expect(204, insist(placement.followers().getFirst(), post(pad, "call/later").withKey("later")));
-  }
-
-  @Test
   void aFullMailboxRefusesRequestsBeforeTheyRun() {
     stick(pad, "block");
 

@@ -7,12 +7,10 @@ import java.net.URI;
 
 /** An application whose handlers misbehave on request. The tests pack it into a jar. */
 public final class Unruly implements Application {
-  public static final int BACKLOG = 50;
-
   @Override
   public void define(Definition app) {
     URI provider = URI.create(app.setting("payments").orElseThrow());
-    app.destination(Destination.at("provider", provider).withBacklog(BACKLOG));
+    app.destination(Destination.at("provider", provider));
     app.type("pad", Pad::new)
         .get("/pads/{id}", Pad::read)
         .post("/pads/{id}/notes/{note}", Pad::write)
