@@ -98,6 +98,30 @@ class WatchingIT {
   }
 
   @Test
+  void aTakeoverDoesNotSendEveryWatcherALargeMapAgain() {
+    show = SITE.newShow(4_000_000, 3_600_000);
+    Placement large = SITE.placement(show);
+    Node relay = SITE.allBut(large.owner()).getFirst();
+    var held = new HashMap<Integer, Integer>();
+    try (var browser = new Browser(relay)) {
+      browser.awaitMap(0, held);
+
+      // The relay sleeps until its subscription has lapsed, so these are never pushed to it.
+      relay.pause();
+      Time.sleep(Site.SILENCE.multipliedBy(2));
+      for (int seat = 0; seat < 150_000; seat += 1000) {
+        SITE.hold(large.owner(), show, "unlucky", seat);
+        held.put(seat, HELD);
+      }
+      large.owner().kill();
+      relay.resume();
+
+      browser.awaitMap(150, held);
+      assertThat(browser.messages()).filteredOn(MapMessage::isWhole).hasSize(1);
+    }
+  }
+
+  @Test
   void withoutAMajorityNeitherAChangeNorAFirstMapIsPushed() {
     Node owner = placement.owner();
     try (var watching = new Browser(owner)) {

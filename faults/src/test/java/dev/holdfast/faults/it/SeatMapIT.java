@@ -1,18 +1,16 @@
-package dev.holdfast.faults.larkfield;
+package dev.holdfast.faults.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.cluster.Node;
-import dev.holdfast.faults.http.Answer;
 import dev.holdfast.faults.http.Call;
-import java.nio.file.Path;
+import dev.holdfast.faults.http.Provider.Verdict;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Larkfield's page, in a real browser, against a real cluster. */
 @Timeout(600)
@@ -20,36 +18,26 @@ class SeatMapIT {
   private static final int SEAT_14C = 13 * 20 + 2;
   private static final int A_DAY = 86_400_000;
 
-  private static Browser browser;
-  private static Theatre theatre;
+  @AutoClose private static Chromium browser;
+  @AutoClose private static Site site;
 
   /** The node that serves the page. It does not own the show. */
   private Node door;
 
   @BeforeAll
-  static void open(@TempDir Path folder) {
-    browser = new Browser();
-    theatre = new Theatre(folder);
+  static void open() {
+    browser = new Chromium();
+    site = new Site("seat-map", "--nodes=3");
   }
 
-  @AfterAll
-  static void close() {
-    try (var _ = theatre) {
-      if (browser != null) {
-        browser.close();
-      }
-    }
-  }
-
-  @AfterEach
-  void restartTheFallen() {
-    theatre.cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(Node::start);
-    theatre.cluster.awaitFullStrength();
+  @BeforeEach
+  void restore() {
+    site.restore();
   }
 
   @Test
   void aBuyerClicks14cAndSeesItHeldThenPaidAndCanGiveItBack() {
-    theatre.unanswered.add("gala");
+    site.provider.setPolicy((_, _) -> Verdict.FAILURE);
     visit("gala");
     browser.find("14C");
     browser.awaitColourAtCentre("free");
@@ -60,7 +48,7 @@ class SeatMapIT {
     browser.awaitColourAtCentre("held");
     assertThat(door.ask(Call.get("/shows/gala/seats/" + SEAT_14C)).text("state")).isEqualTo("held");
 
-    theatre.unanswered.remove("gala");
+    site.restore();
     browser.awaitText("#orders span", "Paid. It’s yours.");
     browser.awaitColourAtCentre("mine");
 
@@ -78,7 +66,7 @@ class SeatMapIT {
 
     // Enough that the whole map comes packed.
     for (int first = 0; first < 8_000; first += 16) {
-      door.ask(Call.hold("matinee", "rival", IntStream.range(first, first + 16).toArray()));
+      site.hold(door, "matinee", "rival", IntStream.range(first, first + 16).toArray());
     }
 
     browser.awaitText("#sold", "8,000");
@@ -100,12 +88,8 @@ class SeatMapIT {
             + " true)).observe(document.getElementById('connection'), { attributeFilter:"
             + " ['data-state'] })");
 
-    theatre.cluster.placement("show", "premiere").owner().kill();
-    Call hold = Call.hold("premiere", "rival", SEAT_14C).withKey("once");
-    Answer answer;
-    do {
-      answer = door.ask(hold);
-    } while (!answer.isDefinite());
+    site.placement("premiere").owner().kill();
+    site.hold(door, "premiere", "rival", SEAT_14C);
 
     browser.awaitText("#sold", "1");
     assertThat(browser.driver.executeScript("return window.wavered")).isNull();
@@ -129,11 +113,10 @@ class SeatMapIT {
 
   /** Opens the page before the show exists, as an eager buyer would. */
   private void visit(String show) {
-    Node owner = theatre.cluster.placement("show", show).owner();
-    door = theatre.cluster.nodes().stream().filter(node -> node != owner).findFirst().orElseThrow();
+    door = site.allBut(site.placement(show).owner()).getFirst();
     browser.driver.get(door.http().address() + "/?show=" + show);
     browser.awaitText("#notice", "“" + show + "” is not on sale yet.");
-    assertThat(door.ask(Call.createShow(show, 60_000, A_DAY)).status()).isEqualTo(201);
+    Site.expect(201, door.ask(Call.createShow(show, 60_000, A_DAY)));
     browser.awaitText("#connection", "Live");
   }
 }

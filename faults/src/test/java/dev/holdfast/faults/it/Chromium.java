@@ -1,4 +1,4 @@
-package dev.holdfast.faults.larkfield;
+package dev.holdfast.faults.it;
 
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -17,9 +16,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 
 /** Larkfield's page in a headless Chromium, used as a buyer would use it. */
-final class Browser implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
-
+final class Chromium implements AutoCloseable {
   /** The colour that the map shows a little above its centre, clear of any label. */
   private static final String COLOUR =
       """
@@ -33,7 +30,7 @@ final class Browser implements AutoCloseable {
   final ChromeDriver driver;
 
   /** Skips the test if no browser is installed. Nothing is ever downloaded. */
-  Browser() {
+  Chromium() {
     File chromedriver = onPath("chromedriver");
     var options =
         new ChromeOptions()
@@ -63,13 +60,13 @@ final class Browser implements AutoCloseable {
   }
 
   void awaitColourAtCentre(String colour) {
-    await().atMost(PATIENCE).until(() -> driver.executeScript(COLOUR), colour::equals);
+    await().atMost(Site.LIMIT).until(() -> driver.executeScript(COLOUR), colour::equals);
   }
 
   void awaitText(String selector, String text) {
     await()
         .alias(selector + " says " + text)
-        .atMost(PATIENCE)
+        .atMost(Site.LIMIT)
         .ignoreExceptions()
         .until(() -> element(selector).getText(), text::equals);
   }
