@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A cluster of real processes on this machine, started by {@code ./holdfast cluster}. */
 public final class Cluster implements AutoCloseable {
@@ -23,7 +25,8 @@ public final class Cluster implements AutoCloseable {
 
   private final Path folder;
   private final Process launcher;
-  private final List<Node> nodes;
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final JsonNode model;
   private final List<Member> coordinators;
   private final Thread reaper = new Thread(this::killAll);
   private @Nullable Shim shim;
@@ -31,7 +34,8 @@ public final class Cluster implements AutoCloseable {
   private Cluster(Path folder, Process launcher, JsonNode description) {
     this.folder = folder;
     this.launcher = launcher;
-    nodes = description.required("nodes").valueStream().map(it -> new Node(it, folder)).toList();
+    description.required("nodes").forEach(it -> nodes.add(new Node(it, folder)));
+    model = description.required("nodes").required(0);
     coordinators =
         description
             .required("coordinators")
@@ -83,6 +87,24 @@ public final class Cluster implements AutoCloseable {
     return shim;
   }
 
+  /** Starts a node that the cluster has never seen, on three ports from {@code port} upward. */
+  public Node addNode(String name, int port) {
+    String data = folder.resolve(name).toString();
+    String run = Path.of(Json.text(model, "run")).resolveSibling(name).toString();
+    ObjectNode description = ((ObjectNode) model).deepCopy();
+    description.put("name", name).put("data", data).put("run", run).remove("pid");
+    description
+        .put("http", "http://127.0.0.1:" + port)
+        .put("admin", "http://127.0.0.1:" + (port + 1));
+    // A repeated option overrides the earlier one.
+    List.of("--name", name, "--data", data, "--run-dir", run, "--port", Integer.toString(port))
+        .forEach(description.withArrayProperty("command")::add);
+    var node = new Node(description, folder);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
   public Path folder() {
     return folder;
   }
@@ -92,7 +114,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public List<Node> nodes() {
-    return nodes;
+    return List.copyOf(nodes);
   }
 
   public List<Member> coordinators() {

@@ -31,7 +31,10 @@ public sealed class Member permits Node {
     run = Path.of(Json.text(description, "run"));
     command = description.required("command").valueStream().map(JsonNode::stringValue).toList();
     log = logs.resolve(name + ".log");
-    process = ProcessHandle.of(Json.integer(description, "pid"));
+    process =
+        description.has("pid")
+            ? ProcessHandle.of(Json.integer(description, "pid"))
+            : Optional.empty();
   }
 
   public String name() {

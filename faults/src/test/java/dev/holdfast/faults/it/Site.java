@@ -123,6 +123,14 @@ final class Site implements AutoCloseable {
     return cluster.nodes().get(index);
   }
 
+  /** Starts a new node, on ports from the upper half of the block, and waits until it is ready. */
+  Node addNode() {
+    int count = cluster.nodes().size();
+    Node node = cluster.addNode("n" + (count + 1), ports.base() + 50 + 3 * count);
+    await(node + " is ready", node::isReady);
+    return node;
+  }
+
   List<Node> allBut(Node node) {
     return cluster.nodes().stream().filter(other -> other != node).toList();
   }

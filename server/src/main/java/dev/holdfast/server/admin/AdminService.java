@@ -1,5 +1,7 @@
 package dev.holdfast.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Answer;
@@ -7,6 +9,7 @@ import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,15 +30,19 @@ public final class AdminService implements Service {
   private static final Logger log = LoggerFactory.getLogger(AdminService.class);
   private static final int PATIENCE_SECONDS = 10;
   private static final String OBJECT = "/([^/]*)/([^/]*)";
+  private static final String NODE = "/nodes/([^/]*)";
   private static final Response READY = Inspector.ok(Map.of("ready", true));
   private static final Response NOT_READY =
       Problems.of(503, "unavailable", "The node is starting or stopping.");
   private static final Response NO_ANSWER =
-      Problems.of(503, "unavailable", "The node could not find out in time.");
+      Problems.of(503, "unavailable", "The node or the coordinator did not answer in time.");
 
   private final Loop loop;
-  private final Supplier<@Nullable Inspector> inspector;
+  private final Supplier<@Nullable Desk> desk;
   private final List<Route> routes;
+
+  /** Where a started node takes questions and orders. */
+  public record Desk(Inspector inspector, Orders orders) {}
 
   private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {
     Route(String method, String path, BiConsumer<Exchange, MatchResult> handler) {
@@ -45,12 +52,12 @@ public final class AdminService implements Service {
 
   /**
    * @param loop the admin port's own thread
-   * @param inspector gives null until the node has started
+   * @param desk gives null until the node has started
    */
   public AdminService(
-      Loop loop, Metrics metrics, BooleanSupplier ready, Supplier<@Nullable Inspector> inspector) {
+      Loop loop, Metrics metrics, BooleanSupplier ready, Supplier<@Nullable Desk> desk) {
     this.loop = loop;
-    this.inspector = inspector;
+    this.desk = desk;
     routes =
         List.of(
             new Route(
@@ -70,12 +77,21 @@ public final class AdminService implements Service {
             new Route(
                 "POST",
                 "/parked" + OBJECT + "/retry",
-                (e, path) -> inspect(e, it -> it.retryParked(path.group(1), path.group(2)))));
+                (e, path) -> inspect(e, it -> it.retryParked(path.group(1), path.group(2)))),
+            new Route("PUT", NODE + "/drain", (e, path) -> order(e, it -> it.drain(path.group(1)))),
+            new Route(
+                "DELETE", NODE + "/drain", (e, path) -> order(e, it -> it.undrain(path.group(1)))),
+            new Route(
+                "PUT",
+                NODE + "/lost",
+                (e, path) -> order(e, it -> it.declareLost(path.group(1), text(e)))),
+            new Route("POST", "/accept-loss", (e, _) -> order(e, it -> it.acceptLoss(text(e)))));
   }
 
   @Override
   public void serve(Exchange exchange) {
     String path = exchange.target().split("\\?", -1)[0];
+    var methods = new ArrayList<String>();
     for (Route route : routes) {
       Matcher match = route.path().matcher(path);
       if (!match.matches()) {
@@ -83,18 +99,30 @@ public final class AdminService implements Service {
       }
       if (route.method().equals(exchange.method())) {
         route.handler().accept(exchange, match);
-      } else {
-        exchange.respond(
-            Problems.of(405, "method_not_allowed", "This path takes " + route.method() + "."));
+        return;
       }
-      return;
+      methods.add(route.method());
     }
-    exchange.respond(Problems.NO_ROUTE);
+    String takes = "This path takes " + String.join(" or ", methods) + ".";
+    exchange.respond(
+        methods.isEmpty() ? Problems.NO_ROUTE : Problems.of(405, "method_not_allowed", takes));
   }
 
   private void inspect(
       Exchange exchange, Function<Inspector, CompletableFuture<Response>> question) {
-    Inspector started = inspector.get();
+    answer(exchange, it -> question.apply(it.inspector()));
+  }
+
+  private void order(Exchange exchange, Function<Orders, CompletableFuture<Response>> order) {
+    answer(exchange, it -> order.apply(it.orders()));
+  }
+
+  private static String text(Exchange exchange) {
+    return new String(exchange.body(), UTF_8).strip();
+  }
+
+  private void answer(Exchange exchange, Function<Desk, CompletableFuture<Response>> question) {
+    Desk started = desk.get();
     if (started == null) {
       exchange.respond(NOT_READY);
       return;

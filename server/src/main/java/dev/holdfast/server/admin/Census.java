@@ -4,6 +4,7 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -37,27 +38,27 @@ public final class Census {
   private final Loop loop;
   private final Network network;
   private final Peer self;
-  private final int shardCount;
+  private final ShardMap map;
   private final Supplier<List<Member>> members;
   private final Supplier<List<ShardStatus>> replicas;
   private long rounds;
   private @Nullable Round current;
 
   /** Those who ask during a round share the next one. */
-  private @Nullable CompletableFuture<ClusterHealth> next;
+  private @Nullable CompletableFuture<Survey> next;
 
   /** The suppliers are called on the loop. */
   public Census(
       Loop loop,
       Network network,
       Peer self,
-      int shardCount,
+      ShardMap map,
       Supplier<List<Member>> members,
       Supplier<List<ShardStatus>> replicas) {
     this.loop = loop;
     this.network = network;
     this.self = self;
-    this.shardCount = shardCount;
+    this.map = map;
     this.members = members;
     this.replicas = replicas;
   }
@@ -86,15 +87,15 @@ public final class Census {
   }
 
   /** Any thread may call it. The answer comes within about two seconds. */
-  CompletableFuture<ClusterHealth> take() {
-    return loop.ask(this::enqueue).thenCompose(health -> health);
+  CompletableFuture<Survey> take() {
+    return loop.ask(this::enqueue).thenCompose(survey -> survey);
   }
 
-  private CompletableFuture<ClusterHealth> enqueue() {
-    CompletableFuture<ClusterHealth> health = next == null ? new CompletableFuture<>() : next;
-    next = health;
+  private CompletableFuture<Survey> enqueue() {
+    CompletableFuture<Survey> survey = next == null ? new CompletableFuture<>() : next;
+    next = survey;
     startNext();
-    return health;
+    return survey;
   }
 
   private void startNext() {
@@ -119,11 +120,11 @@ public final class Census {
     private final List<Member> asked = members.get();
     private final Set<NodeId> awaited = new HashSet<>();
     private final Map<NodeId, List<ReplicaReport>> heard = new HashMap<>();
-    private final CompletableFuture<ClusterHealth> health;
+    private final CompletableFuture<Survey> survey;
     private int askings;
 
-    Round(CompletableFuture<ClusterHealth> health) {
-      this.health = health;
+    Round(CompletableFuture<Survey> survey) {
+      this.survey = survey;
       asked.stream()
           .filter(member -> member.state() != Member.State.BARRED)
           .forEach(member -> awaited.add(member.node()));
@@ -152,7 +153,7 @@ public final class Census {
       current = null;
       // Thousands of shards take a while to add up, and the loop has appends to carry.
       Map<NodeId, List<ReplicaReport>> reports = Map.copyOf(heard);
-      health.completeAsync(() -> ClusterHealth.of(asked, shardCount, reports));
+      survey.completeAsync(() -> Survey.of(asked, map, reports));
       startNext();
     }
   }

@@ -2,69 +2,107 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
-import java.util.Collection;
+import dev.holdfast.server.admin.ShardHealth.Diagnosis;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
- * The answer to {@code GET /cluster}. Whatever a census did not hear counts against the cluster.
+ * The answer to {@code GET /cluster}.
  *
+ * @param coordinatorUp the node that answers is connected to the coordinator
  * @param underReplicatedShards not known to have all their replicas up and caught up
- * @param unservedShards not known to have an owner that is serving
+ * @param unservedShards not known to have an owner that is serving, with a majority behind it
+ * @param troubles the worst first
  */
-record ClusterHealth(List<Node> nodes, int shards, int underReplicatedShards, int unservedShards) {
+public record ClusterHealth(
+    List<Node> nodes,
+    boolean coordinatorUp,
+    int shards,
+    int underReplicatedShards,
+    int unservedShards,
+    List<Trouble> troubles) {
+
   /**
+   * One node.
+   *
    * @param up the node answered this census
+   * @param replicas the shards whose records give it a seat
    */
-  record Node(String name, boolean up, String zone, String state, int replicas, long owned) {}
+  public record Node(String name, boolean up, String zone, String state, int replicas, int owned) {}
 
-  static ClusterHealth of(
-      Collection<Member> members, int shardCount, Map<NodeId, List<ReplicaReport>> heard) {
-    var byShard = new HashMap<Integer, Map<NodeId, ReplicaReport>>();
-    heard.forEach((node, reports) -> {
-      for (ReplicaReport report : reports) {
-        byShard.computeIfAbsent(report.record().shard(), _ -> new HashMap<>()).put(node, report);
-      }
-    });
-    int whole = 0;
-    int served = 0;
-    for (int shard = 0; shard < shardCount; shard++) {
-      Map<NodeId, ReplicaReport> reports = byShard.getOrDefault(shard, Map.of());
-      served += anyCurrent(reports, ReplicaReport::serving) ? 1 : 0;
-      whole += anyCurrent(reports, report -> isWhole(report, reports)) ? 1 : 0;
+  /** Shards that have the same thing wrong with them, on account of the same nodes. */
+  public record Trouble(
+      String condition,
+      boolean shut,
+      List<Integer> shards,
+      List<String> nodes,
+      String why,
+      String remedy) {}
+
+  static ClusterHealth of(Survey survey, boolean coordinatorUp) {
+    var ailing = new LinkedHashMap<Diagnosis, List<Integer>>();
+    for (ShardHealth shard : survey.shards()) {
+      shard
+          .diagnose()
+          .ifPresent(found ->
+              ailing.computeIfAbsent(found, _ -> new ArrayList<>()).add(shard.record().shard()));
     }
-    List<Node> nodes = members.stream().map(member -> describe(member, heard)).toList();
-    return new ClusterHealth(nodes, shardCount, shardCount - whole, shardCount - served);
+    List<Trouble> troubles =
+        ailing.entrySet().stream()
+            .sorted(Comparator.comparing(entry -> entry.getKey().condition()))
+            .map(entry -> describe(entry.getKey(), entry.getValue()))
+            .toList();
+    int unknown = survey.shardCount() - survey.shards().size();
+    return new ClusterHealth(
+        nodes(survey),
+        coordinatorUp,
+        survey.shardCount(),
+        unknown + troubles.stream().mapToInt(it -> it.shards().size()).sum(),
+        unknown + troubles.stream().filter(Trouble::shut).mapToInt(it -> it.shards().size()).sum(),
+        troubles);
   }
 
-  /** A deposed owner may not know it yet, so only reports on the newest record count. */
-  private static boolean anyCurrent(
-      Map<NodeId, ReplicaReport> reports, Predicate<ReplicaReport> test) {
-    long newest = reports.values().stream().mapToLong(r -> r.record().version()).max().orElse(0);
-    return reports.values().stream().anyMatch(r -> r.record().version() == newest && test.test(r));
+  private static List<Node> nodes(Survey survey) {
+    Map<NodeId, Integer> seats = new HashMap<>();
+    Map<NodeId, Integer> owned = new HashMap<>();
+    for (ShardHealth shard : survey.shards()) {
+      shard.record().members().forEach(node -> seats.merge(node, 1, Integer::sum));
+      shard.reports().forEach((node, it) -> owned.merge(node, it.serving() ? 1 : 0, Integer::sum));
+    }
+    var nodes = new ArrayList<Node>();
+    for (Member member : survey.roster().members().values()) {
+      NodeId node = member.node();
+      nodes.add(
+          new Node(
+              node.name(),
+              survey.up().contains(node),
+              member.zone(),
+              word(member.state()),
+              seats.getOrDefault(node, 0),
+              owned.getOrDefault(node, 0)));
+    }
+    return nodes;
   }
 
-  /** The owner may not have noticed a voter's death or wiped disk yet, so each voter must agree. */
-  private static boolean isWhole(ReplicaReport owners, Map<NodeId, ReplicaReport> reports) {
-    ShardRecord record = owners.record();
-    return owners.atFullStrength()
-        && record.electors().stream()
-            .map(reports::get)
-            .allMatch(voters -> voters != null && voters.trusted());
+  private static Trouble describe(Diagnosis diagnosis, List<Integer> shards) {
+    Condition condition = diagnosis.condition();
+    List<String> nodes = diagnosis.nodes().stream().map(NodeId::name).toList();
+    String names = String.join(", ", nodes);
+    return new Trouble(
+        word(condition),
+        condition.shut,
+        shards,
+        nodes,
+        condition.why(names),
+        condition.remedy(names));
   }
 
-  private static Node describe(Member member, Map<NodeId, List<ReplicaReport>> heard) {
-    List<ReplicaReport> reports = heard.getOrDefault(member.node(), List.of());
-    return new Node(
-        member.node().name(),
-        heard.containsKey(member.node()),
-        member.zone(),
-        member.state().name().toLowerCase(Locale.ROOT),
-        reports.size(),
-        reports.stream().filter(ReplicaReport::serving).count());
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

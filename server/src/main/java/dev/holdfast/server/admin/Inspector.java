@@ -11,13 +11,13 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an operator's questions about a running node and its cluster. Any thread may use it. */
@@ -30,7 +30,7 @@ public final class Inspector {
   private final Node node;
   private final Blueprint blueprint;
   private final Census census;
-  private final IntFunction<CompletableFuture<ShardRecord>> freshRecords;
+  private final ZooKeeperCoordinator coordinator;
   private final ShardMap map;
 
   private record Placement(String owner, List<String> replicas, long epoch, int shard) {}
@@ -48,21 +48,19 @@ public final class Inspector {
   }
 
   public Inspector(
-      Loop loop,
-      Node node,
-      Blueprint blueprint,
-      Census census,
-      IntFunction<CompletableFuture<ShardRecord>> freshRecords) {
+      Loop loop, Node node, Blueprint blueprint, Census census, ZooKeeperCoordinator coordinator) {
     this.loop = loop;
     this.node = node;
     this.blueprint = blueprint;
     this.census = census;
-    this.freshRecords = freshRecords;
+    this.coordinator = coordinator;
     this.map = node.replicator().map();
   }
 
   CompletableFuture<Response> cluster() {
-    return census.take().thenApply(Inspector::ok);
+    return census
+        .take()
+        .thenApply(survey -> ok(ClusterHealth.of(survey, coordinator.isConnected())));
   }
 
   CompletableFuture<Response> object(String type, String id) {
@@ -118,8 +116,8 @@ public final class Inspector {
   /** The node's map may lag a takeover, so it stands in only for a coordinator that is away. */
   private CompletableFuture<@Nullable ShardRecord> newestRecord(ObjectAddress object) {
     int shard = object.shard(map);
-    return freshRecords
-        .apply(shard)
+    return coordinator
+        .read(shard)
         .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
         .<@Nullable ShardRecord>handle(
             (fresh, failure) -> failure == null ? fresh : map.record(shard));

@@ -2,26 +2,28 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 
 /** What one node tells a {@link Census} about one of its replicas. */
-record ReplicaReport(ShardRecord record, boolean trusted, boolean serving, boolean atFullStrength) {
+record ReplicaReport(
+    ShardRecord record, Trust trust, LogPoint end, boolean serving, boolean atFullStrength) {
   static ReplicaReport of(ShardStatus status) {
     return new ReplicaReport(
-        status.record(),
-        status.trust() == Trust.TRUSTED,
-        status.serving(),
-        status.isAtFullStrength());
+        status.record(), status.trust(), status.end(), status.serving(), status.isAtFullStrength());
   }
 
   static ReplicaReport read(Decoder in) {
-    return new ReplicaReport(ShardRecord.read(in), in.flag(), in.flag(), in.flag());
+    return new ReplicaReport(
+        ShardRecord.read(in), in.choice(Trust.values()), LogPoint.read(in), in.flag(), in.flag());
   }
 
   void write(Encoder out) {
     record.write(out);
-    out.flag(trusted).flag(serving).flag(atFullStrength);
+    out.tag(trust.ordinal());
+    end.write(out);
+    out.flag(serving).flag(atFullStrength);
   }
 }

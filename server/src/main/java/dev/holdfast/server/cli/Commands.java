@@ -29,7 +29,11 @@ import picocli.CommandLine.TypeConversionException;
       ClusterCommand.class,
       NodeCommand.class,
       CoordinatorCommand.class,
-      InitCommand.class
+      InitCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      DeclareLostCommand.class,
+      AcceptLossCommand.class
     })
 public final class Commands {
   @Option(

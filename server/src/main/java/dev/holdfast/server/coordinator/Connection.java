@@ -1,6 +1,9 @@
 package dev.holdfast.server.coordinator;
 
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +31,7 @@ final class Connection implements AutoCloseable {
 
   private final String servers;
   private final CuratorFramework curator;
+  private final Detour detour;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("coordinator").factory());
 
@@ -47,6 +51,7 @@ final class Connection implements AutoCloseable {
 
   Connection(String servers) {
     this.servers = servers;
+    detour = new Detour(servers);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(servers)
@@ -63,8 +68,62 @@ final class Connection implements AutoCloseable {
     curator.start();
   }
 
-  /** Makes one attempt, and fails if the ensemble stays out of reach for a moment. */
-  <T> T once(Attempt<T> attempt) throws KeeperException, InterruptedException {
+  boolean isConnected() {
+    return curator.getZookeeperClient().isConnected();
+  }
+
+  /**
+   * Makes one attempt in the background. It fails if the ensemble stays out of reach for a moment.
+   */
+  <T> CompletableFuture<T> ask(Attempt<T> attempt) {
+    var result = new CompletableFuture<T>();
+    spawn(() -> {
+      try {
+        result.complete(once(attempt));
+      } catch (KeeperException e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  /**
+   * As {@link #retry}, for work that a shard waits on. While the session is slow to answer, the
+   * same attempt is also made by the {@link Detour}, so it must be safe to run twice at once.
+   */
+  <T> T hurry(Attempt<T> attempt) throws InterruptedException {
+    if (!detour.exists()) {
+      return retry(attempt);
+    }
+    var results = new ArrayBlockingQueue<T>(1);
+    Thread direct = aside(() -> results.offer(retry(attempt)));
+    detour.enter();
+    try {
+      T result = results.poll(Detour.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      while (result == null) {
+        Thread spare = aside(() -> tryDetour(attempt, results));
+        try {
+          result = results.poll(Detour.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+        } finally {
+          spare.interrupt();
+        }
+      }
+      return result;
+    } finally {
+      direct.interrupt();
+      detour.leave();
+    }
+  }
+
+  private <T> void tryDetour(Attempt<T> attempt, Queue<T> results) throws InterruptedException {
+    try {
+      results.offer(attempt.run(detour.session()));
+    } catch (KeeperException e) {
+      LOG.debug("No answer by the detour either", e);
+    }
+  }
+
+  private <T> T once(Attempt<T> attempt) throws KeeperException, InterruptedException {
     if (!curator.blockUntilConnected((int) PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
       throw new KeeperException.ConnectionLossException();
     }
@@ -106,15 +165,22 @@ final class Connection implements AutoCloseable {
   /** Runs a task in the background, until it ends or this connection is closed. */
   void spawn(Task task) {
     try {
-      threads.execute(() -> {
-        try {
-          task.run();
-        } catch (InterruptedException _) {
-          LOG.debug("Stopped by the connection's closing");
-        }
-      });
+      threads.execute(() -> runUntilInterrupted(task));
     } catch (RejectedExecutionException _) {
       LOG.debug("Not started, because the connection is closed");
+    }
+  }
+
+  /** Runs a task on a thread that the caller must interrupt. */
+  private static Thread aside(Task task) {
+    return Thread.ofVirtual().name("coordinator").start(() -> runUntilInterrupted(task));
+  }
+
+  private static void runUntilInterrupted(Task task) {
+    try {
+      task.run();
+    } catch (InterruptedException _) {
+      LOG.debug("Stopped, as it is no longer wanted");
     }
   }
 

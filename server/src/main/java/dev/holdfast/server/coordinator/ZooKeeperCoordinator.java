@@ -108,7 +108,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   @Override
   public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
     connection.spawn(() -> {
-      ShardRecord outcome = connection.retry(z -> shardRecords.compareAndSet(z, proposed));
+      ShardRecord outcome = connection.hurry(z -> shardRecords.compareAndSet(z, proposed));
       loop.execute(() -> settled.accept(outcome));
     });
   }
@@ -116,31 +116,35 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   @Override
   public void readFresh(int shard, Consumer<ShardRecord> done) {
     connection.spawn(() -> {
-      ShardRecord record = connection.retry(znodes -> shardRecords.readFresh(znodes, shard));
+      ShardRecord record = connection.hurry(znodes -> shardRecords.readFresh(znodes, shard));
       loop.execute(() -> done.accept(record));
     });
   }
 
   /** A record at least as new as this call. It fails, within seconds, if the ensemble is away. */
   public CompletableFuture<ShardRecord> read(int shard) {
-    var result = new CompletableFuture<ShardRecord>();
-    connection.spawn(() -> {
-      try {
-        result.complete(connection.once(znodes -> shardRecords.readFresh(znodes, shard)));
-      } catch (KeeperException e) {
-        result.completeExceptionally(e);
-      }
-    });
-    return result;
+    return connection.ask(znodes -> shardRecords.readFresh(znodes, shard));
   }
 
   /**
-   * Records what the operator wants of a node, unless it is barred. This blocks.
+   * A compare-and-set that does not outlast an absent ensemble: it fails, with an unknown outcome.
+   */
+  public CompletableFuture<ShardRecord> write(ShardRecord proposed) {
+    return connection.ask(znodes -> shardRecords.compareAndSet(znodes, proposed));
+  }
+
+  /**
+   * Records what the operator wants of a node, unless it is barred. It fails if the ensemble is
+   * away.
    *
    * @return the node as it now stands, or empty if no such node has registered
    */
-  public Optional<Member> setState(NodeId node, Member.State state) throws InterruptedException {
-    return connection.retry(z -> registry.setState(z, node, state)).map(Registrant::member);
+  public CompletableFuture<Optional<Member>> setState(NodeId node, Member.State state) {
+    return connection.ask(z -> registry.setState(z, node, state).map(Registrant::member));
+  }
+
+  public boolean isConnected() {
+    return connection.isConnected();
   }
 
   /** Whether every shard has been claimed by the latest run of some node. This reads them all. */

@@ -5,6 +5,7 @@ import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.server.admin.Census;
@@ -13,6 +14,7 @@ import dev.holdfast.server.coordinator.Registrant;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.link.LinkTimings;
 import dev.holdfast.server.link.Links;
+import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.ShardMonitor;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +50,7 @@ final class Engine implements Links.Receiver {
             loop,
             links,
             registration.self(),
-            registration.shardCount(),
+            node.replicator().map(),
             () -> directory.all().stream().map(Registrant::member).toList(),
             node.replicator()::status);
   }
@@ -60,7 +62,7 @@ final class Engine implements Links.Receiver {
       Replicator replicator = node.replicator();
       replicator.observe(monitor::onEvent);
       node.start(() -> ready.complete(null));
-      coordinator.follow(replicator.map()::learn, replicator::onRoster);
+      coordinator.follow(replicator.map()::learn, this::onRoster);
       // Appends leave before anything else that a burst produced, as every reply waits for them.
       loop.afterEachBurst(node::flush);
       loop.afterEachBurst(links::flush);
@@ -68,6 +70,16 @@ final class Engine implements Links.Receiver {
       loop.every(10 * Settings.TICK_NANOS, monitor::logEvents);
     });
     return ready;
+  }
+
+  /** Rule D4 rests on a barred node's being off, so one that wakes up after all must not go on. */
+  private void onRoster(Roster roster) {
+    NodeId self = node.replicator().self().node();
+    if (roster.isBarred(self)) {
+      Halt.because(
+          "an operator has declared it lost", new IllegalStateException(self + " is barred"));
+    }
+    node.replicator().onRoster(roster);
   }
 
   Links links() {

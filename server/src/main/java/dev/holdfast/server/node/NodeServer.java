@@ -11,7 +11,9 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.server.admin.AdminService;
+import dev.holdfast.server.admin.AdminService.Desk;
 import dev.holdfast.server.admin.Inspector;
+import dev.holdfast.server.admin.Orders;
 import dev.holdfast.server.call.HttpCalls;
 import dev.holdfast.server.coordinator.Addresses;
 import dev.holdfast.server.coordinator.Applicant;
@@ -67,7 +69,7 @@ public final class NodeServer implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Running running;
 
-  private record Running(Replicator replicator, HttpServer http, Inspector inspector) {}
+  private record Running(Replicator replicator, HttpServer http, Desk desk) {}
 
   private NodeServer(NodeConfig config) {
     this.config = config;
@@ -127,8 +129,10 @@ public final class NodeServer implements AutoCloseable {
 
     instruments.watch(node, loop, shards);
     instruments.watch(engine.links());
-    var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator::read);
-    running = new Running(node.replicator(), http, inspector);
+    var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);
+    running =
+        new Running(
+            node.replicator(), http, new Desk(inspector, new Orders(engine.census(), coordinator)));
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }
 
@@ -205,7 +209,7 @@ public final class NodeServer implements AutoCloseable {
         thread,
         metrics,
         () -> running != null && !stopping.get(),
-        () -> running == null ? null : running.inspector());
+        () -> running == null ? null : running.desk());
   }
 
   private void stop() {

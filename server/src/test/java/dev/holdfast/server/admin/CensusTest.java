@@ -6,6 +6,7 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
@@ -44,7 +45,7 @@ class CensusTest {
   @Test
   void aReportCountsOnlyForTheRoundThatAskedForIt() throws Exception {
     byte[] report = reportOn(asker);
-    CompletableFuture<ClusterHealth> next = asker.take();
+    CompletableFuture<ClusterHealth> next = health();
 
     // The first copy ends the first round, and the second arrives during the next.
     loop.execute(() -> List.of(report, report).forEach(copy -> asker.onFrame(OWNER, copy)));
@@ -64,7 +65,7 @@ class CensusTest {
   void aDamagedFrameIsMalformedAtWorst() throws Exception {
     int whole = 0;
     for (int seed = 0; seed < 2000; seed++) {
-      CompletableFuture<ClusterHealth> health = asker.take();
+      CompletableFuture<ClusterHealth> health = health();
       byte[] question = questions.take();
       loop.execute(() -> owner.onFrame(ASKER, question));
       byte[] damaged = Mutations.of(reports.take(), new Random(seed));
@@ -84,6 +85,10 @@ class CensusTest {
       whole += 1 - health.get().underReplicatedShards();
     }
     assertThat(whole).as("reports whose damage was harmless").isBetween(1, 1000);
+  }
+
+  private CompletableFuture<ClusterHealth> health() {
+    return asker.take().thenApply(survey -> ClusterHealth.of(survey, true));
   }
 
   private byte[] reportOn(Census census) throws InterruptedException {
@@ -109,6 +114,7 @@ class CensusTest {
     var member = new Member(OWNER.replica(), "zone", Member.State.ACTIVE);
     var status =
         new ShardStatus(RECORD, Trust.TRUSTED, LogPoint.ORIGIN, 0, true, List.of(OWNER.node()));
-    return new Census(loop, network, self, 1, () -> List.of(member), () -> List.of(status));
+    return new Census(
+        loop, network, self, new ShardMap(1), () -> List.of(member), () -> List.of(status));
   }
 }

@@ -1,38 +1,48 @@
 package dev.holdfast.server.admin;
 
+import static dev.holdfast.replication.recovery.Trust.LOST;
+import static dev.holdfast.replication.recovery.Trust.TRUSTED;
+import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** One shard on the nodes a, b and c, which a owns. */
 class ClusterHealthTest {
-  private static final NodeId A = new NodeId("a");
-  private static final NodeId B = new NodeId("b");
-  private static final NodeId C = new NodeId("c");
-  private static final List<ReplicaId> VOTERS =
-      Stream.of(A, B, C).map(node -> new ReplicaId(node, 1)).toList();
   private static final ShardRecord RECORD =
-      ShardRecord.initial(0, VOTERS).claimedBy(new Peer(A, 1, 1));
+      ShardRecord.initial(0, seats("a", "b", "c")).claimedBy(new Peer(new NodeId("a"), 1, 1));
 
-  private final Map<NodeId, List<ReplicaReport>> heard =
-      new HashMap<>(
-          Map.of(
-              A, List.of(new ReplicaReport(RECORD, true, true, true)),
-              B, List.of(new ReplicaReport(RECORD, true, false, false)),
-              C, List.of(new ReplicaReport(RECORD, true, false, false))));
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<NodeId, List<ReplicaReport>> heard = new HashMap<>();
+
+  @BeforeEach
+  void allIsWell() {
+    Stream.of("a", "b", "c").forEach(this::join);
+    reports("a", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true));
+    follows("b", TRUSTED);
+    follows("c", TRUSTED);
+  }
 
   @Test
   void aShardIsWholeWhenItsOwnerAndEveryVoterSaySo() {
     assertThat(health(1).underReplicatedShards()).isZero();
     assertThat(health(1).unservedShards()).isZero();
+    assertThat(health(1).troubles()).isEmpty();
   }
 
   @Test
@@ -43,32 +53,139 @@ class ClusterHealthTest {
 
   @Test
   void aSilentVoterCountsThoughItsOwnerHasNotMissedItYet() {
-    heard.remove(C);
+    silence("c");
 
     assertThat(health(1).underReplicatedShards()).isOne();
     assertThat(health(1).nodes())
         .extracting(ClusterHealth.Node::up)
         .containsExactly(true, true, false);
+    assertThat(trouble()).isEqualTo("no_spare_node [c]");
+    join("d");
+    assertThat(trouble()).isEqualTo("node_down [c]");
   }
 
   @Test
   void anUntrustedVoterCountsThoughItsOwnerHasNotHeardYet() {
-    heard.put(C, List.of(new ReplicaReport(RECORD, false, false, false)));
+    follows("c", UNPROVEN);
 
     assertThat(health(1).underReplicatedShards()).isOne();
+    assertThat(trouble()).isEqualTo("catching_up []");
   }
 
   @Test
   void aDeposedOwnersWordCountsForNothing() {
-    ShardRecord newer = RECORD.claimedBy(new Peer(B, 1, 1));
-    heard.put(B, List.of(new ReplicaReport(newer, true, false, false)));
+    ShardRecord newer = RECORD.claimedBy(new Peer(new NodeId("b"), 1, 1));
+    reports("b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false));
 
     assertThat(health(1).underReplicatedShards()).isOne();
     assertThat(health(1).unservedShards()).isOne();
+    assertThat(trouble()).isEqualTo("changing_owner []");
+  }
+
+  @Test
+  void anOwnerWithoutAMajorityIsNotServing() {
+    silence("b");
+    silence("c");
+
+    assertThat(health(1).unservedShards()).isOne();
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [b, c]");
+  }
+
+  @Test
+  void afterAPowerCutAShardWaitsForItsLastVoterUntilThatIsDeclaredLost() {
+    follows("a", UNPROVEN);
+    follows("b", UNPROVEN);
+    silence("c");
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [c]");
+
+    bar("c");
+    assertThat(trouble()).isEqualTo("changing_owner []");
+  }
+
+  @Test
+  void aMajorityIsNotLostWhileAMissingNodeMayStillReturn() {
+    follows("a", LOST);
+    follows("b", LOST);
+    silence("c");
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [c]");
+
+    follows("c", TRUSTED);
+    assertThat(trouble()).isEqualTo("majority_lost [a, b]");
+  }
+
+  @Test
+  void aMajorityIsNotLostWhileAnOwnerCanSeedItAgain() {
+    follows("b", LOST);
+    bar("c");
+
+    assertThat(trouble()).isEqualTo("reseeding [b]");
+  }
+
+  @Test
+  void aLossIsAcceptedOnlyWithEnoughNodesForAMajority() {
+    bar("b");
+    bar("c");
+    assertThat(trouble()).isEqualTo("majority_lost [b, c]");
+    assertThat(survivors()).isEmpty();
+
+    join("d");
+    assertThat(survivors()).contains(seats("a", "d", "c"));
+    join("e");
+    assertThat(survivors().orElseThrow()).hasSameElementsAs(seats("a", "d", "e"));
+  }
+
+  @Test
+  void aLearnerWithTheBestLogIsAmongTheSurvivors() {
+    join("d");
+    follows("a", LOST);
+    follows("b", LOST);
+    follows("c", LOST);
+    ShardRecord moving = RECORD.planning(seats("a", "b", "d"));
+    reports("d", new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false));
+
+    assertThat(survivors()).contains(seats("d", "a", "b"));
+  }
+
+  private static List<ReplicaId> seats(String... names) {
+    return Stream.of(names).map(name -> new ReplicaId(new NodeId(name), 1)).toList();
+  }
+
+  private void join(String name) {
+    members.put(name, new Member(seats(name).getFirst(), "zone", Member.State.ACTIVE));
+    reports(name);
+  }
+
+  private void bar(String name) {
+    members.put(name, new Member(seats(name).getFirst(), "zone", Member.State.BARRED));
+    silence(name);
+  }
+
+  private void silence(String name) {
+    heard.remove(new NodeId(name));
+  }
+
+  private void follows(String name, Trust trust) {
+    reports(name, new ReplicaReport(RECORD, trust, LogPoint.ORIGIN, false, false));
+  }
+
+  private void reports(String name, ReplicaReport... reports) {
+    heard.put(new NodeId(name), List.of(reports));
+  }
+
+  private String trouble() {
+    ClusterHealth.Trouble only = health(1).troubles().getFirst();
+    return only.condition() + " " + only.nodes();
+  }
+
+  private Optional<List<ReplicaId>> survivors() {
+    return new Survivors(survey(1)).votersFor(survey(1).shards().getFirst());
   }
 
   private ClusterHealth health(int shards) {
-    var members = VOTERS.stream().map(v -> new Member(v, "zone", Member.State.ACTIVE)).toList();
-    return ClusterHealth.of(members, shards, heard);
+    return ClusterHealth.of(survey(shards), true);
+  }
+
+  private Survey survey(int shards) {
+    return Survey.of(List.copyOf(members.values()), new ShardMap(shards), heard);
   }
 }

@@ -93,8 +93,8 @@ class JoiningTest extends CoordinatorFixture {
     TestNode operator = form(8, 3).getFirst();
     var lost = new NodeId("n2");
 
-    operator.coordinator.setState(lost, Member.State.BARRED);
-    operator.coordinator.setState(lost, Member.State.ACTIVE);
+    operator.coordinator.setState(lost, Member.State.BARRED).get();
+    operator.coordinator.setState(lost, Member.State.ACTIVE).get();
 
     assertThatThrownBy(() -> join("n2"))
         .isInstanceOf(JoinRefusedException.class)

@@ -1,0 +1,48 @@
+package dev.holdfast.server.admin;
+
+/** What can be the matter with a shard, from worst to mildest. Each %s is the nodes concerned. */
+enum Condition {
+  MAJORITY_LOST(
+      true,
+      "A majority of their copies is lost (%s), and confirmed writes may be gone with them.",
+      "Run holdfast accept-loss to go on from what is left."),
+  WAITING_FOR_NODES(
+      true,
+      "They cannot be sure of having every confirmed write without %s.",
+      "Bring %s back. If that will never be, run holdfast declare-lost."),
+  RESEEDING(true, "Their owner is copying them to %s, and has no majority until then.", "Wait."),
+  CHANGING_OWNER(
+      true,
+      "They have no owner at this moment.",
+      "Wait. If it lasts, look at the coordinator and at the links between nodes."),
+  NO_SPARE_NODE(
+      false,
+      "They lack their copy on %s, and no other node is free to take it.",
+      "Add a node, or bring back one that is only down."),
+  NODE_DOWN(
+      false,
+      "They lack their copy on %s.",
+      "Bring %s back, or wait: it is replaced when the repair's grace period is over."),
+  MOVING(false, "A copy is being made on %s.", "Wait."),
+  CATCHING_UP(false, "A copy is behind.", "Wait. If it lasts, look for a slow disk or link.");
+
+  /** Whether requests to such a shard go unanswered. */
+  final boolean shut;
+
+  private final String why;
+  private final String remedy;
+
+  Condition(boolean shut, String why, String remedy) {
+    this.shut = shut;
+    this.why = why;
+    this.remedy = remedy;
+  }
+
+  String why(String nodes) {
+    return why.replace("%s", nodes);
+  }
+
+  String remedy(String nodes) {
+    return remedy.replace("%s", nodes);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out an operator's orders, each after a census of its own, so that none acts on what was
+ * true a while ago. All are safe to repeat. Any thread may use it.
+ */
+public final class Orders {
+  /** The body that must come with an order to declare a node lost. */
+  public static final String SWITCHED_OFF = "switched off for good";
+
+  /** The body that must come with an order to accept a loss. */
+  public static final String WRITES_MAY_BE_LOST = "confirmed writes may be lost";
+
+  private static final Logger log = LoggerFactory.getLogger(Orders.class);
+  private static final Response DONE = Inspector.ok(Map.of("done", true));
+
+  private final Census census;
+  private final ZooKeeperCoordinator coordinator;
+
+  /** The shards whose loss has been accepted. */
+  public record Accepted(List<Integer> shards) {}
+
+  public Orders(Census census, ZooKeeperCoordinator coordinator) {
+    this.census = census;
+    this.coordinator = coordinator;
+  }
+
+  CompletableFuture<Response> drain(String name) {
+    return withNode(
+        name,
+        (node, survey) -> {
+          long others = survey.available().stream().filter(it -> !it.node().equals(node)).count();
+          int replicas = coordinator.settings().replicas();
+          return others < replicas
+              ? refuse(
+                  "Each shard needs %d nodes, and only %d would be left."
+                      .formatted(replicas, others))
+              : setState(node, Member.State.DRAINING);
+        });
+  }
+
+  CompletableFuture<Response> undrain(String name) {
+    return withNode(name, (node, _) -> setState(node, Member.State.ACTIVE));
+  }
+
+  /** Rule D4. A node that shows any sign of life is plainly not switched off. */
+  CompletableFuture<Response> declareLost(String name, String confirmation) {
+    if (!confirmation.equals(SWITCHED_OFF)) {
+      return unconfirmed(SWITCHED_OFF);
+    }
+    return withNode(
+        name,
+        (node, survey) -> {
+          if (survey.up().contains(node)) {
+            return refuse(node + " is running. Switch it off first, or drain it instead.");
+          }
+          if (coordinator.directory().hasSession(node)) {
+            return refuse(
+                "The coordinator has heard from %s in the last few seconds. If it is off, try again shortly."
+                    .formatted(node));
+          }
+          return setState(node, Member.State.BARRED);
+        });
+  }
+
+  /** Rule D4. It touches only shards whose every voter has answered or is barred. */
+  CompletableFuture<Response> acceptLoss(String confirmation) {
+    if (!confirmation.equals(WRITES_MAY_BE_LOST)) {
+      return unconfirmed(WRITES_MAY_BE_LOST);
+    }
+    return census.take().thenCompose(this::acceptLoss);
+  }
+
+  private CompletableFuture<Response> acceptLoss(Survey survey) {
+    var survivors = new Survivors(survey);
+    var proposals = new ArrayList<ShardRecord>();
+    for (ShardHealth shard : survey.shards()) {
+      if (shard.is(Condition.MAJORITY_LOST)) {
+        var voters = survivors.votersFor(shard);
+        if (voters.isEmpty()) {
+          return refuse("Too few nodes are left to make a majority. Add a node first.");
+        }
+        proposals.add(shard.record().acceptingLoss(voters.get()));
+      }
+    }
+    var outcomes = proposals.stream().map(coordinator::write).toList();
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> {
+          // A record that has moved on since the census is left for the operator to look at again.
+          List<Integer> accepted =
+              outcomes.stream()
+                  .map(CompletableFuture::join)
+                  .filter(ShardRecord::lossAccepted)
+                  .map(ShardRecord::shard)
+                  .toList();
+          log.warn("An operator has accepted the loss of writes to shards {}", accepted);
+          return Inspector.ok(new Accepted(accepted));
+        });
+  }
+
+  private CompletableFuture<Response> withNode(
+      String name, BiFunction<NodeId, Survey, CompletableFuture<Response>> order) {
+    var node = new NodeId(name);
+    if (coordinator.directory().find(node).isEmpty()) {
+      return CompletableFuture.completedFuture(
+          Problems.of(404, "not_found", "The cluster has no node of that name."));
+    }
+    return census.take().thenCompose(survey -> order.apply(node, survey));
+  }
+
+  private CompletableFuture<Response> setState(NodeId node, Member.State state) {
+    return coordinator
+        .setState(node, state)
+        .thenCompose(member -> {
+          if (member.orElseThrow().state() != state) {
+            return refuse(node + " was declared lost, which cannot be undone.");
+          }
+          log.info("An operator has marked {} as {}", node, state);
+          return CompletableFuture.completedFuture(DONE);
+        });
+  }
+
+  private static CompletableFuture<Response> refuse(String why) {
+    return CompletableFuture.completedFuture(Problems.of(409, "refused", why));
+  }
+
+  private static CompletableFuture<Response> unconfirmed(String words) {
+    return CompletableFuture.completedFuture(Problems.badRequest("The body must be: " + words));
+  }
+}

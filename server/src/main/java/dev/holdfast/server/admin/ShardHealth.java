@@ -1,0 +1,132 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.recovery.Trust;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One shard as a census saw it, and what follows from rule T3. Whatever was not heard counts
+ * against the shard.
+ *
+ * @param record the newest that anyone showed
+ * @param up the nodes that answered
+ */
+record ShardHealth(
+    ShardRecord record, Map<NodeId, ReplicaReport> reports, Set<NodeId> up, Roster roster) {
+
+  /** A condition, and the nodes that it is about. */
+  record Diagnosis(Condition condition, List<NodeId> nodes) {}
+
+  /** What a voter's seat is worth. */
+  private enum Seat {
+    TRUSTED,
+    UNPROVEN,
+    /** Its node is up, with a disk that is new, behind or damaged. */
+    EMPTIED,
+    BARRED,
+    SILENT
+  }
+
+  /** Empty if the shard has all its replicas up and caught up. */
+  Optional<Diagnosis> diagnose() {
+    if (!hasOwner() || !isMajority(Seat.TRUSTED)) {
+      return Optional.of(whyShut());
+    }
+    // The owner may not have noticed a voter's death or wiped disk yet, so each voter must agree.
+    boolean whole =
+        anyCurrent(ReplicaReport::atFullStrength)
+            && voters().allMatch(voter -> seat(voter) == Seat.TRUSTED);
+    return whole ? Optional.empty() : Optional.of(whyShort());
+  }
+
+  boolean is(Condition condition) {
+    return diagnose().filter(found -> found.condition() == condition).isPresent();
+  }
+
+  private Diagnosis whyShut() {
+    List<NodeId> silent = nodes(Seat.SILENT);
+    if (hasOwner() && isMajority(Seat.TRUSTED, Seat.UNPROVEN, Seat.EMPTIED)) {
+      return new Diagnosis(Condition.RESEEDING, nodes(Seat.UNPROVEN, Seat.EMPTIED));
+    }
+    if (!silent.isEmpty() && (!isMajority(Seat.TRUSTED) || record.lossAccepted())) {
+      return new Diagnosis(Condition.WAITING_FOR_NODES, silent);
+    }
+    if (!isMajority(Seat.TRUSTED, Seat.UNPROVEN) && !record.lossAccepted()) {
+      return new Diagnosis(Condition.MAJORITY_LOST, nodes(Seat.EMPTIED, Seat.BARRED));
+    }
+    return new Diagnosis(Condition.CHANGING_OWNER, List.of());
+  }
+
+  private Diagnosis whyShort() {
+    if (record.isChanging()) {
+      return new Diagnosis(Condition.MOVING, newcomers());
+    }
+    List<NodeId> missing = nodes(Seat.SILENT, Seat.BARRED);
+    if (missing.isEmpty()) {
+      return new Diagnosis(Condition.CATCHING_UP, List.of());
+    }
+    boolean spare =
+        roster.available().stream()
+            .map(Member::node)
+            .anyMatch(node -> up.contains(node) && !record.members().contains(node));
+    return new Diagnosis(spare ? Condition.NODE_DOWN : Condition.NO_SPARE_NODE, missing);
+  }
+
+  private boolean hasOwner() {
+    return anyCurrent(ReplicaReport::serving);
+  }
+
+  /** A deposed owner may not know it yet, so only reports from the newest epoch count. */
+  private boolean anyCurrent(Predicate<ReplicaReport> test) {
+    return reports.values().stream()
+        .anyMatch(report -> report.record().epoch() == record.epoch() && test.test(report));
+  }
+
+  private boolean isMajority(Seat... kinds) {
+    List<Seat> wanted = List.of(kinds);
+    return record.electorates().stream()
+        .allMatch(
+            set -> set.stream().map(this::seat).filter(wanted::contains).count() > set.size() / 2);
+  }
+
+  private List<NodeId> nodes(Seat... kinds) {
+    List<Seat> wanted = List.of(kinds);
+    return names(voters().filter(voter -> wanted.contains(seat(voter))));
+  }
+
+  private List<NodeId> newcomers() {
+    return names(record.seats().filter(seat -> !record.voters().contains(seat)));
+  }
+
+  private Stream<ReplicaId> voters() {
+    return record.electorates().stream().flatMap(List::stream);
+  }
+
+  private Seat seat(ReplicaId voter) {
+    if (roster.isBarred(voter.node())) {
+      return Seat.BARRED;
+    }
+    ReplicaReport report = reports.get(voter.node());
+    Member member = roster.members().get(voter.node());
+    if (report == null || member == null) {
+      return Seat.SILENT;
+    }
+    if (report.trust() == Trust.LOST || !member.replica().equals(voter)) {
+      return Seat.EMPTIED;
+    }
+    return report.trust() == Trust.TRUSTED ? Seat.TRUSTED : Seat.UNPROVEN;
+  }
+
+  private static List<NodeId> names(Stream<ReplicaId> seats) {
+    return seats.map(ReplicaId::node).distinct().sorted().toList();
+  }
+}

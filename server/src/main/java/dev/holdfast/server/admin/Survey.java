@@ -1,0 +1,49 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What one round of a {@link Census} found.
+ *
+ * @param up the nodes that answered
+ * @param shards those of which any record is known, in order
+ */
+record Survey(Roster roster, Set<NodeId> up, int shardCount, List<ShardHealth> shards) {
+  static Survey of(List<Member> members, ShardMap map, Map<NodeId, List<ReplicaReport>> heard) {
+    var byShard = new HashMap<Integer, Map<NodeId, ReplicaReport>>();
+    heard.forEach((node, reports) -> {
+      for (ReplicaReport report : reports) {
+        byShard.computeIfAbsent(report.record().shard(), _ -> new HashMap<>()).put(node, report);
+      }
+    });
+    var roster = Roster.of(members);
+    var shards = new ArrayList<ShardHealth>();
+    for (int shard = 0; shard < map.shardCount(); shard++) {
+      Map<NodeId, ReplicaReport> reports = byShard.getOrDefault(shard, Map.of());
+      Stream.concat(
+              reports.values().stream().map(ReplicaReport::record), Stream.of(map.record(shard)))
+          .filter(Objects::nonNull)
+          .max(Comparator.comparingLong(ShardRecord::version))
+          .ifPresent(
+              newest -> shards.add(new ShardHealth(newest, reports, heard.keySet(), roster)));
+    }
+    return new Survey(roster, heard.keySet(), map.shardCount(), shards);
+  }
+
+  /** The nodes that can be given replicas now. */
+  List<Member> available() {
+    return roster.available().stream().filter(member -> up.contains(member.node())).toList();
+  }
+}

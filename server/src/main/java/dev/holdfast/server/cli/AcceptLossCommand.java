@@ -1,0 +1,74 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Orders;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "accept-loss",
+    description = {
+      "Reopen the shards that have lost a majority of their copies, from the best copy left, or"
+          + " empty if there is none (rule D4).",
+      "Writes that clients were told are saved may be gone. No other shard is touched."
+    })
+final class AcceptLossCommand implements Callable<Integer> {
+  private static final String CONFIRMATION = "--confirmed-writes-may-be-lost";
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "NODE", description = "Missing nodes, to be declared lost first.")
+  List<String> names = List.of();
+
+  @Mixin AdminPort admin;
+
+  @Option(
+      names = DeclareLostCommand.CONFIRMATION,
+      description = "Confirms that those nodes can never run again.")
+  boolean switchedOff;
+
+  @Option(names = CONFIRMATION, description = "Confirms the loss. Without it, nothing is changed.")
+  boolean accepted;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!accepted) {
+      showShut();
+      throw new IllegalArgumentException(
+          "writes that clients were told are saved may be gone. If no missing disk can be brought"
+              + " back, say so with "
+              + CONFIRMATION);
+    }
+    DeclareLostCommand.declare(admin, names, switchedOff);
+    while (admin.health().nodes().stream().anyMatch(this::isYetToBeBarred)) {
+      Thread.sleep(POLL);
+    }
+    List<Integer> shards =
+        Json.read(
+                admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class)
+            .shards();
+    if (shards.isEmpty()) {
+      System.out.println("No shard is shut for a lost majority, so no loss was accepted.");
+      showShut();
+    } else {
+      System.out.println("The loss is accepted for " + StatusText.shards(shards));
+    }
+    return 0;
+  }
+
+  private boolean isYetToBeBarred(ClusterHealth.Node node) {
+    return names.contains(node.name()) && !node.state().equals("barred");
+  }
+
+  private void showShut() throws IOException, InterruptedException {
+    admin.health().troubles().stream()
+        .filter(ClusterHealth.Trouble::shut)
+        .forEach(trouble -> System.out.println(StatusText.of(trouble)));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.holdfast.server.cli;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.coordinator.Applicant;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** How the operator's commands reach a cluster: through the admin port of any one node. */
+final class AdminPort {
+  @Option(
+      names = "--admin",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7001",
+      description = "Any node's admin port. Of several, the first that can answer is used.")
+  List<InetSocketAddress> addresses;
+
+  private record Problem(String detail) {}
+
+  ClusterHealth health() throws IOException, InterruptedException {
+    return Json.read(ask("GET", "/cluster", ""), ClusterHealth.class);
+  }
+
+  void order(String method, String node, String what, String body)
+      throws IOException, InterruptedException {
+    Applicant.checkName(node);
+    ask(method, "/nodes/" + node + "/" + what, body);
+  }
+
+  /** Every order is safe to repeat, so one that a node fails to answer goes to the next. */
+  byte[] ask(String method, String path, String body) throws IOException, InterruptedException {
+    String failure = "";
+    for (InetSocketAddress address : addresses) {
+      String origin = Http.origin(address);
+      HttpResponse<byte[]> response;
+      try {
+        response = Http.send(method, origin + path, body);
+      } catch (IOException _) {
+        failure = "no node answers at " + origin + "; see --admin";
+        continue;
+      }
+      if (response.statusCode() == HTTP_OK) {
+        return response.body();
+      }
+      failure = explain(origin, response);
+      if (response.statusCode() < 500) {
+        break;
+      }
+    }
+    throw new IOException(failure);
+  }
+
+  private static String explain(String origin, HttpResponse<byte[]> response) {
+    try {
+      return Json.read(response.body(), Problem.class).detail();
+    } catch (IllegalArgumentException _) {
+      return "%s is not a node's admin port: it answered %d"
+          .formatted(origin, response.statusCode());
+    }
+  }
+}

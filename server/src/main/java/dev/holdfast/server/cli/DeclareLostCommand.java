@@ -1,0 +1,49 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.server.admin.Orders;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "declare-lost",
+    description = {
+      "Say that nodes will never return (rule D4). Their replicas are replaced at once, and shards"
+          + " that waited for them take the other disks at their word.",
+      "This cannot be undone: the nodes' names are barred from the cluster."
+    })
+final class DeclareLostCommand implements Callable<Integer> {
+  static final String CONFIRMATION = "--switched-off-for-good";
+
+  @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
+  List<String> names;
+
+  @Mixin AdminPort admin;
+
+  @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
+  boolean switchedOff;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    declare(admin, names, switchedOff);
+    return 0;
+  }
+
+  static void declare(AdminPort admin, List<String> names, boolean switchedOff)
+      throws IOException, InterruptedException {
+    for (String name : names) {
+      if (!switchedOff) {
+        throw new IllegalArgumentException(
+            "a node that is only paused or cut off may hold confirmed writes that no other has."
+                + " Make sure that %s can never run again, and say so with %s"
+                    .formatted(String.join(" and ", names), CONFIRMATION));
+      }
+      admin.order("PUT", name, "lost", Orders.SWITCHED_OFF);
+      System.out.println(name + " is declared lost, and barred from the cluster.");
+    }
+  }
+}

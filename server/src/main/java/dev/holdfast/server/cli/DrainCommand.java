@@ -1,0 +1,75 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.server.admin.ClusterHealth;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "drain",
+    description = {
+      "Move all of a node's replicas to other nodes, and wait until it can be switched off.",
+      "The cluster goes on with it if this command is interrupted. It lasts until it is undone."
+    })
+final class DrainCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  @Parameters(paramLabel = "NODE", description = "The node's name.")
+  String name;
+
+  @Mixin AdminPort admin;
+
+  @Option(names = "--undo", description = "Let the node hold replicas again.")
+  boolean undo;
+
+  @Option(names = "--no-wait", description = "Return at once; holdfast status shows the progress.")
+  boolean noWait;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    admin.order(undo ? "DELETE" : "PUT", name, "drain", "");
+    System.out.println(name + (undo ? " may hold replicas again." : " is draining."));
+    if (!undo && !noWait) {
+      awaitEmpty();
+      System.out.println(name + " holds nothing, and can be switched off.");
+    }
+    return 0;
+  }
+
+  private void awaitEmpty() throws IOException, InterruptedException {
+    String shown = "";
+    boolean begun = false;
+    while (true) {
+      ClusterHealth health = admin.health();
+      ClusterHealth.Node node =
+          health.nodes().stream().filter(it -> it.name().equals(name)).findAny().orElseThrow();
+      // The node that answers hears of the order a moment after it was written.
+      boolean active = node.state().equals("active");
+      if (begun && active) {
+        throw new IOException("someone has undone the draining of " + name);
+      }
+      begun = !active;
+      if (begun && node.replicas() == 0) {
+        return;
+      }
+      String progress = progress(node, health);
+      if (!progress.equals(shown)) {
+        shown = progress;
+        System.out.println(progress);
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static String progress(ClusterHealth.Node node, ClusterHealth health) {
+    return "  %d replicas left, of which it owns %d%s"
+        .formatted(
+            node.replicas(),
+            node.owned(),
+            health.coordinatorUp() ? "" : "; waiting for the coordinator");
+  }
+}

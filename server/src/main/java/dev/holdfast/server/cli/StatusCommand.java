@@ -1,0 +1,38 @@
+package dev.holdfast.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.server.admin.ClusterHealth;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
+      "It exits with 0 if all shards are at full strength, 3 if some are short, and 4 if any is"
+          + " shut."
+    })
+final class StatusCommand implements Callable<Integer> {
+  private static final int SHORT = 3;
+  private static final int SHUT = 4;
+
+  @Mixin AdminPort admin;
+
+  @Option(names = "--json", description = "Print it all as JSON, with every shard's number.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterHealth health = admin.health();
+    System.out.print(json ? new String(Json.write(health), UTF_8) + "\n" : StatusText.of(health));
+    if (health.unservedShards() > 0) {
+      return SHUT;
+    }
+    return health.underReplicatedShards() > 0 ? SHORT : 0;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.holdfast.server.coordinator;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A spare session, for calls that the main one is slow to answer. ZooKeeper's client stays with a
+ * paused member for two thirds of its session's time-out, and sleeps for up to two seconds between
+ * members. This tries one member after another, each with a new handle, and is shared by all the
+ * calls that wait, so that a node's dozens of claims cost the ensemble one session.
+ */
+final class Detour {
+  /** How long a session is given to answer, before another is tried. */
+  static final Duration PATIENCE = Duration.ofMillis(400);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Detour.class);
+  private static final int SESSION_MILLIS = 4000;
+
+  private final List<String> members;
+  private @Nullable ZooKeeper handle;
+  private long openedAt;
+  private int turn;
+  private int users;
+
+  Detour(String servers) {
+    var parsed = new ConnectStringParser(servers);
+    String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
+    members = parsed.getServerAddresses().stream().map(it -> text(it) + chroot).toList();
+  }
+
+  /** Whether there is any other member to turn to. */
+  boolean exists() {
+    return members.size() > 1;
+  }
+
+  /** Keeps the session open until the matching {@link #leave}. */
+  synchronized void enter() {
+    users++;
+  }
+
+  synchronized void leave() {
+    if (--users == 0) {
+      discard();
+    }
+  }
+
+  synchronized Znodes session() throws KeeperException {
+    if (handle == null || System.nanoTime() - openedAt > PATIENCE.toNanos()) {
+      discard();
+      turn = (turn + 1) % members.size();
+      openedAt = System.nanoTime();
+      try {
+        handle = new ZooKeeper(members.get(turn), SESSION_MILLIS, _ -> {});
+      } catch (IOException e) {
+        LOG.debug("No spare session with {}", members.get(turn), e);
+        throw new KeeperException.ConnectionLossException();
+      }
+    }
+    return new Znodes(handle);
+  }
+
+  /** Closing waits for the member, which may be the very one that does not answer. */
+  private void discard() {
+    ZooKeeper old = handle;
+    handle = null;
+    if (old != null) {
+      Thread.startVirtualThread(() -> {
+        try {
+          old.close();
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+        }
+      });
+    }
+  }
+
+  private static String text(InetSocketAddress address) {
+    String host = address.getHostString();
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
+  }
+}
