@@ -21,6 +21,12 @@ final class SnapshotSender {
   /** A part takes longer than other messages, so it is given this many times their patience. */
   private static final int PATIENCE = 5;
 
+  /**
+   * A part may hold this many batches of entries. With one, a shard that writes a batch in the time
+   * of a round trip would leave no part with room for keys, and the copy would never end.
+   */
+  private static final int ENTRY_BATCHES_MAX = 8;
+
   private final Replica replica;
   private final Host host;
   private final NodeId node;
@@ -89,7 +95,8 @@ final class SnapshotSender {
     int batchBytes = host.settings.batchBytes();
     long folding = replica.copy.folding();
     var changes = new ArrayList<byte[]>();
-    log.slice(position, folding, batchBytes).forEach(entry -> changes.add(entry.changes()));
+    log.slice(position, folding, (long) ENTRY_BATCHES_MAX * batchBytes)
+        .forEach(entry -> changes.add(entry.changes()));
     position += changes.size();
     if (position < folding) {
       sendNext(changes, 0, null);

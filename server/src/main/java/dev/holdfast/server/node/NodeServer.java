@@ -20,6 +20,7 @@ import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.DataFolder;
 import dev.holdfast.server.disk.MappedMarkFile;
+import dev.holdfast.server.disk.RoomProbe;
 import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.FeedLimits;
 import dev.holdfast.server.feed.Watchers;
@@ -147,6 +148,7 @@ public final class NodeServer implements AutoCloseable {
     FoundDisk found = data.takeFound();
     Registration registration = coordinator.join(applicant(data.disk(), found));
     SegmentedLog wal = data.startLog(registration.self().run());
+    keep(new RoomProbe(config.data().resolve("room"), NodeServer::diskFailed));
     instruments.watch(wal);
     instruments.watch(data.store());
     return loop.ask(() ->

@@ -1,0 +1,126 @@
+package dev.holdfast.faults.it;
+
+import static dev.holdfast.faults.it.Site.await;
+import static dev.holdfast.faults.it.Site.expectHolder;
+
+import dev.holdfast.faults.Time;
+import dev.holdfast.faults.cluster.Member;
+import dev.holdfast.faults.cluster.Node;
+import dev.holdfast.faults.cluster.Placement;
+import dev.holdfast.faults.cluster.Shim;
+import dev.holdfast.faults.cluster.Shim.Disk;
+import dev.holdfast.faults.cluster.Switchboard.Trouble;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** Nodes that are neither working nor dead. */
+@EnabledIf("dev.holdfast.faults.cluster.Shim#isAvailable")
+class GreyFailureIT {
+  @AutoClose private static Site site;
+  private static Shim shim;
+
+  private String show;
+  private Node owner;
+  private Node first;
+  private Node second;
+  private Runnable heal = () -> {};
+
+  @BeforeAll
+  static void start() {
+    site = new Site("grey", "--nodes=3", "--shards=6");
+    shim = site.cluster.installShim();
+  }
+
+  @BeforeEach
+  void makeAShow() {
+    site.restore();
+    show = site.newShow();
+    Placement placement = site.placement(show);
+    owner = placement.owner();
+    first = placement.followers().getFirst();
+    second = placement.followers().getLast();
+  }
+
+  @AfterEach
+  void mend() {
+    heal.run();
+    site.cluster.nodes().forEach(node -> shim.setDisk(node, Disk.HEALTHY));
+  }
+
+  @Test
+  void anOwnerWithAStalledDiskGivesItsShardUp() {
+    shim.setDisk(owner, Disk.STALLED);
+    expectAnotherOwner();
+  }
+
+  @Test
+  void anOwnerWithAFullDiskGivesItsShardUp() {
+    shim.setDisk(owner, Disk.FULL);
+    expectAnotherOwner();
+  }
+
+  @Test
+  void anOwnerThatIsNotHeardIsReplaced() {
+    cut((from, to) -> from == owner && to instanceof Node);
+    expectAnotherOwner();
+  }
+
+  @Test
+  void anOwnerThatDoesNotHearIsReplaced() {
+    cut((from, to) -> from instanceof Node && to == owner);
+    expectAnotherOwner();
+  }
+
+  @Test
+  void oneBadLinkStartsNoTugOfWar() {
+    cut((from, to) -> List.of(from, to).containsAll(List.of(owner, first)));
+    expectOneSteadyOwner(second);
+  }
+
+  @Test
+  void aFollowerThatDoesNotHearDeposesNobody() {
+    cut((from, to) -> from instanceof Node && to == first);
+    expectOneSteadyOwner(second);
+  }
+
+  private void cut(BiPredicate<Member, Member> links) {
+    heal = shim.switchboard().spoil(Trouble.CUT, links);
+  }
+
+  private void expectAnotherOwner() {
+    String hold = site.hold(first, show, "ann", 0);
+    await("another node owns the show", () -> placement(first).owner() != owner);
+    expectOneSteadyOwner(first);
+    expectHolder(second, show, 0, hold);
+  }
+
+  /** The fault lasts, and yet there comes a time in which holds are taken and no epoch passes. */
+  private void expectOneSteadyOwner(Node door) {
+    var holds = new ArrayList<String>();
+    await(
+        "the show keeps one owner",
+        () -> {
+          int epoch = placement(door).epoch();
+          for (long end = Time.after(Site.SILENCE); Time.now() < end; ) {
+            holds.add(site.hold(door, show, "bob", holds.size() + 1));
+            Time.sleep(Duration.ofMillis(200));
+          }
+          return placement(door).epoch() == epoch;
+        });
+    for (int i = 0; i < holds.size(); i++) {
+      expectHolder(door, show, i + 1, holds.get(i));
+    }
+  }
+
+  private Placement placement(Node informant) {
+    return site.cluster.placement(informant, "show", show).orElseThrow();
+  }
+}
