@@ -120,6 +120,11 @@ final class Arsenal {
         });
   }
 
+  /** Cuts a process off from chosen others. */
+  Wound cutOff(Member victim, List<? extends Member> strangers) {
+    return recorded(Harm.PARTIAL_PARTITION, victim.name(), () -> cut(victim, strangers));
+  }
+
   /** Copies a disk as a crash would leave it, for {@link #restore}. */
   void backUp(Member member) {
     member.pause();
@@ -161,12 +166,7 @@ final class Arsenal {
       case PARTITION -> spoil(Trouble.CUT, itsLinks);
       case MUTE -> spoil(Trouble.CUT, (from, _) -> from == victim);
       case DEAFEN -> spoil(Trouble.CUT, (_, to) -> to == victim);
-      case PARTIAL_PARTITION -> {
-        List<Member> strangers = someOthers(victim);
-        yield spoil(
-            Trouble.CUT,
-            itsLinks.and((from, to) -> strangers.contains(from == victim ? to : from)));
-      }
+      case PARTIAL_PARTITION -> cut(victim, someOthers(victim));
       case DELAY -> spoil(Trouble.DELAY, itsLinks);
       case LOSS -> spoil(Trouble.LOSS, itsLinks);
       case STALLED_DISK -> setDisk(victim, Disk.STALLED);
@@ -224,6 +224,14 @@ final class Arsenal {
   private Wound setDisk(Member victim, Disk state) {
     shim().setDisk(victim, state);
     return () -> shim().setDisk(victim, Disk.HEALTHY);
+  }
+
+  private Wound cut(Member victim, List<? extends Member> strangers) {
+    return spoil(
+        Trouble.CUT,
+        (from, to) ->
+            (from == victim && strangers.contains(to))
+                || (to == victim && strangers.contains(from)));
   }
 
   private Wound spoil(Trouble trouble, BiPredicate<Member, Member> links) {

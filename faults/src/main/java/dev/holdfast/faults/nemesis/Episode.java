@@ -14,6 +14,8 @@ public enum Episode {
   MID_REPLICA_CHANGE(1),
   /** The owner is paused and replaced, and wakes where only clients can reach it. */
   ZOMBIE(2),
+  /** The same, but it still reaches a follower, with whom it would make a majority. */
+  SPLIT_BRAIN(1),
   /** A majority of the show's replicas fails, and the show must be silent. */
   NO_MAJORITY(1),
   /** Of the two replicas that have a write, one is away and the other has forgotten it. */

@@ -64,6 +64,7 @@ final class Plot {
       case MID_SNAPSHOT -> midSnapshot();
       case MID_REPLICA_CHANGE -> midReplicaChange();
       case ZOMBIE -> zombie();
+      case SPLIT_BRAIN -> splitBrain();
       case NO_MAJORITY -> noMajority();
       case AMNESIA -> amnesia();
       case BLACKOUT -> blackout();
@@ -145,6 +146,20 @@ final class Plot {
       linger(700, 1200);
       pause.close();
       linger(300, 1200);
+    }
+  }
+
+  private void splitBrain() {
+    Wound pause = arsenal.inflict(PAUSE, owner);
+    try (var _ =
+        dealer.has(PARTITION) ? arsenal.cutOff(owner, cluster.coordinators()) : Wound.NONE) {
+      ward.awaitService(show, allBut(owner));
+      List<Node> successor = List.of(awaitClaimant());
+      try (var _ = dealer.has(PARTITION) ? arsenal.cutOff(owner, successor) : Wound.NONE) {
+        linger(300, 800);
+        pause.close();
+        linger(700, 1500);
+      }
     }
   }
 
