@@ -26,7 +26,13 @@ final class Mirror {
 
   private static final int QUEUED_BYTES_MAX = 2 << 20;
   private static final int HISTORY_BYTES_MIN = 512 << 10;
-  private static final long HISTORY_NANOS = 10_000_000_000L;
+  private static final long HISTORY_NANOS = 20_000_000_000L;
+
+  /**
+   * Merged and encoded, changes shrink. The history must outlast the reading of a whole view, or a
+   * reader that is only a little quicker than the feed would get one whole view after another.
+   */
+  private static final int HISTORY_BYTES_PER_VIEW_BYTE = 4;
 
   /**
    * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
@@ -50,11 +56,14 @@ final class Mirror {
   private volatile int viewBytes;
   private volatile boolean ended;
 
-  // Guarded by this.
+  // Changed only under the lock.
+  private volatile long version = -1;
+  private volatile long oldest; // where the history starts
+
+  // Guarded by the lock.
   private final ArrayDeque<Batch> history = new ArrayDeque<>();
   private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
   private Feed.@Nullable Copy<Object> copy;
-  private long version;
   private int historyBytes;
   private Watch.@Nullable Message whole;
   private long wholeAtNanos;
@@ -112,9 +121,9 @@ final class Mirror {
   }
 
   /** Returns whether a watcher at {@code from} can go on without a whole view. */
-  synchronized boolean hasChangesAfter(long from) {
-    applyQueued();
-    return from >= (history.isEmpty() ? version : history.getFirst().from);
+  boolean hasChangesAfter(long from) {
+    catchUp();
+    return from >= oldest;
   }
 
   /**
@@ -122,15 +131,29 @@ final class Mirror {
    *
    * @param atLeast the lowest version that the watcher may be shown
    */
-  synchronized Watch.@Nullable Message messageAfter(long from, long atLeast, long nowNanos) {
-    boolean follows = hasChangesAfter(from);
-    if (ended || copy == null || version < atLeast) {
-      return null;
+  Watch.@Nullable Message messageAfter(long from, long atLeast, Serving serving) {
+    catchUp();
+    return ended || version < atLeast ? null : encode(from, atLeast, serving);
+  }
+
+  /** The lock is taken only when there is work, since another thread may be encoding at length. */
+  private void catchUp() {
+    if (!queue.isEmpty()) {
+      applyQueued();
+    }
+  }
+
+  private synchronized Watch.@Nullable Message encode(long from, long atLeast, Serving serving) {
+    if (ended) {
+      return null; // The copy may be half changed.
     }
     try {
-      return follows
-          ? messagesByFrom.computeIfAbsent(from, this::encodeChanges)
-          : whole(atLeast, nowNanos);
+      if (from < oldest) {
+        return whole(atLeast, serving.nowNanos());
+      }
+      Watch.Message changes = messagesByFrom.computeIfAbsent(from, this::encodeChanges);
+      serving.remember(this, from, changes);
+      return changes;
     } catch (RuntimeException e) {
       fail(e);
       return null;
@@ -157,7 +180,7 @@ final class Mirror {
     return whole.version() >= atLeast ? whole : null;
   }
 
-  private void applyQueued() {
+  private synchronized void applyQueued() {
     for (Update update = queue.poll(); update != null && !ended; update = queue.poll()) {
       dequeued(update);
       messagesByFrom.clear();
@@ -174,6 +197,7 @@ final class Mirror {
 
   private void restart(View view) {
     copy = encoding.copyOf(view.bytes);
+    oldest = view.version;
     version = view.version;
     history.clear();
     historyBytes = 0;
@@ -197,12 +221,12 @@ final class Mirror {
     history.add(new Batch(version, changes, push.changes().length, atNanos));
     historyBytes += push.changes().length;
     version = push.version();
-    // Changes that outweigh the view are not worth keeping: the view is the cheaper message.
-    int bytesMax = Math.max(HISTORY_BYTES_MIN, viewBytes);
+    int bytesMax = Math.max(HISTORY_BYTES_MIN, viewBytes * HISTORY_BYTES_PER_VIEW_BYTE);
     while (history.size() > 1
         && (historyBytes > bytesMax || atNanos - history.getFirst().atNanos > HISTORY_NANOS)) {
       historyBytes -= history.removeFirst().bytes;
     }
+    oldest = history.getFirst().from;
   }
 
   private void dequeued(Update update) {

@@ -28,12 +28,25 @@ public final class Watch implements AutoCloseable {
   }
 
   /** Returns the message that the watcher must now be sent, or null if there is none yet. */
-  public @Nullable Message next(long nowNanos) {
-    Message message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), nowNanos);
+  public @Nullable Message next(Serving serving) {
+    Message message = serving.changesAfter(mirror, version);
+    if (message == null) {
+      message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), serving);
+    }
     if (message != null) {
       version = message.version();
     }
     return message;
+  }
+
+  /** Like {@link #next(Serving)}, for a watcher that is served alone. */
+  public @Nullable Message next(long nowNanos) {
+    return next(new Serving(nowNanos));
+  }
+
+  /** Returns whether the next message has already been encoded, for another watcher. */
+  public boolean canShare(Serving serving) {
+    return serving.changesAfter(mirror, version) != null;
   }
 
   /** Returns whether the next message is a whole view, which may be large. */

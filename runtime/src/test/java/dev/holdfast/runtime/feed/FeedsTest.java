@@ -56,6 +56,20 @@ class FeedsTest {
   }
 
   @Test
+  void watchersWhoAreTogetherStayTogetherThoughAPushArrivesWhileTheyAreServed() {
+    Reader first = watching();
+    Reader second = watching();
+    write("a");
+    var serving = new Serving(0);
+
+    Watch.Message message = first.watch.next(serving);
+    write("b");
+
+    assertThat(second.watch.next(serving)).isSameAs(message);
+    assertThat(second.read()).isEqualTo("{'from':1,'version':2,'changes':['b']}");
+  }
+
+  @Test
   void aJoinerDoesNotRelyOnAProbeThatBeganBeforeIt() {
     room.join();
     room.tick();

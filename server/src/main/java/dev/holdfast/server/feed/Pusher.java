@@ -1,6 +1,7 @@
 package dev.holdfast.server.feed;
 
 import dev.holdfast.runtime.feed.Joiner;
+import dev.holdfast.runtime.feed.Serving;
 import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
@@ -25,11 +26,6 @@ final class Pusher implements AutoCloseable {
   /** A write is a system call, so the tick grows with the ring: 10,000 writes a second. */
   private static final long TICK_NANOS_PER_WATCHER = 100_000;
 
-  private static final long QUEUE_NANOS_PER_SLICE = SLICE_NANOS / 5;
-
-  /** Most of a large message is written after the slice, so time alone would not limit those. */
-  private static final long QUEUE_BYTES_PER_SLICE = 4 << 20;
-
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
@@ -37,6 +33,8 @@ final class Pusher implements AutoCloseable {
   private final Queue<Watcher> ring = new ArrayDeque<>();
   private final Queue<Watcher> needChanges = new ArrayDeque<>();
   private final Queue<Watcher> needWholeView = new ArrayDeque<>();
+  private final Allowance forChanges = new Allowance();
+  private final Allowance forWholeViews = new Allowance();
   private boolean running;
   private long lastSliceNanos;
 
@@ -91,12 +89,15 @@ final class Pusher implements AutoCloseable {
         Math.clamp(ring.size() * TICK_NANOS_PER_WATCHER, SLICE_NANOS, limits.tickMax().toNanos());
     long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
     lastSliceNanos = now;
+    var serving = new Serving(now);
     for (long due = Math.ceilDiv(ring.size() * elapsedNanos, tickNanos); due > 0; due--) {
-      visit(ring.remove(), now);
+      visit(ring.remove(), serving);
     }
-    serve(needChanges);
+    forChanges.earn(elapsedNanos);
+    forWholeViews.earn(elapsedNanos);
+    serve(needChanges, forChanges, serving);
     if (!isUnderPressure()) {
-      serve(needWholeView);
+      serve(needWholeView, forWholeViews, serving);
     }
     frames.sweep();
     running = !ring.isEmpty() || !needChanges.isEmpty() || !needWholeView.isEmpty();
@@ -105,7 +106,8 @@ final class Pusher implements AutoCloseable {
     }
   }
 
-  private void visit(Watcher watcher, long now) {
+  private void visit(Watcher watcher, Serving serving) {
+    long now = serving.nowNanos();
     if (dismisses(watcher, now)) {
       return;
     }
@@ -119,26 +121,25 @@ final class Pusher implements AutoCloseable {
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
     } else {
-      if (send(watcher, now) == 0 && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
+      if (send(watcher, serving) == 0
+          && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
         watcher.ping(now);
       }
       ring.add(watcher);
     }
   }
 
-  private void serve(Queue<Watcher> queue) {
-    long start = System.nanoTime();
-    long now = start;
-    long bytes = 0;
-    for (int left = queue.size(); left > 0; left--, now = System.nanoTime()) {
-      if (now - start > QUEUE_NANOS_PER_SLICE || bytes >= QUEUE_BYTES_PER_SLICE) {
-        return;
-      }
+  /** Encoding is the dear part, so all who can share a message get it, allowance or none. */
+  private void serve(Queue<Watcher> queue, Allowance allowance, Serving serving) {
+    for (int left = queue.size(); left > 0; left--) {
       Watcher watcher = queue.remove();
-      if (!dismisses(watcher, now)) {
+      if (allowance.isSpent() && !watcher.watch.canShare(serving)) {
+        queue.add(watcher);
+      } else if (!dismisses(watcher, serving.nowNanos())) {
+        long start = System.nanoTime();
         boolean whole = watcher.watch.needsWholeView();
-        int sent = send(watcher, now);
-        bytes += sent;
+        int sent = send(watcher, serving);
+        allowance.spend(System.nanoTime() - start, sent);
         counters.wholeViews().add(whole && sent > 0 ? 1 : 0);
         watcher.isOutOfStep = false;
         (whole && sent == 0 ? needWholeView : ring).add(watcher);
@@ -147,14 +148,14 @@ final class Pusher implements AutoCloseable {
   }
 
   /** Sends the watcher its next message, if there is one, and returns how many bytes that took. */
-  private int send(Watcher watcher, long now) {
-    Watch.Message message = watcher.watch.next(now);
+  private int send(Watcher watcher, Serving serving) {
+    Watch.Message message = watcher.watch.next(serving);
     if (message == null) {
       return 0;
     }
     var frame = frames.share(message, watcher.watch.isText() ? Frames.TEXT : Frames.BINARY);
     int bytes = frame.readableBytes();
-    watcher.write(frame, now);
+    watcher.write(frame, serving.nowNanos());
     counters.messages().increment();
     counters.bytes().add(bytes);
     return bytes;

@@ -1,0 +1,35 @@
+package dev.holdfast.runtime.feed;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's pass over some watchers. Those who were at the same version get the same changes,
+ * however long the pass takes and whatever is pushed meanwhile. Otherwise a slow pass would leave
+ * them at different versions, each of which costs the next pass an encoding, and so slows it more.
+ */
+public final class Serving {
+  private record Place(Mirror mirror, long version) {}
+
+  private final Map<Place, Watch.Message> changes = new HashMap<>();
+  private final long nowNanos;
+
+  /** Begins a pass. */
+  public Serving(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  /** Returns when the pass began. */
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  Watch.@Nullable Message changesAfter(Mirror mirror, long version) {
+    return changes.get(new Place(mirror, version));
+  }
+
+  void remember(Mirror mirror, long version, Watch.Message message) {
+    changes.put(new Place(mirror, version), message);
+  }
+}
