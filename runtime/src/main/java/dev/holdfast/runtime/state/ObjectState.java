@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectState {
   private final ShardStore store;
   private final Overlay overlay = new Overlay();
-  private final ReadCache cache = new ReadCache();
+
   private long cacheBytesMax;
   private long storeBytesRead;
 
@@ -39,8 +40,8 @@ public final class ObjectState {
   public void begin(long foldedEntries, long cacheBytesMax) {
     worker = Thread.currentThread();
     this.cacheBytesMax = cacheBytesMax;
-    overlay.foldThrough(foldedEntries, this::keep);
-    cache.trimTo(cacheBytesMax);
+    overlay.foldedThrough(foldedEntries);
+    overlay.trimTo(cacheBytesMax);
   }
 
   /** Returns the value of a key, or null. */
@@ -52,8 +53,8 @@ public final class ObjectState {
     var stored = new Version(key, store.get(key));
     storeBytesRead += stored.value() == null ? 0 : stored.value().length;
     if (Layout.isWorthCaching(key)) {
-      cache.put(stored);
-      cache.trimTo(cacheBytesMax);
+      overlay.cache(stored);
+      overlay.trimTo(cacheBytesMax);
     }
     return stored.value();
   }
@@ -68,9 +69,9 @@ public final class ObjectState {
   public List<Map.Entry<Key, byte[]>> scan(Key from, Key to, int limit) {
     requireTurn();
     var newer = new TreeMap<Key, Version>();
-    for (var layer : List.of(overlay.versions(), written.values())) {
-      layer.stream().filter(v -> v.key().isIn(from, to)).forEach(v -> newer.put(v.key(), v));
-    }
+    Stream.concat(overlay.unfolded(), written.values().stream())
+        .filter(v -> v.key().isIn(from, to))
+        .forEachOrdered(v -> newer.put(v.key(), v));
     var rows = new ArrayList<Map.Entry<Key, byte[]>>();
     store.scan(
         from,
@@ -158,7 +159,7 @@ public final class ObjectState {
 
   /** Returns roughly how much memory this holds. */
   public long weightBytes() {
-    return overlay.weightBytes() + cache.weightBytes();
+    return overlay.weightBytes();
   }
 
   /** Returns the size of all values that were ever read from the store. */
@@ -169,19 +170,7 @@ public final class ObjectState {
   private @Nullable Version inMemory(Key key) {
     requireTurn();
     Version version = written.get(key);
-    if (version == null) {
-      version = overlay.get(key);
-    }
-    return version != null ? version : cache.get(key);
-  }
-
-  /** Until now the overlay hid whatever older version the cache has. */
-  private void keep(Version folded) {
-    if (folded.value() == null) {
-      cache.remove(folded.key());
-    } else if (Layout.isWorthCaching(folded.key())) {
-      cache.put(folded);
-    }
+    return version != null ? version : overlay.get(key);
   }
 
   private void log(Key key, byte @Nullable [] value) {

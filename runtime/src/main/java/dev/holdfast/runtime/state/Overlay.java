@@ -1,53 +1,87 @@
 package dev.holdfast.runtime.state;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An object's writes that the store may not have yet. It outlives the object's instance: without
- * it, a rebuilt show would read a stale store and sell a seat twice.
+ * What an object has lately written or read, which includes every write that the store may not have
+ * yet. It outlives the object's instance: without it, a rebuilt show would read a stale store and
+ * sell a seat twice.
+ *
+ * <p>Keys are forgotten a generation at a time. Forgetting them one by one meant a second and a
+ * third look at each, long after it had left the processor's cache, and was the dearest part of a
+ * hot object's turn.
  */
 final class Overlay {
-  private final Map<Key, Version> newest = new HashMap<>();
-  private final ArrayDeque<Version[]> entries = new ArrayDeque<>();
+  private final ArrayDeque<Version[]> unfolded = new ArrayDeque<>(2);
   private long foldedEntries;
-  private long weightBytes;
+  private Generation young = new Generation(0);
+  private Generation old = young;
 
-  @Nullable Version get(Key key) {
-    return newest.get(key);
+  private static final class Generation {
+    final Map<Key, Version> versions;
+    long weightBytes;
+
+    /** How many entries the object had made when this was last written to. */
+    long entries;
+
+    Generation(int expectedKeys) {
+      versions = HashMap.newHashMap(expectedKeys);
+    }
+
+    void put(Version version) {
+      Version replaced = versions.put(version.key(), version);
+      weightBytes += version.weightBytes() - (replaced == null ? 0 : replaced.weightBytes());
+    }
   }
 
-  Collection<Version> versions() {
-    return newest.values();
+  @Nullable Version get(Key key) {
+    Version version = young.versions.get(key);
+    return version != null || old == young ? version : old.versions.get(key);
+  }
+
+  /** The writes that the store may lack, oldest first. */
+  Stream<Version> unfolded() {
+    return unfolded.stream().flatMap(Arrays::stream);
   }
 
   /** Adds the writes of the object's next log entry. */
   void add(Version[] entry) {
-    entries.add(entry);
+    unfolded.add(entry);
     for (Version version : entry) {
-      newest.put(version.key(), version);
-      weightBytes += version.weightBytes();
+      young.put(version);
+    }
+    young.entries = foldedEntries + unfolded.size();
+  }
+
+  /** Keeps what the store has just said of a key that is not here. */
+  void cache(Version stored) {
+    young.put(stored);
+  }
+
+  /** Notes that the store has the first {@code count} entries ever added. */
+  void foldedThrough(long count) {
+    for (; foldedEntries < count; foldedEntries++) {
+      unfolded.remove();
     }
   }
 
-  /** Forgets the first {@code count} entries ever added, passing on what is still current. */
-  void foldThrough(long count, Consumer<Version> current) {
-    for (; foldedEntries < count; foldedEntries++) {
-      for (Version version : entries.remove()) {
-        weightBytes -= version.weightBytes();
-        if (newest.get(version.key()) == version) {
-          newest.remove(version.key());
-          current.accept(version);
-        }
-      }
+  /** Comes down to about {@code bytesMax}, as far as the store has what would be forgotten. */
+  void trimTo(long bytesMax) {
+    if (young.weightBytes > bytesMax / 2 && (old == young || old.entries <= foldedEntries)) {
+      old = young;
+      young = new Generation(old.weightBytes > bytesMax ? 0 : old.versions.size());
+    }
+    if (old != young && old.weightBytes > bytesMax && old.entries <= foldedEntries) {
+      old = young;
     }
   }
 
   long weightBytes() {
-    return weightBytes;
+    return young.weightBytes + (old == young ? 0 : old.weightBytes);
   }
 }
