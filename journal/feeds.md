@@ -1,0 +1,46 @@
+# Feeds
+
+**The problem.** 40,000 changes a second to 50,000 browsers, each within 250 ms, without slowing the
+buyers, and never showing a change that is later lost.
+
+**Pushes carry no epoch and get no acknowledgment.** A push has passed the gate, so it is true whoever
+sent it and however late. Versions are consecutive, so a relay sees a gap for itself. The only other
+message is the *probe*: an ordinary forwarded read that returns the version and subscribes the relay
+for five seconds. Being a read, it gets G2, G3 and the search for a new owner for nothing. It gives
+joiners their freshness, and once a second it uncovers a change that was saved but never pushed.
+
+**A watcher has a version, not a queue.** Whenever its socket has room, it is given the one message that
+brings it up to date. A slow reader costs one shared buffer and a kernel buffer that we cap.
+
+**The tick saves system calls, not bytes.** Scattered changes hardly merge: we measured 80 KB a second
+for each watcher of a 4,000,000-seat show, so 4 GB a second in all, at any tick. Encoding once a tick
+and then spreading the writes over the next would make the lag two ticks. So watchers stand in a ring,
+and every 10 ms the next slice of it gets a message that is made just then. The lag is one tick, the
+load is even, and a message is encoded once a slice and shared by its watchers. The tick grows with the
+ring, from 10 ms to 150. With 10,000 watchers on one node, the median watcher was about 3,200 changes
+behind (80 ms) and the 99th percentile about 6,200 (155 ms), on about one core. That machine was busy
+with other work, as it was for every figure here.
+
+**Wrong guess: after a takeover, just send the whole view.** The old owner's last changes are saved and
+never pushed, and the contract wants every touched seat, so a diff of two maps will not do. We killed
+the owner, and all 10,000 watchers got a whole map. At full size that is 50 GB in the worst minute. Now
+the object stores its last 131,072 changes, but only while a view of 64 KiB or more is watched. That
+adds one small key to each entry. In the same test with 50,000 watchers, the only whole maps were the
+10,000 for the dead node's own watchers.
+
+**Wrong guess: sharing by version is enough.** The first relay cached a message for each starting version,
+until the next push. On a starved machine the 99th percentile went to 23 s, and in a smaller test it never
+came back. A slow slice is overtaken by pushes, so neighbours end at different versions, each of which
+costs the next round an encoding, which makes it slower still. Now a slice keeps its messages to its end
+(`Serving`), so a group never splits, and all laggards at one version are served by one encoding. After
+eight seconds with its four threads on a thirteenth of one core, a relay was back to 150 ms within a
+second. After all 10,000 readers stopped for six seconds, it took two.
+
+**Joiners** wait in a queue that gets a fifth of each thread, so a crowd cannot hold up the ring. A whole
+view is encoded at most every 250 ms for each megabyte, so a crowd shares a few buffers.
+
+**Pings demand no pong.** A reader that has paused may come back, and TCP notices one that is gone.
+
+**Not tried:** compression (of messages that are nearly random), io_uring, zero-copy sends, and a lower
+priority for the feed threads. A whole view travels between nodes on the live link, where a megabyte
+delays appends; that happens once for each relay, but a slow network may want it on the repair lane.
