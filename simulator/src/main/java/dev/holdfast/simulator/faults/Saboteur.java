@@ -61,8 +61,8 @@ final class Saboteur {
               m -> m.drive().slowDown(dice.between(5, 100)),
               m -> m.drive().slowDown(1));
       case STALLED_DISK -> each(List.of(victim), m -> m.drive().stall(), m -> m.drive().carryOn());
-      case ISOLATION -> cut((from, to) -> from == victim || to == victim);
-      case SPLIT -> split(victim);
+      case ISOLATION -> split(List.of(victim));
+      case SPLIT -> split(group(victim, dice.between(1, cluster.machines().size() - 1)));
       case ONE_WAY_CUT ->
           dice.chance(0.5) ? cut((from, _) -> from == victim) : cut((_, to) -> to == victim);
       case PARTIAL_CUT -> cutSome(victim);
@@ -177,9 +177,14 @@ final class Saboteur {
     }
   }
 
-  private Runnable split(Machine victim) {
-    List<Machine> side = group(victim, dice.between(1, cluster.machines().size() - 1));
-    return cut((from, to) -> side.contains(from) != side.contains(to));
+  /** An owner that is parted from the coordinator too has no way to learn that it is deposed. */
+  private Runnable split(List<Machine> side) {
+    Runnable heal = cut((from, to) -> side.contains(from) != side.contains(to));
+    Runnable reconnect = cutOffCoordinator(dice.chance(0.5) ? side : List.of());
+    return () -> {
+      heal.run();
+      reconnect.run();
+    };
   }
 
   private Runnable cutSome(Machine victim) {
@@ -219,6 +224,7 @@ final class Saboteur {
   }
 
   private Runnable cutOffCoordinator(List<Machine> victims) {
+ cluster.story().tell("coordinator", () -> "is out of reach of " + victims);
     return each(
         victims,
         machine -> cluster.coordinator().cutOff(machine.id()),

@@ -47,7 +47,7 @@ public final class Cluster {
     network =
         new FakeNetwork(
             scheduler, dice.fork(), story, frame -> witness.sent(frame), layout.latencyNanos());
-    coordinator = new FakeCoordinator(scheduler, dice.fork(), story);
+    coordinator = new FakeCoordinator(scheduler, dice.fork(), story, layout.hintNanos());
     for (int i = 0; i < layout.nodes(); i++) {
       machines.add(new Machine(new NodeId(Character.toString('a' + i)), this, dice.fork()));
     }

@@ -36,6 +36,7 @@ public final class FakeCoordinator {
   private final Scheduler scheduler;
   private final Dice dice;
   private final Story story;
+  private final long hintNanos;
   private final List<List<ShardRecord>> history = new ArrayList<>();
   private final TreeMap<NodeId, Member> members = new TreeMap<>();
   private final TreeMap<NodeId, Long> runs = new TreeMap<>();
@@ -51,7 +52,8 @@ public final class FakeCoordinator {
     void learn(Roster roster);
   }
 
-  FakeCoordinator(Scheduler scheduler, Dice dice, Story story) {
+  FakeCoordinator(Scheduler scheduler, Dice dice, Story story, long hintNanos) {
+ this.hintNanos = hintNanos;
     this.scheduler = scheduler;
     this.dice = dice;
     this.story = story;
@@ -207,7 +209,7 @@ public final class FakeCoordinator {
 
     private void hint(ShardRecord record) {
       if (hearsHints()) {
-        scheduler.after(delay(), () -> loop.newSource().post(() -> hints.learn(record)));
+        scheduler.after(delay() + dice.between(0, hintNanos), () -> loop.newSource().post(() -> hints.learn(record)));
       }
     }
 

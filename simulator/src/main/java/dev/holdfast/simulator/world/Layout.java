@@ -13,6 +13,7 @@ import java.util.List;
  * A cluster's shape, speed and settings.
  *
  * @param spares how many of the nodes start with no shard
+ * @param hintNanos how late the coordinator may tell nodes of a change
  */
 public record Layout(
     int nodes,
@@ -21,6 +22,7 @@ public record Layout(
     int shards,
     long latencyNanos,
     long syncNanos,
+ long hintNanos,
     Settings settings,
     Limits limits) {
 
@@ -32,7 +34,7 @@ public record Layout(
         replicas,
         1,
         micros(200),
-        micros(300),
+        micros(300), millis(1),
         Settings.DEFAULTS,
         Limits.DEFAULTS);
   }
@@ -48,12 +50,13 @@ public record Layout(
         dice.pick(List.of(1, 1, 2, 3, 5)),
         dice.scaled(micros(50), millis(4)),
         dice.scaled(micros(100), millis(4)),
+ dice.chance(0.5) ? millis(1) : dice.scaled(millis(100), seconds(5)),
         drawSettings(dice),
         drawLimits(dice));
   }
 
   public Layout with(Settings other) {
-    return new Layout(nodes, spares, replicas, shards, latencyNanos, syncNanos, other, limits);
+    return new Layout(nodes, spares, replicas, shards, latencyNanos, syncNanos, hintNanos, other, limits);
   }
 
   private static Settings drawSettings(Dice dice) {
