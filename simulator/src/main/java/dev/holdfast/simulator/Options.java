@@ -10,6 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param trace is told the story, line by line
  * @param frames whether the story includes every frame
  */
-record Options(boolean omniscient, @Nullable Consumer<String> trace, boolean frames) {
-  static final Options QUIET = new Options(true, null, false);
-}
+record Options(boolean omniscient, @Nullable Consumer<String> trace, boolean frames) {}

@@ -56,6 +56,10 @@ final class AgreedLog {
     }
   }
 
+  boolean wasShipped(LogPoint point) {
+    return shipped.containsKey(point);
+  }
+
   /** Someone has called the log durable up to {@code point}. */
   void agree(LogPoint point) {
     var news = new ArrayDeque<LogPoint>();

@@ -80,6 +80,10 @@ public final class Oracle implements Insight {
     ONE_OWNER_FOR_EACH_EPOCH.check(
         reigns.get(shard).stream().noneMatch(reign -> reign.epoch == epoch),
         () -> "epoch " + epoch + " of shard " + shard + " is served a second time");
+    RELEASED_MEANS_SYNCED.check(
+        logs.get(shard).wasShipped(durable),
+        () ->
+            "shard " + shard + " is served before an entry of epoch " + epoch + " is durable (T4)");
     reigns.get(shard).add(new Reign(owner.node(), epoch));
     durable(shard, durable, recordsOf(shard, e -> e == epoch));
   }

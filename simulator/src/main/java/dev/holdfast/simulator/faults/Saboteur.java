@@ -224,7 +224,7 @@ final class Saboteur {
   }
 
   private Runnable cutOffCoordinator(List<Machine> victims) {
- cluster.story().tell("coordinator", () -> "is out of reach of " + victims);
+    cluster.story().tell("coordinator", () -> "is out of reach of " + victims);
     return each(
         victims,
         machine -> cluster.coordinator().cutOff(machine.id()),

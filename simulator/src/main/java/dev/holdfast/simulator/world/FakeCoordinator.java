@@ -53,7 +53,7 @@ public final class FakeCoordinator {
   }
 
   FakeCoordinator(Scheduler scheduler, Dice dice, Story story, long hintNanos) {
- this.hintNanos = hintNanos;
+    this.hintNanos = hintNanos;
     this.scheduler = scheduler;
     this.dice = dice;
     this.story = story;
@@ -209,7 +209,9 @@ public final class FakeCoordinator {
 
     private void hint(ShardRecord record) {
       if (hearsHints()) {
-        scheduler.after(delay() + dice.between(0, hintNanos), () -> loop.newSource().post(() -> hints.learn(record)));
+        scheduler.after(
+            delay() + dice.between(0, hintNanos),
+            () -> loop.newSource().post(() -> hints.learn(record)));
       }
     }
 

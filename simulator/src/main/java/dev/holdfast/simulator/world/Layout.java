@@ -22,22 +22,9 @@ public record Layout(
     int shards,
     long latencyNanos,
     long syncNanos,
- long hintNanos,
+    long hintNanos,
     Settings settings,
     Limits limits) {
-
-  /** One shard on the first {@code replicas} nodes, with the settings that are shipped. */
-  public static Layout oneShard(int replicas, int spares) {
-    return new Layout(
-        replicas + spares,
-        spares,
-        replicas,
-        1,
-        micros(200),
-        micros(300), millis(1),
-        Settings.DEFAULTS,
-        Limits.DEFAULTS);
-  }
 
   /** Bounds are tiny, so that a few hundred writes reach what millions do in production. */
   public static Layout draw(Dice dice) {
@@ -50,13 +37,9 @@ public record Layout(
         dice.pick(List.of(1, 1, 2, 3, 5)),
         dice.scaled(micros(50), millis(4)),
         dice.scaled(micros(100), millis(4)),
- dice.chance(0.5) ? millis(1) : dice.scaled(millis(100), seconds(5)),
+        dice.chance(0.5) ? millis(1) : dice.scaled(millis(100), seconds(5)),
         drawSettings(dice),
         drawLimits(dice));
-  }
-
-  public Layout with(Settings other) {
-    return new Layout(nodes, spares, replicas, shards, latencyNanos, syncNanos, hintNanos, other, limits);
   }
 
   private static Settings drawSettings(Dice dice) {

@@ -1,0 +1,86 @@
+package dev.holdfast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.simulator.core.Promise;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shows that the checks can fail: each planted bug must be caught, and as a matter of safety. */
+class PlantsTest {
+  private static final int SEEDS_MAX = 4000;
+  private static final int SEEDS_AT_ONCE = 16;
+
+  /** A crash or a hang would be caught by anything, so it does not count. */
+  private static final Set<Promise> SAFETY =
+      EnumSet.range(Promise.SAVED_WRITES_SURVIVE, Promise.REPLICAS_AGREE);
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own-sync", "no-fencing", "no-barrier", "no-g3", "trust-old-disk"})
+  void randomSeedsCatch(String plant) throws Exception {
+    assertThat(with(plant, "hunt", true)).startsWith("seed ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk"})
+  void whatOutsidersSeeIsEnoughToCatch(String plant) throws Exception {
+    assertThat(with(plant, "hunt", false)).startsWith("seed ");
+  }
+
+  @Test
+  void withNoBarrierFigureEightChargesACardForAHoldThatIsLost() throws Exception {
+    assertThat(with("no-barrier", "figureEight", false)).startsWith("NOBODY_SEES_A_LOST_WRITE");
+  }
+
+  @Test
+  void aPlantThatNoLongerAppliesSaysSo() {
+    var stale = new Plant("stale", "@@ pom.xml\n- no such text\n+ anything\n");
+
+    assertThatThrownBy(stale::patchedSources).hasMessageContaining("stale is out of date");
+  }
+
+  /** Calls one of the methods below, in a copy of the program that has the bug. */
+  private String with(String plant, String method, boolean omniscient) throws Exception {
+    try (var planted = Plant.named(plant).grow(folder)) {
+      Method twin =
+          planted.loadClass(getClass().getName()).getDeclaredMethod(method, boolean.class);
+      twin.setAccessible(true);
+      String verdict = (String) twin.invoke(null, omniscient);
+      System.out.println(plant + ": " + verdict.substring(0, Math.min(200, verdict.length())));
+      return verdict;
+    }
+  }
+
+  static String hunt(boolean omniscient) throws InterruptedException {
+    var options = new Options(omniscient, null, false);
+    for (long from = 1; from <= SEEDS_MAX; from += SEEDS_AT_ONCE) {
+      var sweep = new Sweep(from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
+      for (var failure : sweep.run(SimulatorTest.THREADS, _ -> {}).failures().entrySet()) {
+        if (SAFETY.contains(failure.getValue().promise())) {
+          return "seed " + failure.getKey() + " broke " + failure.getValue().getMessage();
+        }
+      }
+    }
+    return "not caught in " + SEEDS_MAX + " seeds";
+  }
+
+  static String figureEight(boolean omniscient) {
+    var story = new TakeoverStoriesTest();
+    story.omniscient = omniscient;
+    try {
+      story.anInheritedEntryIsNotReleasedJustBecauseAMajorityHasIt();
+      return "not caught";
+    } catch (Promise.Broken broken) {
+      return broken.getMessage();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Races between owners. The numbers are those of docs/known-bugs.md. */
+class TakeoverStoriesTest extends Stories {
+  /** Figure 8 of the Raft paper. */
+  @Test
+  void anInheritedEntryIsNotReleasedJustBecauseAMajorityHasIt() {
+    settings = Tuning.with(settings, "batchBytes", 1);
+    givenReplicas(3);
+    // a writes a hold that reaches no one.
+    Withheld firstTry = withhold(entries());
+    ask(a, 14);
+    pass(millis(50));
+    var inherited = status(a).end();
+    a.kill();
+    // c takes over, and writes at the same position. That reaches no one either.
+    ask(c, 15);
+    pass(seconds(1));
+    assertThat(status(c).end()).isGreaterThan(inherited);
+    c.kill();
+    // a takes over again, and gets the old hold to b, but nothing after it.
+    firstTry.stop();
+    Withheld newer = withhold(appends(m -> m.previous().compareTo(inherited) >= 0));
+    restart(a);
+    pass(seconds(3));
+    assertThat(status(b).end()).isEqualTo(inherited);
+    a.kill();
+    newer.stop();
+
+    // Though a majority had it, c may still win, and wipe it out.
+    restart(c);
+    assertThat(holder(c, 14)).isNull();
+    itEndsWell();
+    assertThat(holder(a, 14)).isNull();
+  }
+
+  /** 1. */
+  @Test
+  void lateConfirmationsOfEarlierRoundsDoNotLetADeposedOwnerAnswerARead() {
+    givenReplicas(3);
+    Withheld confirmations = withhold(to(a).and(any(Message.Ack.class)));
+    for (int i = 0; i < 10; i++) {
+      read(a, 14);
+      pass(millis(5));
+    }
+    loseCoordinator(a);
+    partition(a);
+    hold(awaitOwnerOtherThan(a), 14);
+
+    Errand stale = read(a, 14);
+    pass(millis(5));
+    confirmations.release();
+
+    assertUnanswered(stale);
+    itEndsWell();
+  }
+
+  /** 2. */
+  @Test
+  void aWriteThatWaitsThroughAChangeOfEpochIsNotReportedAsSaved() {
+    givenReplicas(3);
+    loseCoordinator(a);
+    partition(a);
+    Errand waiting = ask(a, 14);
+    // The log becomes durable past the waiting write's position, but with other entries.
+    String winner = hold(awaitOwnerOtherThan(a), 14);
+
+    heal();
+
+    assertThat(answer(waiting).status()).isEqualTo(409);
+    assertThat(holder(a, 14)).isEqualTo(winner);
+    itEndsWell();
+  }
+
+  /** 3. */
+  @Test
+  void aVoterWhoseFenceWasLostIsNotCountedOnWhatItSaidBefore() {
+    givenReplicas(3);
+    loseCoordinator(a, c);
+    withhold(from(b));
+    partition(a);
+    await(() -> owner() == b);
+
+    // c never hears of the claim, so it helps a to save one more write.
+    healLinks();
+    String hold = hold(a, 14);
+    assertUnanswered(read(b, 14));
+
+    itEndsWell();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+  }
+
+  /** 5. */
+  @Test
+  void aHungVoterDoesNotHoldUpATakeover() {
+    givenReplicas(5);
+    String hold = hold(a, 14);
+
+    e.pause();
+    a.kill();
+
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** 7. */
+  @Test
+  void theHighestPromiseDoesNotMakeAShortLogTheBest() {
+    givenReplicas(3);
+    Withheld lag = withhold(to(b).and(entries()));
+    String hold = hold(a, 14);
+    a.cutPower();
+    lag.stop();
+
+    world
+        .cluster
+        .coordinator()
+        .overrule(record().claimedBy(b.node().orElseThrow().replicator().self()));
+
+    awaitNext(Moment.CLAIM_ABANDONED);
+    assertThat(awaitOwnerOtherThan(b)).isSameAs(c);
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** 11. */
+  @Test
+  void aRestartedFollowerKeepsWhatItNeverLearnedToBeDurable() {
+    givenReplicas(3);
+    c.kill();
+    String hold = hold(a, 14);
+    a.kill();
+    assertThat(status(b).durable()).isLessThan(status(b).end().position());
+
+    restart(b);
+    restart(c);
+
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** 12. */
+  @Test
+  void twoQuickTakeoversLeaveOneEntryAtEachPosition() {
+    givenReplicas(3);
+    Withheld everything = withhold(entries());
+    IntStream.range(0, 5).forEach(seat -> ask(a, seat));
+    pass(millis(50));
+    a.kill();
+    pass(seconds(1));
+    owner().kill();
+    everything.stop();
+
+    restart(a);
+    String hold = hold(a, 14);
+    itEndsWell();
+
+    pass(seconds(1));
+    assertThat(world.story.countOf(Moment.TAIL_TRUNCATED)).isPositive();
+    assertThat(machines()).allMatch(machine -> status(machine).end().equals(status(a).end()));
+    assertThat(holder(c, 14)).isEqualTo(hold);
+  }
+
+  /** 16. */
+  @Test
+  void aNewOwnerServesNothingUntilAFollowerHasSyncedWhatItLacked() {
+    givenReplicas(3);
+    Withheld lag = withhold(to(b).and(entries()));
+    String hold = hold(a, 14);
+    a.kill();
+    await(() -> !lag.frames.isEmpty() && lag.frames.getLast().from().node().equals(c.id()));
+
+    b.drive().stall();
+    lag.release();
+    assertUnanswered(read(c, 14), ask(c, 15));
+    machines().forEach(Machine::cutPower);
+
+    itEndsWell();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+  }
+
+  /** 17. */
+  @Test
+  void aFollowerThatMissesAnAppendTakesNothingBeyondTheHole() {
+    givenReplicas(3);
+    var before = status(b).end();
+    Withheld missed = withhold(to(b).and(appends(append -> append.previous().equals(before))));
+    List<String> holds = IntStream.range(0, 5).mapToObj(seat -> hold(a, seat)).toList();
+    assertThat(status(b).end()).isEqualTo(before);
+
+    missed.stop();
+    pass(seconds(1));
+    a.node().orElseThrow().post(node -> node.replicator().handOver(0, b.id()));
+
+    assertThat(awaitOwnerOtherThan(a)).isSameAs(b);
+    assertThat(IntStream.range(0, 5).mapToObj(seat -> holder(b, seat))).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  /** 24. Simulated time is exact, so this compares no real clocks. */
+  @Test
+  void aDeadFollowerAddsNothingToTheWait() {
+    givenReplicas(3);
+    long healthy = timeHolds(0);
+
+    c.cutPower();
+
+    assertThat(timeHolds(100)).isLessThan(healthy * 3 / 2);
+    itEndsWell();
+  }
+
+  private long timeHolds(int firstSeat) {
+    long began = world.scheduler.now();
+    IntStream.range(firstSeat, firstSeat + 100).forEach(seat -> hold(a, seat));
+    return world.scheduler.now() - began;
+  }
+}
