@@ -65,7 +65,9 @@ final class Simulation {
       world.addAccount("account" + i);
     }
     for (int i = dice.between(1, 3); i > 0; i--) {
-      open(world.addShow("show" + i, (int) dice.scaled(8, 400), dice.scaled(100, 2000)));
+      // A relay catches up with a large map in another way than with a small one.
+      int idleSeats = dice.chance(0.05) ? 300_000 : 0;
+      open(world.addShow("show" + i, (int) dice.scaled(8, 400), idleSeats, dice.scaled(100, 2000)));
     }
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());

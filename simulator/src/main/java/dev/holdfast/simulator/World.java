@@ -53,8 +53,8 @@ final class World {
   }
 
   /** The show has yet to be created. */
-  BoxOffice addShow(String id, int seats, long holdMillis) {
-    var show = new ShowHistory(id, seats, holdMillis, scheduler, insight);
+  BoxOffice addShow(String id, int seats, int idleSeats, long holdMillis) {
+    var show = new ShowHistory(id, seats, idleSeats, holdMillis, scheduler, insight);
     shows.put(id, show);
     offices.add(new BoxOffice(show, internet, story));
     return offices.getLast();

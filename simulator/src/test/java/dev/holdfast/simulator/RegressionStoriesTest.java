@@ -18,6 +18,8 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs that random seeds found: see journal/bugs-found-by-the-simulator.md. */
 class RegressionStoriesTest extends Stories {
@@ -45,6 +47,7 @@ class RegressionStoriesTest extends Stories {
   @Test
   void aCheckpointInTheMiddleOfABurstLeavesNoGapInTheLog() {
     settings = Tuning.with(settings, "checkpointBytes", 1L);
+    settings = Tuning.with(settings, "foldNanos", seconds(10));
     givenReplicas(3);
     Withheld appends = withhold(to(b).and(entries()));
     hold(a, 14);
@@ -126,10 +129,14 @@ class RegressionStoriesTest extends Stories {
     assertThat(world.provider.hasCharged("gala", hold)).isTrue();
   }
 
-  @Test
-  void aBacklogOfTicketsFlowsSoonAfterALongOutage() {
+  /** The bug needed the outage to end at the wrong point of the outbox's cycle. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 41, 42, 43, 44, 45, 46, 47})
+  void aBacklogOfTicketsFlowsSoonAfterALongOutage(int outageSeconds) {
     shards = 2;
     limits = Tuning.with(limits, "windowBytes", 8000L);
+    limits = Tuning.with(limits, "deadlineNanos", seconds(1));
+    limits = Tuning.with(limits, "burstNanos", millis(130));
     givenReplicas(3);
     Account account = accountOwnedApartFromTheShow();
     Machine seller =
@@ -138,7 +145,7 @@ class RegressionStoriesTest extends Stories {
     for (int seat = 0; seat < 22; seat++) {
       answer(show.hold(Provider.APPROVED + seat, List.of(seat), account.id(), true).sendTo(seller));
     }
-    pass(seconds(120));
+    pass(seconds(outageSeconds));
 
     outage.stop();
     pass(seconds(15));

@@ -92,7 +92,7 @@ abstract class Stories {
     e = machines.next();
     f = machines.next();
     machines().forEach(Machine::start);
-    show = world.addShow("gala", 1000, 3_600_000);
+    show = world.addShow("gala", 1000, 0, 3_600_000);
     answer(show.create(() -> {}).persist());
     pass(seconds(1));
     assertThat(owner()).isSameAs(a);

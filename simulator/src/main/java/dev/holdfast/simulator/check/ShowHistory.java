@@ -44,6 +44,7 @@ public final class ShowHistory {
 
   private final ObjectAddress address;
   private final int seats;
+  private final int idleSeats;
   private final long holdMillis;
   private final Scheduler scheduler;
   private final Insight insight;
@@ -53,9 +54,11 @@ public final class ShowHistory {
   private final List<String> holdIds = new ArrayList<>();
   private long newest;
 
-  public ShowHistory(String id, int seats, long holdMillis, Scheduler scheduler, Insight insight) {
+  public ShowHistory(
+      String id, int seats, int idleSeats, long holdMillis, Scheduler scheduler, Insight insight) {
     this.address = new ObjectAddress("show", id);
     this.seats = seats;
+    this.idleSeats = idleSeats;
     this.holdMillis = holdMillis;
     this.scheduler = scheduler;
     this.insight = insight;
@@ -71,6 +74,11 @@ public final class ShowHistory {
 
   public int seats() {
     return seats;
+  }
+
+  /** How many more seats there are, which nobody asks for: they only make the show large. */
+  public int idleSeats() {
+    return idleSeats;
   }
 
   public long holdMillis() {

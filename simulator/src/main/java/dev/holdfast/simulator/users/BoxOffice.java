@@ -51,7 +51,12 @@ public final class BoxOffice {
 
   /** Runs {@code created} at the first answer. */
   public Errand create(Runnable created) {
-    String body = "{\"seats\":" + show.seats() + ",\"holdMillis\":" + show.holdMillis() + "}";
+    String body =
+        "{\"seats\":"
+            + (show.seats() + show.idleSeats())
+            + ",\"holdMillis\":"
+            + show.holdMillis()
+            + "}";
     return new Errand(
         internet,
         new Internet.Request("PUT", path, body, null),
@@ -125,7 +130,7 @@ public final class BoxOffice {
         "",
         (_, json) ->
             new Sighting.Counts(
-                json.required("free").intValue(),
+                json.required("free").intValue() - show.idleSeats(),
                 json.required("held").intValue(),
                 json.required("sold").intValue()));
   }

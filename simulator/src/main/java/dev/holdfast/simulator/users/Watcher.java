@@ -148,7 +148,7 @@ public final class Watcher {
       }
       version = in.number();
       if (kind == PACKED) {
-        byte[] packed = in.raw(Math.ceilDiv(map.length, 4));
+        byte[] packed = in.raw(Math.ceilDiv(map.length + show.idleSeats(), 4));
         in.expectEnd();
         for (int seat = 0; seat < map.length; seat++) {
           map[seat] = (char) ('0' + ((packed[seat / 4] >> (2 * (seat % 4))) & 3));
