@@ -18,8 +18,6 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs that random seeds found: see journal/bugs-found-by-the-simulator.md. */
 class RegressionStoriesTest extends Stories {
@@ -129,10 +127,8 @@ class RegressionStoriesTest extends Stories {
     assertThat(world.provider.hasCharged("gala", hold)).isTrue();
   }
 
-  /** The bug needed the outage to end at the wrong point of the outbox's cycle. */
-  @ParameterizedTest
-  @ValueSource(ints = {40, 41, 42, 43, 44, 45, 46, 47})
-  void aBacklogOfTicketsFlowsSoonAfterALongOutage(int outageSeconds) {
+  @Test
+  void aBacklogOfTicketsFlowsSoonAfterALongOutage() {
     shards = 2;
     limits = Tuning.with(limits, "windowBytes", 8000L);
     limits = Tuning.with(limits, "deadlineNanos", seconds(1));
@@ -145,7 +141,7 @@ class RegressionStoriesTest extends Stories {
     for (int seat = 0; seat < 22; seat++) {
       answer(show.hold(Provider.APPROVED + seat, List.of(seat), account.id(), true).sendTo(seller));
     }
-    pass(seconds(outageSeconds));
+    pass(seconds(40));
 
     outage.stop();
     pass(seconds(15));

@@ -93,6 +93,18 @@ public final class DataFolder {
     }
   }
 
+  /** Puts back the store alone, as a careless restore or a cut manifest would. */
+  public void takeStoreFrom(DataFolder older) {
+    flushed = older.flushed.copy();
+    unflushed.clear();
+    survivors = null;
+  }
+
+  public void takeLogsFrom(DataFolder older) {
+    deleteLogs();
+    older.logsByRun.forEach((run, log) -> logsByRun.put(run, log.copy()));
+  }
+
   public void deleteLogs() {
     logsByRun.clear();
     survivors = null;

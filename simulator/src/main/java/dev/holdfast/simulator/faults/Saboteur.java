@@ -166,7 +166,12 @@ final class Saboteur {
 
   private void rollBack(Machine victim) {
     List<DataFolder> kept = images.getOrDefault(victim, List.of());
-    victim.restoreDisk(kept.isEmpty() ? new DataFolder(victim.folder().id()) : dice.pick(kept));
+    DataFolder image = kept.isEmpty() ? new DataFolder(victim.folder().id()) : dice.pick(kept);
+    switch (image.id() == victim.folder().id() ? dice.below(6) : -1) {
+      case 0 -> victim.damageDisk("an old copy of its store", disk -> disk.takeStoreFrom(image));
+      case 1 -> victim.damageDisk("an old copy of its log", disk -> disk.takeLogsFrom(image));
+      default -> victim.restoreDisk(image);
+    }
   }
 
   private void damage(Machine victim) {

@@ -163,6 +163,7 @@ public final class NodeProcess {
         () ->
             ticks.post(() -> {
               node.tick();
+              reporter.countEvictions(node.stats());
               scheduleTick();
             }));
   }

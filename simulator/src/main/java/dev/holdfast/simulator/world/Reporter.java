@@ -8,6 +8,7 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.simulator.core.Moment;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,8 @@ final class Reporter {
 
   /** How far each shard that the node serves was last seen to be durable. */
   private final Map<Integer, LogPoint> serving = new TreeMap<>();
+
+  private int objectsInMemory;
 
   Reporter(Cluster cluster, Replicator replicator) {
     this.cluster = cluster;
@@ -35,7 +38,7 @@ final class Reporter {
           case WRITE_TURNS -> cluster.story.note(Moment.ENTRY_WRITTEN, machine.id());
           case REPLAYED_REQUESTS -> cluster.story.count(Moment.ANSWER_REPLAYED);
           case RESENT_REQUESTS -> cluster.story.count(Moment.REQUEST_CARRIED_OVER);
-          case LOADED_OBJECTS -> cluster.story.count(Moment.OBJECT_LOADED);
+
           default -> {}
         }
       }
@@ -58,6 +61,14 @@ final class Reporter {
     }
   }
 
+  /** Short of a fence, only eviction leaves fewer objects in memory. */
+  void countEvictions(RuntimeStats stats) {
+    if (stats.objects() < objectsInMemory) {
+      cluster.story.count(Moment.OBJECT_EVICTED);
+    }
+    objectsInMemory = stats.objects();
+  }
+
   void died() {
     checkDurable();
     serving.forEach((shard, durable) -> cluster.witness.fenced(shard, durable.epoch()));
@@ -75,6 +86,7 @@ final class Reporter {
     } else if (event.kind() == Event.Kind.SERVING) {
       opened(event);
     } else if (event.kind() == Event.Kind.FENCED) {
+      objectsInMemory = 0;
       checkDurable();
       LogPoint durable = serving.remove(event.shard());
       if (durable != null) {
