@@ -34,4 +34,5 @@ of 10,000 still failed. Rows now stay aside for as long as it took to get past t
 
 **7. Tickets stuck after an outage.** 1 of 10,000 seeds. Messages that came back from being set aside joined their old
 conversation, which was still backing off and still counted as stuck. So they were set aside again before they were sent, and
-only later ones, which the receiver had to refuse, ever went out. They now start afresh.
+only later ones, which the receiver had to refuse, ever went out. They now start afresh. The runtime's own tests met
+this one at about the same time.

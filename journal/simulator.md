@@ -32,10 +32,14 @@ its own stack. The runtime catches whatever a turn throws, so the scheduler reme
 happens. Each seed draws a subset. Others wait for a claim, a staged snapshot or a joint step, and strike within a few round
 trips.
 
-**Checks that were wrong.** Three failures were the simulator's own, and each check was replaced:
+**Checks that were wrong.** Four failures were the simulator's own, and each check was replaced:
 
 - A disk counted as recovered when one of its node's seats named it, though the voter's seat did not yet. That allowed more
   losses than the promise covers. Now all its seats must.
+- A founding node was killed before it had ever saved anything, and another node's disk was then damaged. The shard stayed
+  shut, with its data safe on the third. That is rule D3: nothing tells a disk that never held a shard from one that lost it.
+  Such a node now counts as a lost copy. It is a real limit, though: a new cluster cannot afford a loss until it has once been
+  at full strength.
 - "At most a second late" was timed while a rush still filled a log that had room for a dozen entries. It is now timed when
   no other hold is open. Lateness under load is therefore not checked here.
 - All calls had to reach the provider within 90 seconds, which an outbox with room for two or three cannot do with 600. Now

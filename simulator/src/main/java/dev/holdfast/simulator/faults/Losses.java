@@ -6,9 +6,12 @@ import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.disk.Survivors;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps the loss of disks within the promise, which covers any minority. A disk counts as lost
@@ -20,19 +23,35 @@ final class Losses {
   /** For each node with a lost disk, how far that disk had each shard's log. */
   private final Map<NodeId, long[]> owed = new TreeMap<>();
 
+  /** A node that dies before it has ever saved its copies lacks them, and says "lost" too (D3). */
+  private final List<Machine> unfounded;
+
   Losses(Cluster cluster) {
     this.cluster = cluster;
+    unfounded = new ArrayList<>(cluster.machines());
   }
 
   /** Returns whether the machine may lose its disk now, and if so takes it that it does. */
   boolean claim(Machine machine) {
     owed.entrySet().removeIf(debt -> hasRecovered(cluster.machine(debt.getKey()), debt.getValue()));
-    if (!owed.containsKey(machine.id()) && owed.size() >= cluster.layout().replicas() / 2) {
+    unfounded.removeIf(this::hasSavedItsFirstCopies);
+    var lost = new TreeSet<>(owed.keySet());
+    unfounded.forEach(founder -> lost.add(founder.id()));
+    lost.add(machine.id());
+    if (lost.size() > cluster.layout().replicas() / 2) {
       return false;
     }
     long[] ends = owed.computeIfAbsent(machine.id(), _ -> new long[cluster.layout().shards()]);
     Arrays.setAll(ends, shard -> Math.max(ends[shard], machine.folder().survivors().end(shard)));
     return true;
+  }
+
+  private boolean hasSavedItsFirstCopies(Machine machine) {
+    return cluster.coordinator().records().stream()
+        .filter(record -> record.members().contains(machine.id()))
+        .map(record -> cluster.coordinator().history(record.shard()).getFirst())
+        .filter(first -> first.members().contains(machine.id()))
+        .allMatch(first -> machine.folder().survivors().trust(first.shard()) != Trust.LOST);
   }
 
   private boolean hasRecovered(Machine machine, long[] ends) {
