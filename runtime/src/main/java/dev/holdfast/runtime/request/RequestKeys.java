@@ -9,9 +9,11 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -66,9 +68,11 @@ public final class RequestKeys {
 
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */
   @Nullable Response find(Turn turn, ObjectRequest request, String key) {
-    long newest = generation;
-    for (long each = newest; each >= 0 && each > newest - GENERATIONS_KEPT; each--) {
-      byte[] stored = turn.state().get(storedKey(each, turn, key));
+    ObjectState state = turn.state();
+    List<Key> prefixes = livePrefixes(turn);
+    state.filterRequestKeysIfBusy(prefixes);
+    for (Key prefix : prefixes) {
+      byte[] stored = state.get(prefix.text(key));
       if (stored != null) {
         var in = new Decoder(stored);
         return in.number() == fingerprint(request)
@@ -83,7 +87,7 @@ public final class RequestKeys {
   void remember(Turn turn, ObjectRequest request, String key, Response response) {
     var out = new Encoder(32 + response.body().length);
     out.number(fingerprint(request)).number(response.status()).bytes(response.body());
-    turn.state().write(storedKey(generation, turn, key), out.toBytes());
+    turn.state().write(prefix(generation, turn).text(key), out.toBytes());
     written = true;
   }
 
@@ -102,8 +106,15 @@ public final class RequestKeys {
     generation = saved;
   }
 
-  private static Key storedKey(long generation, Turn turn, String key) {
-    return Layout.REQUEST_KEYS.number(generation).address(turn.address()).text(key);
+  private List<Key> livePrefixes(Turn turn) {
+    long newest = generation;
+    return newest == 0
+        ? List.of(prefix(newest, turn))
+        : List.of(prefix(newest, turn), prefix(newest - 1, turn));
+  }
+
+  private static Key prefix(long generation, Turn turn) {
+    return Layout.REQUEST_KEYS.number(generation).address(turn.address());
   }
 
   /** Two checksums that processors compute directly. It guards against mistakes, not attacks. */

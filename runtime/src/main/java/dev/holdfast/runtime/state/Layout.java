@@ -58,9 +58,8 @@ public final class Layout {
     return HEAD.raw(prefix.bytes());
   }
 
-  /** Nearly every request key is new, and is never asked for again. */
-  static boolean isWorthCaching(Key key) {
-    return key.bytes()[0] != REQUEST_KEYS.bytes()[0];
+  static boolean isRequestKey(Key key) {
+    return key.bytes()[0] == REQUEST_KEYS.bytes()[0];
   }
 
   private static Key space(int tag) {

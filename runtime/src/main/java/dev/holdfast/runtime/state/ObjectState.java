@@ -16,11 +16,19 @@ import org.jspecify.annotations.Nullable;
  * over the store. Only the worker that is running the object may use it.
  */
 public final class ObjectState {
+  private static final int READS_UNTIL_BUSY = 16;
+  private static final int FILTER_SCAN_MAX = 1024;
+
   private final ShardStore store;
   private final Overlay overlay = new Overlay();
 
   private long cacheBytesMax;
   private long storeBytesRead;
+  private long requestKeyReads;
+  private boolean filterTried;
+
+  /** If there is one, it has every request key that the object has, or may yet look for. */
+  private @Nullable KeyFilter requestKeys;
 
   private Map<Key, Version> written = new LinkedHashMap<>();
   private @Nullable Changes changes;
@@ -46,13 +54,20 @@ public final class ObjectState {
 
   /** Returns the value of a key, or null. */
   public byte @Nullable [] get(Key key) {
+    boolean isRequestKey = Layout.isRequestKey(key);
+    if (isRequestKey && requestKeys != null && !requestKeys.mayHave(key)) {
+      return null;
+    }
     Version known = inMemory(key);
     if (known != null) {
       return known.value();
     }
     var stored = new Version(key, store.get(key));
     storeBytesRead += stored.value() == null ? 0 : stored.value().length;
-    if (Layout.isWorthCaching(key)) {
+    if (isRequestKey) {
+      // Nearly every one is new, and is never asked for again, so it is not worth keeping.
+      requestKeyReads++;
+    } else {
       overlay.cache(stored);
       overlay.trimTo(cacheBytesMax);
     }
@@ -86,10 +101,35 @@ public final class ObjectState {
     return rows;
   }
 
+  /**
+   * Lets a busy object tell from memory that a request key is new. It gets one try, and does
+   * without if it already has too many keys to read within a turn.
+   *
+   * @param prefixes under which lie all the request keys that it has and may yet look for
+   */
+  public void filterRequestKeysIfBusy(List<Key> prefixes) {
+    if (filterTried || requestKeyReads < READS_UNTIL_BUSY) {
+      return;
+    }
+    filterTried = true;
+    var filter = new KeyFilter();
+    for (Key prefix : prefixes) {
+      List<Map.Entry<Key, byte[]>> rows = scan(prefix, prefix.end(), FILTER_SCAN_MAX);
+      if (rows.size() == FILTER_SCAN_MAX) {
+        return;
+      }
+      rows.forEach(row -> filter.add(row.getKey()));
+    }
+    requestKeys = filter;
+  }
+
   /** Sets a key, or deletes it if {@code value} is null. */
   public void write(Key key, byte @Nullable [] value) {
     requireWritable();
     written.put(key, new Version(key, value));
+    if (requestKeys != null && Layout.isRequestKey(key)) {
+      requestKeys.add(key);
+    }
   }
 
   /** Like {@link #write}, for a key that no turn ever reads. */
@@ -159,7 +199,7 @@ public final class ObjectState {
 
   /** Returns roughly how much memory this holds. */
   public long weightBytes() {
-    return overlay.weightBytes();
+    return overlay.weightBytes() + (requestKeys == null ? 0 : requestKeys.weightBytes());
   }
 
   /** Returns the size of all values that were ever read from the store. */

@@ -30,6 +30,23 @@ class RequestKeysTest {
     assertThat(rig.b.send(increment).body).isEqualTo("3");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 1_500})
+  void aBusyObjectKnowsEveryKeyWhoeverWroteIt(int inherited) {
+    for (int i = 0; i < inherited; i++) {
+      rig.a.send(increment.withKey("k" + i, false));
+    }
+    rig.takeOver(rig.b);
+    int all = inherited + 400;
+    for (int i = inherited; i < all; i++) {
+      rig.b.send(increment.withKey("k" + i, false));
+    }
+
+    for (int i = 0; i < all; i++) {
+      assertThat(rig.b.send(increment.withKey("k" + i, false)).body).isEqualTo("" + (i + 1));
+    }
+  }
+
   @Test
   void aReplayedAnswerWaitsForTheFirstAttemptsWrite() {
     rig.log.syncs = false;

@@ -1,0 +1,79 @@
+package dev.holdfast.runtime.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A Bloom filter that grows: it can say that a key was certainly never added. Each key's bits lie
+ * in one word of a segment, so a look costs one memory access for each.
+ */
+final class KeyFilter {
+  private static final int FIRST_WORDS = 1 << 6;
+  private static final int WORDS_MAX = 1 << 20;
+  private static final int GROWTH = 16;
+  private static final int KEYS_PER_WORD = 3;
+  private static final int BITS_PER_KEY = 5;
+
+  /** Past this, the last segment fills up and the filter just says "perhaps" more often. */
+  private static final int SEGMENTS_MAX = 7;
+
+  private final List<long[]> segments = new ArrayList<>();
+  private long room;
+  private long weightBytes;
+
+  /** Notes a key. */
+  void add(Key key) {
+    if (room-- == 0 && segments.size() < SEGMENTS_MAX) {
+      grow();
+    }
+    long hash = hash(key);
+    long[] words = segments.getLast();
+    words[wordOf(hash, words)] |= bitsOf(hash);
+  }
+
+  /** Returns false only if the key was never added. */
+  boolean mayHave(Key key) {
+    long hash = hash(key);
+    long bits = bitsOf(hash);
+    for (long[] words : segments) {
+      if ((words[wordOf(hash, words)] & bits) == bits) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns how much memory this holds. */
+  long weightBytes() {
+    return weightBytes;
+  }
+
+  private void grow() {
+    int words =
+        segments.isEmpty() ? FIRST_WORDS : Math.min(WORDS_MAX, segments.getLast().length * GROWTH);
+    segments.add(new long[words]);
+    room = (long) words * KEYS_PER_WORD - 1;
+    weightBytes += (long) words * Long.BYTES;
+  }
+
+  private static int wordOf(long hash, long[] words) {
+    return (int) (hash >>> 40) & (words.length - 1);
+  }
+
+  private static long bitsOf(long hash) {
+    long bits = 0;
+    for (int i = 0; i < BITS_PER_KEY; i++) {
+      bits |= 1L << (hash >>> (6 * i));
+    }
+    return bits;
+  }
+
+  private static long hash(Key key) {
+    long hash = 0;
+    for (byte next : key.bytes()) {
+      hash = (hash ^ next) * 0x9E3779B97F4A7C15L;
+    }
+    hash = (hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L;
+    return hash ^ (hash >>> 29);
+  }
+}
