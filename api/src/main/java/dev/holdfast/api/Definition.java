@@ -35,4 +35,7 @@ public interface Definition {
    * @param resource is looked up as by {@link Class#getResource} on the application's class
    */
   void asset(String path, String resource);
+
+  /** Declares the sample traffic with which a starting node gets its code compiled. */
+  void rehearsal(Rehearsal rehearsal);
 }

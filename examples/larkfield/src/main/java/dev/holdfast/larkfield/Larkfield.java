@@ -35,5 +35,7 @@ public final class Larkfield implements Application {
 
     app.asset("/", "page/index.html");
     PAGE_FILES.forEach(file -> app.asset("/page/" + file, "page/" + file));
+
+    app.rehearsal(new OpeningNight());
   }
 }

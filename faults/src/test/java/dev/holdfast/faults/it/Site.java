@@ -38,6 +38,9 @@ final class Site implements AutoCloseable {
   /** How long a test listens for an answer that must not come. */
   static final Duration SILENCE = Duration.ofSeconds(3);
 
+  /** A rehearsal would add seconds to each start of a node, and these tests time nothing. */
+  static final String NO_REHEARSAL = "--node-option=--rehearsal=0s";
+
   final PortBlock ports = PortBlock.reserve();
   final Provider provider;
   final Cluster cluster;
@@ -54,6 +57,7 @@ final class Site implements AutoCloseable {
     provider.setListener(payments::add);
     provider.setPolicy(Site::decide);
     var command = new ArrayList<>(options);
+    command.add(NO_REHEARSAL);
     command.add("--payments=" + provider.address());
     cluster = Cluster.start(Cluster.checkout(), freshFolder(name), ports.base(), command);
   }

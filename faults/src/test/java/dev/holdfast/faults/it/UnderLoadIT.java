@@ -59,7 +59,7 @@ class UnderLoadIT {
         new Rig(
             Cluster.checkout(),
             Site.freshFolder(name).getParent(),
-            List.of("--nodes=3"),
+            List.of("--nodes=3", Site.NO_REHEARSAL),
             LOAD,
             plan)) {
       for (Episode episode : episodes) {

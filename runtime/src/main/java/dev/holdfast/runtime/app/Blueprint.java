@@ -3,21 +3,37 @@ package dev.holdfast.runtime.app;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Rehearsal;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** All that an application has declared. Immutable, so any thread may use it. */
 public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
   private final Map<String, Destination> destinations;
   private final Router router;
+  private final @Nullable Rehearsal rehearsal;
+  private final ClassLoader classLoader;
 
-  private Blueprint(Declarations declared) {
+  private Blueprint(Declarations declared, ClassLoader classLoader) {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
     router = new Router(declared.bindings);
+    rehearsal = declared.rehearsal;
+    this.classLoader = classLoader;
+  }
+
+  private Blueprint(Blueprint original, Map<String, Destination> destinations) {
+    constructors = original.constructors;
+    this.destinations = destinations;
+    router = original.router;
+    rehearsal = original.rehearsal;
+    classLoader = original.classLoader;
   }
 
   /**
@@ -28,7 +44,24 @@ public final class Blueprint {
   public static Blueprint of(Application application, Map<String, String> settings) {
     var declared = new Declarations(application.getClass(), settings);
     application.define(declared);
-    return new Blueprint(declared);
+    return new Blueprint(declared, application.getClass().getClassLoader());
+  }
+
+  /** Returns the same application, with each outside service replaced by another of its name. */
+  public Blueprint withDestinations(UnaryOperator<Destination> replacement) {
+    var replaced = new TreeMap<>(destinations);
+    replaced.replaceAll((_, destination) -> replacement.apply(destination));
+    return new Blueprint(this, replaced);
+  }
+
+  /** Returns the application's sample traffic, if it has any. */
+  public Optional<Rehearsal> rehearsal() {
+    return Optional.ofNullable(rehearsal);
+  }
+
+  /** Returns the loader of the application's classes. */
+  public ClassLoader classLoader() {
+    return classLoader;
   }
 
   /** Returns the application's routes and assets. */

@@ -5,6 +5,7 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.ObjectType;
+import dev.holdfast.api.Rehearsal;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -15,12 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Collects and checks what an application declares, on the way to a {@link Blueprint}. */
 final class Declarations implements Definition {
   final Map<String, Function<Context, ?>> constructors = new HashMap<>();
   final Map<String, Destination> destinations = new HashMap<>();
   final List<Router.Binding> bindings = new ArrayList<>();
+  @Nullable Rehearsal rehearsal;
 
   private final Class<?> application;
   private final Map<String, String> settings;
@@ -49,6 +52,14 @@ final class Declarations implements Definition {
   @Override
   public void asset(String path, String resource) {
     bind("GET", new PathPattern(path), new Endpoint.File(Assets.load(application, resource)));
+  }
+
+  @Override
+  public void rehearsal(Rehearsal rehearsal) {
+    if (this.rehearsal != null) {
+      throw new IllegalArgumentException("the rehearsal is declared twice");
+    }
+    this.rehearsal = rehearsal;
   }
 
   private static <V> void declareOnce(Map<String, V> declared, String kind, String name, V value) {

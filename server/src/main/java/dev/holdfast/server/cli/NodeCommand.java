@@ -94,6 +94,15 @@ final class NodeCommand implements Callable<Integer> {
       description = "MiB a second that the node may spend on repair while it is otherwise idle.")
   int repairRate = (int) (Settings.DEFAULTS.repairBytesPerSecond() >> 20);
 
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "How long the node plays the application's sample traffic to itself before it takes"
+              + " clients, to get its code compiled. The default is 6s, and 0s is not at all.")
+  Duration rehearsal = Duration.ofSeconds(6);
+
   @Mixin ApplicationOptions application;
 
   @Override
@@ -129,7 +138,8 @@ final class NodeCommand implements Callable<Integer> {
         application.jar(),
         application.settings(),
         Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20),
-        Limits.DEFAULTS);
+        Limits.DEFAULTS,
+        rehearsal);
   }
 
   /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */

@@ -6,7 +6,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
-import dev.holdfast.replication.port.Coordinator;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * first two block for as long as the ensemble is away. After them, an absent ensemble or an expired
  * session only delays answers and hints.
  */
-public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
+public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
 
   private final Connection connection;
@@ -74,7 +74,22 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     return directory;
   }
 
-  /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
+  @Override
+  public String clusterId() {
+    return settings().id();
+  }
+
+  @Override
+  public @Nullable InetSocketAddress peerAddress(NodeId node) {
+    return directory.find(node).map(found -> found.addresses().peer()).orElse(null);
+  }
+
+  @Override
+  public List<Member> members() {
+    return directory.all().stream().map(Registrant::member).toList();
+  }
+
+  @Override
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
     long token = new SecureRandom().nextLong();
     long run =
@@ -97,7 +112,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     return new Registration(self, run - 1, settings().shards(), directory.roster(), records);
   }
 
-  /** Starts the hints: the whole map and roster at once, and changes from then on. */
+  @Override
   public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
     NodeId node = Objects.requireNonNull(joined, "join comes first");
     var hints = new Hints(layout, directory, loop, onRecord, onRoster);

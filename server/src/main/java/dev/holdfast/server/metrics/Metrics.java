@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -32,7 +33,16 @@ public final class Metrics implements RuntimeMetrics {
           PREFIX + "queue_wait_seconds", "From an event's arrival to the start of its turn.");
 
   public Metrics() {
-    JvmMetrics.builder().register(registry);
+    this(JvmMetrics.builder()::register);
+  }
+
+  /** For a node that the process outlives: the JVM's own metrics can never be unregistered. */
+  public static Metrics withoutProcess() {
+    return new Metrics(_ -> {});
+  }
+
+  private Metrics(Consumer<PrometheusRegistry> process) {
+    process.accept(registry);
     registry.register(gateWait);
     registry.register(queueWait);
     for (Count count : Count.values()) {

@@ -15,20 +15,30 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * Logs and counts what happens to this node's replicas: takeovers, fencing, trust and repair.
  * Shards that fare alike share a line, since a lost host moves dozens at once.
  */
 public final class ShardMonitor {
-  private static final Logger log = LoggerFactory.getLogger(ShardMonitor.class);
-
+  private final Logger log;
   private final Map<Event.Kind, LongAdder> counts = new EnumMap<>(Event.Kind.class);
   private final LongAdder takeovers = new LongAdder();
   private final Map<Event.Kind, Set<String>> unlogged = new LinkedHashMap<>();
   private volatile List<ShardStatus> replicas = List.of();
 
   public ShardMonitor(Metrics metrics) {
+    this(metrics, LoggerFactory.getLogger(ShardMonitor.class));
+  }
+
+  /** Counts, but logs nothing. */
+  public static ShardMonitor silent(Metrics metrics) {
+    return new ShardMonitor(metrics, NOPLogger.NOP_LOGGER);
+  }
+
+  private ShardMonitor(Metrics metrics, Logger log) {
+    this.log = log;
     for (Event.Kind kind : Event.Kind.values()) {
       var count = new LongAdder();
       counts.put(kind, count);

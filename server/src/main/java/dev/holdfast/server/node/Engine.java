@@ -9,9 +9,7 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.server.admin.Census;
-import dev.holdfast.server.coordinator.Directory;
-import dev.holdfast.server.coordinator.Registrant;
-import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.coordinator.Membership;
 import dev.holdfast.server.link.LinkTimings;
 import dev.holdfast.server.link.Links;
 import dev.holdfast.server.loop.Halt;
@@ -23,25 +21,24 @@ import java.util.function.Function;
 /** All that runs on a node's loop: its links, the {@link Node} that they feed, and the census. */
 final class Engine implements Links.Receiver {
   private final Loop loop;
-  private final ZooKeeperCoordinator coordinator;
+  private final Membership coordinator;
   private final Links links;
   private final Node node;
   private final Census census;
 
   Engine(
       Loop loop,
-      ZooKeeperCoordinator coordinator,
+      Membership coordinator,
       Registration registration,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
     this.coordinator = coordinator;
-    Directory directory = coordinator.directory();
     links =
         new Links(
             loop,
-            coordinator.settings().id(),
+            coordinator.clusterId(),
             registration.self(),
-            name -> directory.find(name).map(found -> found.addresses().peer()).orElse(null),
+            coordinator::peerAddress,
             this,
             LinkTimings.DEFAULTS);
     node = nodeOn.apply(links);
@@ -51,7 +48,7 @@ final class Engine implements Links.Receiver {
             links,
             registration.self(),
             node.replicator().map(),
-            () -> directory.all().stream().map(Registrant::member).toList(),
+            coordinator::members,
             node.replicator()::status);
   }
 

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -22,6 +23,7 @@ import java.util.Map;
  * @param settings for the application
  * @param replication the protocol's timings and bounds
  * @param limits the runtime's timings and bounds
+ * @param rehearsal how long the node rehearses before it takes clients; zero for not at all
  */
 public record NodeConfig(
     NodeId name,
@@ -36,4 +38,5 @@ public record NodeConfig(
     Path application,
     Map<String, String> settings,
     Settings replication,
-    Limits limits) {}
+    Limits limits,
+    Duration rehearsal) {}

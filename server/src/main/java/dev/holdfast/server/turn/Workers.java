@@ -104,6 +104,15 @@ public final class Workers implements Executor, AutoCloseable {
     all.forEach(worker -> LockSupport.unpark(worker.thread));
   }
 
+  /** Waits, once closed, for the last tasks. Returns whether they all ended in time. */
+  public boolean awaitEnd(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!all.isEmpty() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(1);
+    }
+    return all.isEmpty();
+  }
+
   private int allowance() {
     return Math.min(parallelism + 2 * stuck, THREADS_MAX);
   }

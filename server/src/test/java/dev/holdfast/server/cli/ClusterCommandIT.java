@@ -97,6 +97,7 @@ class ClusterCommandIT {
   private Process launch(String... flags) throws IOException {
     String script = Path.of(System.getProperty("holdfast.root"), "holdfast").toString();
     var command = new ArrayList<>(List.of(script, "cluster", "--dir", "cluster", "--heap", "512m"));
+    command.add("--node-option=--rehearsal=0s");
     command.addAll(List.of(flags));
     return start(new ProcessBuilder(command).directory(folder.toFile()));
   }

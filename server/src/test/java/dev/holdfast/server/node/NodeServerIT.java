@@ -217,7 +217,8 @@ class NodeServerIT {
         folder.resolve(application),
         Map.of(),
         Settings.DEFAULTS,
-        Limits.DEFAULTS);
+        Limits.DEFAULTS,
+        Duration.ZERO);
   }
 
   private URI http(int node, String path) {

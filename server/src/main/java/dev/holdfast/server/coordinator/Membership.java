@@ -1,0 +1,29 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Coordinator;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that ties a node to one cluster: it can reach no peer that this does not name. */
+public interface Membership extends Coordinator {
+  String clusterId();
+
+  /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
+  Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException;
+
+  /** Starts the hints: the whole map and roster at once, and changes from then on. */
+  void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster);
+
+  /** Where a node serves its peers, if that is known. It never blocks. */
+  @Nullable InetSocketAddress peerAddress(NodeId node);
+
+  /** Every node that has been heard of, in order of name. It never blocks. */
+  List<Member> members();
+}

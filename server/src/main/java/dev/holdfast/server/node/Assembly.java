@@ -1,0 +1,169 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.port.Ports;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.server.call.HttpCalls;
+import dev.holdfast.server.coordinator.Addresses;
+import dev.holdfast.server.coordinator.Applicant;
+import dev.holdfast.server.coordinator.Membership;
+import dev.holdfast.server.disk.DataFolder;
+import dev.holdfast.server.disk.MappedMarkFile;
+import dev.holdfast.server.disk.SegmentedLog;
+import dev.holdfast.server.feed.FeedLimits;
+import dev.holdfast.server.feed.Watchers;
+import dev.holdfast.server.http.Gateway;
+import dev.holdfast.server.http.HttpLimits;
+import dev.holdfast.server.http.HttpServer;
+import dev.holdfast.server.http.Service;
+import dev.holdfast.server.loop.Halt;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.turn.Workers;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Function;
+import java.util.random.RandomGeneratorFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts that carry a node's requests, wired together. A process has one for the node that it
+ * is, and a few more while it rehearses. They must be wired by the same lines, because compiled
+ * code is thrown away when it meets a class, even a lambda's, that it was not compiled for.
+ */
+final class Assembly {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
+  private static final int TURN_THREADS = Math.clamp(CORES / 2, 2, 8);
+  private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final Blueprint blueprint;
+  private final Metrics metrics;
+  private final Instruments instruments;
+  private final Loop loop = new Loop("loop");
+  private final Workers workers;
+  private @Nullable DataFolder data;
+
+  /** The latest first, which is the order in which they are closed. */
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  Assembly(NodeConfig config, Blueprint blueprint, Metrics metrics) {
+    this.config = config;
+    this.blueprint = blueprint;
+    this.metrics = metrics;
+    instruments = new Instruments(metrics);
+    workers = new Workers(TURN_THREADS, blueprint.classLoader());
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  /** Opens the disk, registers this run, and builds the node from what the two of them say. */
+  Engine join(Membership membership) throws IOException, InterruptedException {
+    String cluster = membership.clusterId();
+    var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
+    data = folder;
+    var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
+    FoundDisk found = folder.takeFound();
+    Registration registration = membership.join(applicant(folder.disk(), found));
+    SegmentedLog wal = folder.startLog(registration.self().run());
+    instruments.watch(wal);
+    instruments.watch(folder.store());
+    RuntimePorts runtime = runtimePorts();
+    return loop.ask(() ->
+            new Engine(
+                loop,
+                membership,
+                registration,
+                network ->
+                    new Node(
+                        registration,
+                        found,
+                        new Ports(network, wal, mark, folder.store(), membership),
+                        config.replication(),
+                        blueprint,
+                        runtime,
+                        config.limits())))
+        .join();
+  }
+
+  /** Returns once the node answers its peers, and says where. */
+  InetSocketAddress servePeers(Engine engine, ShardMonitor shards) throws IOException {
+    InetSocketAddress address = engine.links().listen(config.peer());
+    engine.start(shards).join();
+    instruments.watch(engine.node(), loop, shards);
+    instruments.watch(engine.links());
+    return address;
+  }
+
+  HttpServer serveClients(Node node) throws IOException {
+    var limits = HttpLimits.forClients();
+    var watchers =
+        keep(
+            new Watchers(
+                FeedLimits.within(limits.connectionsMax()),
+                (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
+    Function<Loop, Service> gateways =
+        thread -> new Gateway(thread, loop, blueprint.router(), node::submit, watchers::accept);
+    var http = keep(new HttpServer("http", config.http(), HTTP_THREADS, limits, gateways));
+    instruments.watch(http);
+    instruments.watch(watchers);
+    return http;
+  }
+
+  /** Stops as a crash would: it hands nothing over and answers nobody. */
+  void stop() throws Exception {
+    // The loop goes first: nothing may use the log or the store once they are closed.
+    loop.close();
+    workers.close();
+    for (AutoCloseable part : parts) {
+      part.close();
+    }
+    // A turn that found the store closed would halt the process, so a stuck one keeps it open.
+    if (data != null && workers.awaitEnd(TURN_PATIENCE)) {
+      data.close();
+    }
+  }
+
+  private Applicant applicant(long disk, FoundDisk found) {
+    InetSocketAddress peer = config.advertisedPeer();
+    var addresses =
+        new Addresses(
+            peer,
+            InetSocketAddress.createUnresolved(peer.getHostString(), config.http().getPort()),
+            InetSocketAddress.createUnresolved(peer.getHostString(), config.admin().getPort()));
+    long lastRun = found.checkpoint() == null ? 0 : found.checkpoint().run();
+    return new Applicant(
+        config.name(), config.zone(), disk, lastRun, addresses, found.folded().keySet());
+  }
+
+  private RuntimePorts runtimePorts() {
+    loop.every(Settings.TICK_NANOS, workers::inspect);
+    instruments.watch(workers);
+    byte[] seed = new byte[48];
+    new SecureRandom().nextBytes(seed);
+    var random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
+    return new RuntimePorts(
+        loop, workers, new SystemClock(), random, keep(new HttpCalls(loop)), metrics);
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.addFirst(part);
+    return part;
+  }
+
+  private static void diskFailed(Throwable cause) {
+    Halt.because("its disk has failed", cause);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.rehearsal.ScratchCoordinator;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Three whole nodes inside this process, which share nothing with the real one but its code. They
+ * have their own folder, coordinator, threads and metrics, and listen on loopback only.
+ */
+final class ScratchCluster {
+  private static final int NODES = 3;
+  private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
+
+  private final NodeConfig real;
+  private final Path folder;
+  private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
+  private final List<Assembly> nodes = new ArrayList<>();
+
+  /** Of the real node's configuration it takes only timings and bounds. */
+  ScratchCluster(NodeConfig real, Path folder) {
+    this.real = real;
+    this.folder = folder;
+  }
+
+  /** Returns where the nodes serve clients. */
+  List<InetSocketAddress> start(Blueprint blueprint) {
+    var starts = new ArrayList<CompletableFuture<InetSocketAddress>>();
+    for (int i = 1; i <= NODES; i++) {
+      var name = new NodeId("scratch-" + i);
+      var metrics = Metrics.withoutProcess();
+      var node = new Assembly(configOf(name), blueprint, metrics);
+      nodes.add(node);
+      starts.add(CompletableFuture.supplyAsync(() -> start(name, node, metrics), THREAD_EACH));
+    }
+    CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
+    return starts.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** The last of the nodes crashes, and the others take its shards over. */
+  void loseOne() throws Exception {
+    nodes.removeLast().stop();
+  }
+
+  /** Stops the nodes, and deletes all that they stored. */
+  void discard() throws Exception {
+    while (!nodes.isEmpty()) {
+      loseOne();
+    }
+    Folders.deleteTree(folder);
+  }
+
+  private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {
+    try {
+      Engine engine = node.join(coordinator.membership(node.loop()));
+      coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
+      return node.serveClients(engine.node()).address();
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      coordinator.abandon(failure);
+      throw new CompletionException(failure);
+    }
+  }
+
+  private NodeConfig configOf(NodeId name) {
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return new NodeConfig(
+        name,
+        "scratch",
+        folder.resolve(name.name()),
+        folder.resolve("run"),
+        "",
+        anyPort,
+        anyPort,
+        anyPort,
+        anyPort,
+        real.application(),
+        Map.of(),
+        real.replication(),
+        real.limits(),
+        real.rehearsal());
+  }
+}

@@ -1,0 +1,90 @@
+package dev.holdfast.server.rehearsal;
+
+import dev.holdfast.api.Rehearsal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The clients of a rehearsal: threads that pay visit after visit to the throw-away nodes. */
+public final class Crowd implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Crowd.class);
+  private static final int CLIENTS = 32;
+  private static final int RATE = 10_000;
+  private static final int REQUESTS_PER_BUSY_ID = 4_000;
+  private static final long NANOS_BETWEEN_REQUESTS = Duration.ofSeconds(CLIENTS).toNanos() / RATE;
+  private static final long NANOS_AFTER_FAILURE = Duration.ofMillis(10).toNanos();
+
+  private final Rehearsal script;
+  private final AtomicLong answered = new AtomicLong();
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private volatile List<InetSocketAddress> nodes;
+  private volatile boolean closed;
+
+  /** The clients start at once. */
+  public Crowd(Rehearsal script, List<InetSocketAddress> nodes) {
+    this.script = script;
+    this.nodes = nodes;
+    for (int i = 0; i < CLIENTS; i++) {
+      Thread.ofPlatform().name("rehearsal").daemon().start(this::keepVisiting);
+    }
+  }
+
+  /** Sends later visits to these nodes only. */
+  public void moveTo(List<InetSocketAddress> remaining) {
+    nodes = remaining;
+  }
+
+  /** How many requests got an answer from a handler. */
+  public long answered() {
+    return answered.get();
+  }
+
+  /** Each client ends at its next request, or when its node stops. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  String busyId() {
+    return "busy-" + answered.get() / REQUESTS_PER_BUSY_ID;
+  }
+
+  /** More requests would only take cores from the compiler. */
+  void awaitTurn() throws IOException {
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(NANOS_BETWEEN_REQUESTS));
+    if (closed) {
+      throw new IOException("the rehearsal is over");
+    }
+  }
+
+  void onResponse(Rehearsal.Response response) {
+    if (response.status() < 429) {
+      answered.incrementAndGet();
+    }
+  }
+
+  private void keepVisiting() {
+    while (!closed) {
+      List<InetSocketAddress> open = nodes;
+      InetSocketAddress node = open.get(ThreadLocalRandom.current().nextInt(open.size()));
+      try (var visit = new Visit(this, node)) {
+        script.visit(visit);
+      } catch (IOException | UncheckedIOException nodeStopped) {
+        LockSupport.parkNanos(NANOS_AFTER_FAILURE);
+      } catch (RuntimeException failure) {
+        if (warned.compareAndSet(false, true)) {
+          log.warn("A visit of the application's rehearsal threw", failure);
+        }
+        LockSupport.parkNanos(NANOS_AFTER_FAILURE);
+      }
+    }
+  }
+}

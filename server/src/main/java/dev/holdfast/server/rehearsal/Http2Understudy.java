@@ -1,0 +1,78 @@
+package dev.holdfast.server.rehearsal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** One HTTP/2 connection to the {@link Understudy}. */
+final class Http2Understudy extends Http2FrameAdapter {
+  private static final int STREAMS_MAX = 8192;
+  private static final Http2Headers OK =
+      new DefaultHttp2Headers().status("200").add("content-type", "application/json");
+
+  private final Understudy.Role role;
+  private final Map<Integer, Call> arriving = new HashMap<>();
+
+  private record Call(String path, ByteArrayOutputStream body) {}
+
+  private Http2Understudy(Understudy.Role role) {
+    this.role = role;
+  }
+
+  static ChannelHandler handler(Understudy.Role role) {
+    return new Http2ConnectionHandlerBuilder()
+        .server(true)
+        .frameListener(new Http2Understudy(role))
+        .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(STREAMS_MAX))
+        .gracefulShutdownTimeoutMillis(0)
+        .build();
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int stream,
+      Http2Headers headers,
+      int dependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean last) {
+    arriving.put(stream, new Call(String.valueOf(headers.path()), new ByteArrayOutputStream()));
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last) {
+    Call call = Objects.requireNonNull(arriving.get(stream));
+    call.body().writeBytes(ByteBufUtil.getBytes(data));
+    if (last) {
+      arriving.remove(stream);
+      role.play(call.path(), call.body().toString(UTF_8), answer -> write(context, stream, answer));
+    }
+    return data.readableBytes() + padding;
+  }
+
+  private static void write(ChannelHandlerContext context, int stream, String answer) {
+    var handler = (Http2ConnectionHandler) context.handler();
+    if (handler.connection().stream(stream) != null) {
+      var body = ByteBufUtil.writeUtf8(context.alloc(), answer);
+      handler.encoder().writeHeaders(context, stream, OK, 0, false, context.newPromise());
+      handler.encoder().writeData(context, stream, body, 0, true, context.newPromise());
+      context.channel().flush();
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.holdfast.server.rehearsal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.api.Rehearsal;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Transport;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** Plays the application's outside services, on loopback, in the protocols of the real ones. */
+public final class Understudy implements AutoCloseable {
+  /** Some calls outlast a fold, and so reach the store. */
+  private static final long DELAY_NANOS_MAX = Duration.ofMillis(120).toNanos();
+
+  private static final int BODY_BYTES_MAX = 1 << 20;
+
+  /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
+  private static final int HTTP1_CALLS_MAX = 128;
+
+  private final Rehearsal script;
+  private final Loop loop = new Loop("understudy");
+
+  /** Takes a call, and later hands the body of its answer to {@code reply}. */
+  interface Role {
+    void play(String path, String body, Consumer<String> reply);
+  }
+
+  public Understudy(Rehearsal script) {
+    this.script = script;
+  }
+
+  /** Returns a destination like {@code real}, but for its URL, which leads here and has no TLS. */
+  public Destination replace(Destination real) {
+    boolean http2 = !real.url().getScheme().equals("http");
+    Role role = (path, body, reply) -> later(script.answer(real.name(), path, body), reply);
+    var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try {
+      var bound =
+          (InetSocketAddress)
+              Transport.listen(loop, any, channel -> accept(channel, http2, role)).localAddress();
+      String host = bound.getAddress().getHostAddress();
+      return new Destination(
+          real.name(),
+          new URI(http2 ? "h2c" : "http", null, host, bound.getPort(), null, null, null),
+          real.timeout(),
+          http2 ? real.concurrency() : Math.min(real.concurrency(), HTTP1_CALLS_MAX),
+          real.ratePerSecond(),
+          real.backlog(),
+          real.answers());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void later(String answer, Consumer<String> reply) {
+    loop.after(ThreadLocalRandom.current().nextLong(DELAY_NANOS_MAX), () -> reply.accept(answer));
+  }
+
+  private void accept(SocketChannel channel, boolean http2, Role role) {
+    if (http2) {
+      channel.pipeline().addLast(Http2Understudy.handler(role));
+    } else {
+      channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(BODY_BYTES_MAX));
+    }
+    channel.pipeline().addLast(new LastHandler(role));
+    loop.eventLoop().register(channel);
+  }
+
+  /** Serves HTTP/1.1, and keeps the broken connections of either protocol out of the log. */
+  private static final class LastHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final Role role;
+
+    LastHandler(Role role) {
+      this.role = role;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest call) {
+      role.play(call.uri(), call.content().toString(UTF_8), answer -> write(context, answer));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    private static void write(ChannelHandlerContext context, String answer) {
+      var body = ByteBufUtil.writeUtf8(context.alloc(), answer);
+      var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, body);
+      response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
+      response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      context.writeAndFlush(response);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.holdfast.server.rehearsal;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Rehearsal;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * One client's connections to one throw-away node. It uses bare sockets and knows only our own
+ * server's responses: a library would keep the compiler busy with code that no node needs.
+ */
+final class Visit implements Rehearsal.Client, AutoCloseable {
+  private static final String LENGTH = "content-length: ";
+  private static final String BLANK_LINE = "\r\n\r\n";
+
+  private final Crowd crowd;
+  private final InetSocketAddress node;
+  private final Socket socket = new Socket();
+  private final List<Socket> watching = new ArrayList<>();
+  private byte[] received = new byte[4096];
+
+  Visit(Crowd crowd, InetSocketAddress node) {
+    this.crowd = crowd;
+    this.node = node;
+  }
+
+  @Override
+  public String busyId() {
+    return crowd.busyId();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public Rehearsal.Response send(String method, String path, String body) {
+    StringBuilder request = begin(method, path);
+    if (!method.equals("GET") && random().nextInt(8) > 0) {
+      request.append("\r\nIdempotency-Key: ");
+      request.append(HexFormat.of().toHexDigits(random().nextLong()));
+      request.append(HexFormat.of().toHexDigits(random().nextLong()));
+    }
+    if (!body.isEmpty()) {
+      request.append("\r\nContent-Type: application/json\r\nContent-Length: ");
+      request.append(body.getBytes(UTF_8).length);
+    }
+    try {
+      crowd.awaitTurn();
+      write(socket, request.append(BLANK_LINE).append(body));
+      Rehearsal.Response response = read();
+      crowd.onResponse(response);
+      return response;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void watch(String path) {
+    var watcher = new Socket();
+    watching.add(watcher);
+    StringBuilder request =
+        begin("GET", path)
+            .append("\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13")
+            .append("\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==");
+    try {
+      write(watcher, request.append(BLANK_LINE));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (socket) {
+      for (Socket watcher : watching) {
+        watcher.close();
+      }
+    }
+  }
+
+  private static StringBuilder begin(String method, String path) {
+    return new StringBuilder(method)
+        .append(' ')
+        .append(path)
+        .append(" HTTP/1.1\r\nHost: rehearsal");
+  }
+
+  private void write(Socket to, StringBuilder request) throws IOException {
+    if (!to.isConnected()) {
+      to.setTcpNoDelay(true);
+      to.connect(node);
+    }
+    to.getOutputStream().write(request.toString().getBytes(UTF_8));
+  }
+
+  private Rehearsal.Response read() throws IOException {
+    int filled = 0;
+    String text = "";
+    while (!text.contains(BLANK_LINE)) {
+      filled = readMore(filled);
+      text = new String(received, 0, filled, ISO_8859_1);
+    }
+    int bodyStart = text.indexOf(BLANK_LINE) + BLANK_LINE.length();
+    int field = text.indexOf(LENGTH, 0, bodyStart);
+    int length =
+        field < 0
+            ? 0
+            : Integer.parseInt(text, field + LENGTH.length(), text.indexOf('\r', field), 10);
+    while (filled < bodyStart + length) {
+      filled = readMore(filled);
+    }
+    int status = Integer.parseInt(text, "HTTP/1.1 ".length(), "HTTP/1.1 200".length(), 10);
+    return new Rehearsal.Response(status, new String(received, bodyStart, length, UTF_8));
+  }
+
+  private int readMore(int filled) throws IOException {
+    if (filled == received.length) {
+      received = Arrays.copyOf(received, 2 * filled);
+    }
+    int count = socket.getInputStream().read(received, filled, received.length - filled);
+    if (count < 0) {
+      throw new EOFException();
+    }
+    return filled + count;
+  }
+}

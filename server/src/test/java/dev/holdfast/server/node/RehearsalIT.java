@@ -1,0 +1,183 @@
+package dev.holdfast.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.Destination;
+import dev.holdfast.api.Rehearsal;
+import dev.holdfast.api.Reply;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.FreePorts;
+import dev.holdfast.server.coordinator.ClusterSettings;
+import dev.holdfast.server.coordinator.Founding;
+import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node joins two that are serving, and rehearses writes and calls on an object of theirs. */
+@Timeout(180)
+class RehearsalIT {
+  private static final int NODES = 3;
+  private static final Set<String> understudied = ConcurrentHashMap.newKeySet();
+
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<Future<NodeServer>> nodes = new ArrayList<>();
+  private final AtomicInteger realCalls = new AtomicInteger();
+  private @TempDir Path folder;
+  private TestEnsemble ensemble;
+  private HttpServer service;
+  private int basePort;
+
+  /** Each ring of a bell is a write, and a call to each of two services. */
+  public static final class Bells implements Application, Rehearsal {
+    @Override
+    public void define(Definition app) {
+      String service = app.setting("service").orElseThrow();
+      app.destination(Destination.at("old", URI.create("http://" + service)));
+      app.destination(Destination.at("new", URI.create("h2c://" + service)));
+      app.type("bell", Bell::new).post("/bells/{bell}", (bell, _) -> bell.ring());
+      app.rehearsal(this);
+    }
+
+    @Override
+    public void visit(Client client) {
+      client.send("POST", "/bells/door", "");
+      if (client.random().nextInt(10) == 0) {
+        throw new IllegalStateException("a rehearsal may have bugs too");
+      }
+    }
+
+    @Override
+    public String answer(String destination, String path, String body) {
+      understudied.add(destination);
+      return "0";
+    }
+  }
+
+  static final class Bell {
+    private final Counter rings;
+    private final List<Calls<Long>> lines = new ArrayList<>();
+
+    Bell(Context self) {
+      rings = self.counter("rings");
+      for (String name : List.of("old", "new")) {
+        lines.add(self.calls(name, name, Long.class, Long.class, (_, _) -> {}));
+      }
+    }
+
+    Reply ring() {
+      long count = rings.next();
+      lines.forEach(line -> line.post("/rang", count));
+      return Reply.ok(count);
+    }
+  }
+
+  @BeforeEach
+  void startTheWorld() throws Exception {
+    Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), Bells.class.getName());
+    ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
+    ensemble.start(1);
+    Founding.initialise(ensemble.connectString(), ClusterSettings.ofNewCluster(6, NODES, NODES));
+    basePort = FreePorts.run(3 * NODES + 1);
+    service = HttpServer.create(new InetSocketAddress("127.0.0.1", basePort + 3 * NODES), 0);
+    service.createContext(
+        "/",
+        call -> {
+          realCalls.incrementAndGet();
+          call.close();
+        });
+    service.start();
+  }
+
+  @AfterEach
+  void stopTheWorld() throws Exception {
+    for (Future<NodeServer> node : nodes) {
+      threads.execute(node.get()::close);
+    }
+    threads.close();
+    client.shutdownNow();
+    service.stop(0);
+    ensemble.close();
+  }
+
+  @Test
+  void nothingOfARehearsalReachesTheClusterItsServicesOrItsMetrics() throws Exception {
+    Path leftover = folder.resolve("data0/rehearsal/scratch-1");
+    Files.writeString(Files.createDirectories(leftover).resolve("identity"), "of a killed run");
+    start(0, Duration.ofSeconds(8));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    for (Future<NodeServer> node : nodes) {
+      node.get();
+    }
+
+    assertThat(understudied).containsExactlyInAnyOrder("old", "new");
+    assertThat(realCalls).hasValue(0);
+    assertThat(folder.resolve("data0/rehearsal")).doesNotExist();
+    assertThat(call("GET", basePort + 1, "/metrics"))
+        .contains("holdfast_gate_wait_seconds_count 0", "holdfast_link_rejections_total 0");
+    assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> realCalls.get() > 0);
+  }
+
+  private void start(int node, Duration rehearsal) {
+    int port = basePort + 3 * node;
+    var config =
+        new NodeConfig(
+            new NodeId("n" + node),
+            "zone",
+            folder.resolve("data" + node),
+            folder.resolve("run" + node),
+            ensemble.connectString(),
+            new InetSocketAddress("127.0.0.1", port),
+            new InetSocketAddress("127.0.0.1", port + 1),
+            new InetSocketAddress("127.0.0.1", port + 2),
+            InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
+            folder.resolve("app"),
+            Map.of("service", "127.0.0.1:" + service.getAddress().getPort()),
+            Settings.DEFAULTS,
+            Limits.DEFAULTS,
+            rehearsal);
+    nodes.add(threads.submit(() -> NodeServer.start(config)));
+  }
+
+  private String call(String method, int port, String path)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+  }
+}
