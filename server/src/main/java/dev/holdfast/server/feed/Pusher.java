@@ -5,6 +5,7 @@ import dev.holdfast.runtime.feed.Serving;
 import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Niceness;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ final class Pusher implements AutoCloseable {
     this.loop = loop;
     this.limits = limits;
     this.counters = counters;
+    loop.execute(Niceness::yieldToRequests);
   }
 
   /** Takes a channel that belongs to no thread. The 101 waits until there is something to watch. */

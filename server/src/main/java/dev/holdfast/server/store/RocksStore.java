@@ -3,6 +3,7 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
+import dev.holdfast.server.loop.Niceness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -151,6 +152,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {
     Runnable body =
         () -> {
+          Niceness.yieldToRequests();
           try {
             while (!closed) {
               step.run();

@@ -1,6 +1,7 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.server.loop.Halt;
+import dev.holdfast.server.loop.Niceness;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Queue;
@@ -168,7 +169,7 @@ public final class Workers implements Executor, AutoCloseable {
     }
 
     private void demote(boolean report) {
-      Niceness.lower(kernelId);
+      Niceness.demote(kernelId);
       if (!report) {
         return;
       }

@@ -1,4 +1,4 @@
-package dev.holdfast.server.turn;
+package dev.holdfast.server.loop;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -15,18 +15,21 @@ import org.slf4j.LoggerFactory;
  * Lowers one thread's share of the cores on Linux, where the JVM ignores {@link
  * Thread#setPriority}. Elsewhere it does nothing.
  */
-final class Niceness {
+public final class Niceness {
   private static final Logger log = LoggerFactory.getLogger(Niceness.class);
   private static final Path THREAD_SELF = Path.of("/proc/thread-self");
   private static final int UNKNOWN = 0;
   private static final int PRIO_PROCESS = 0;
 
   /** About a twentieth of a normal share. Any less, and safepoints would wait for the thread. */
-  private static final int NICE = 13;
+  private static final int RUNAWAY = 13;
+
+  /** About a third of a normal share. */
+  private static final int BULK = 5;
 
   private Niceness() {}
 
-  static int currentThreadId() {
+  public static int currentThreadId() {
     try {
       return Integer.parseInt(Files.readSymbolicLink(THREAD_SELF).getFileName().toString());
     } catch (IOException | UnsupportedOperationException notLinux) {
@@ -34,8 +37,18 @@ final class Niceness {
     }
   }
 
+  /** For a thread that is stuck in a handler. */
+  public static void demote(int threadId) {
+    lower(threadId, RUNAWAY);
+  }
+
+  /** For the calling thread, whose work is heavy and keeps no client waiting for an answer. */
+  public static void yieldToRequests() {
+    lower(currentThreadId(), BULK);
+  }
+
   @SuppressWarnings("restricted")
-  static void lower(int threadId) {
+  private static void lower(int threadId, int nice) {
     if (threadId == UNKNOWN) {
       return;
     }
@@ -45,10 +58,10 @@ final class Niceness {
           linker.downcallHandle(
               linker.defaultLookup().findOrThrow("setpriority"),
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-      int result = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, NICE);
+      int result = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, nice);
       log.debug("setpriority for thread {} returned {}", threadId, result);
     } catch (Throwable failure) {
-      log.warn("Cannot lower the priority of a runaway turn", failure);
+      log.warn("Cannot lower the priority of a thread", failure);
     }
   }
 }
