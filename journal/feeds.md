@@ -18,8 +18,10 @@ and then spreading the writes over the next would make the lag two ticks. So wat
 and every 10 ms the next slice of it gets a message that is made just then. The lag is one tick, the
 load is even, and a message is encoded once a slice and shared by its watchers. The tick grows with the
 ring, from 10 ms to 150. With 10,000 watchers on one node, the median watcher was about 3,200 changes
-behind (80 ms) and the 99th percentile about 6,200 (155 ms), on about one core. That machine was busy
-with other work, as it was for every figure here.
+behind (80 ms) and the 99th percentile about 6,200 (155 ms), on about one core. In one full `onsale`, with
+50,000 watchers on five nodes, hold-to-watcher had a p50 of 86 to 90 ms and a p99 of 162 to 173 ms in each of
+the last twelve seconds. Before those, the cold cluster had kept the buyers themselves waiting for seconds.
+All figures here are from single runs on a shared machine.
 
 **Wrong guess: after a takeover, just send the whole view.** The old owner's last changes are saved and
 never pushed, and the contract wants every touched seat, so a diff of two maps will not do. We killed
