@@ -13,7 +13,7 @@ public final class Changes {
   private static final int DELETE = 1;
   private static final int DELETE_RANGE = 2;
 
-  private final Encoder out = new Encoder(256);
+  private final Encoder out = new Encoder(640);
 
   /** Receives each change in turn. */
   public interface Visitor {

@@ -53,7 +53,8 @@ public final class MessageCodec {
   private MessageCodec() {}
 
   public static byte[] encode(Message message) {
-    var out = new Encoder().tag(PROTOCOL);
+    List<Entry> entries = message instanceof Append append ? append.entries() : List.of();
+    var out = new Encoder(Entry.encodedBytesMax(entries)).tag(PROTOCOL);
     switch (message) {
       case Heartbeat m ->
           out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));

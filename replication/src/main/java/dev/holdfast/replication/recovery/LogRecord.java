@@ -23,7 +23,8 @@ public sealed interface LogRecord {
   record Dropped(int shard) implements LogRecord {}
 
   default byte[] encode() {
-    var out = new Encoder().number(shard());
+    List<Entry> entries = this instanceof Appended appended ? appended.entries : List.of();
+    var out = new Encoder(Entry.encodedBytesMax(entries)).number(shard());
     switch (this) {
       case Appended r -> out.tag(0).number(r.after).list(r.entries, Entry::write);
       case Truncated r -> out.tag(1).number(r.after);

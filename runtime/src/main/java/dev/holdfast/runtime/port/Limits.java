@@ -39,7 +39,7 @@ public record Limits(
           TimeUnit.MILLISECONDS.toNanos(50),
           32 << 20,
           128 << 20,
-          32 << 20,
+          16 << 20,
           256 << 20,
           TimeUnit.MINUTES.toNanos(10),
           8 << 20,

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
 public final class Shards implements Tenant.Factory, Reception {
+  private static final long CALL_BATCH_NANOS = 1_000_000;
+
   private final ShardMap map;
   private final StoreReader store;
   private final Blueprint application;
@@ -41,6 +43,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Forwarder forwarder;
   private final List<Dispatcher> dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
+  private long callsFlushedAtNanos;
 
   /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
   public Shards(
@@ -57,6 +60,7 @@ public final class Shards implements Tenant.Factory, Reception {
     this.application = application;
     this.subscribers = subscribers;
     this.ports = ports;
+    callsFlushedAtNanos = ports.clock().nanos() - CALL_BATCH_NANOS;
     residents = new Residents(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
     dispatchers = application.destinations().stream().map(to -> new Dispatcher(to, ports)).toList();
@@ -98,7 +102,12 @@ public final class Shards implements Tenant.Factory, Reception {
     served.values().forEach(ShardTenant::flush);
     forwarder.flush();
     dispatchers.forEach(Dispatcher::flush);
-    ports.calls().flush();
+    // A provider takes milliseconds to answer, and each hand-off wakes threads at both ends.
+    long now = ports.clock().nanos();
+    if (now - callsFlushedAtNanos >= CALL_BATCH_NANOS) {
+      callsFlushedAtNanos = now;
+      ports.calls().flush();
+    }
   }
 
   /** Lists the messages that are parked in this node's shards, as far as its store has them. */

@@ -2,8 +2,6 @@ package dev.holdfast.runtime.state;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,35 +11,21 @@ import org.jspecify.annotations.Nullable;
  * sell a seat twice.
  *
  * <p>Keys are forgotten a generation at a time. Forgetting them one by one meant a second and a
- * third look at each, long after it had left the processor's cache, and was the dearest part of a
- * hot object's turn.
+ * third look at each, long after it had left the processor's cache.
  */
 final class Overlay {
   private final ArrayDeque<Version[]> unfolded = new ArrayDeque<>(2);
   private long foldedEntries;
-  private Generation young = new Generation(0);
-  private Generation old = young;
 
-  private static final class Generation {
-    final Map<Key, Version> versions;
-    long weightBytes;
+  private VersionTable young = new VersionTable();
+  private VersionTable old = new VersionTable();
 
-    /** How many entries the object had made when this was last written to. */
-    long entries;
-
-    Generation(int expectedKeys) {
-      versions = HashMap.newHashMap(expectedKeys);
-    }
-
-    void put(Version version) {
-      Version replaced = versions.put(version.key(), version);
-      weightBytes += version.weightBytes() - (replaced == null ? 0 : replaced.weightBytes());
-    }
-  }
+  /** Once the store has this many of the object's entries, it has all that is in the old table. */
+  private long oldEntries;
 
   @Nullable Version get(Key key) {
-    Version version = young.versions.get(key);
-    return version != null || old == young ? version : old.versions.get(key);
+    Version version = young.get(key);
+    return version != null ? version : old.get(key);
   }
 
   /** The writes that the store may lack, oldest first. */
@@ -55,7 +39,6 @@ final class Overlay {
     for (Version version : entry) {
       young.put(version);
     }
-    young.entries = foldedEntries + unfolded.size();
   }
 
   /** Keeps what the store has just said of a key that is not here. */
@@ -72,16 +55,21 @@ final class Overlay {
 
   /** Comes down to about {@code bytesMax}, as far as the store has what would be forgotten. */
   void trimTo(long bytesMax) {
-    if (young.weightBytes > bytesMax / 2 && (old == young || old.entries <= foldedEntries)) {
-      old = young;
-      young = new Generation(old.weightBytes > bytesMax ? 0 : old.versions.size());
+    if (oldEntries > foldedEntries) {
+      return;
     }
-    if (old != young && old.weightBytes > bytesMax && old.entries <= foldedEntries) {
+    if (old.usedBytes() > bytesMax) {
+      old = new VersionTable();
+    }
+    if (young.usedBytes() > bytesMax / 2) {
+      VersionTable emptied = old.weightBytes() > 2 * bytesMax ? new VersionTable() : old.cleared();
       old = young;
+      oldEntries = foldedEntries + unfolded.size();
+      young = emptied;
     }
   }
 
   long weightBytes() {
-    return young.weightBytes + (old == young ? 0 : old.weightBytes);
+    return young.weightBytes() + old.weightBytes();
   }
 }

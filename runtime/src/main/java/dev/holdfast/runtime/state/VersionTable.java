@@ -1,0 +1,134 @@
+package dev.holdfast.runtime.state;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table of keys and their values, packed into two arrays. A hot object keeps some hundred
+ * thousand for a fraction of a second each. As objects they would be just old enough for the
+ * collector to trace and move, which took half a core and slowed every turn.
+ *
+ * <p>A record is the key's length, the value's length (or -1 for none), the key and the value.
+ */
+final class VersionTable {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int NO_VALUE = -1;
+  private static final int SLOTS_MIN = 8;
+  private static final ByteBuffer NO_RECORDS = ByteBuffer.allocate(0);
+
+  private ByteBuffer records = NO_RECORDS;
+  private int end;
+
+  /** Open addressing. Each is 0, or a key's hash above one more than its record's offset. */
+  private long[] slots = new long[1];
+
+  private int count;
+
+  @Nullable Version get(Key key) {
+    long slot = slots[find(key)];
+    if (slot == 0) {
+      return null;
+    }
+    int length = valueLength(offsetOf(slot));
+    int from = offsetOf(slot) + HEADER_BYTES + key.length();
+    return new Version(
+        key, length == NO_VALUE ? null : Arrays.copyOfRange(records.array(), from, from + length));
+  }
+
+  void put(Version version) {
+    if (2 * (count + 1) > slots.length) {
+      growSlots();
+    }
+    Key key = version.key();
+    byte[] value = version.value();
+    int length = value == null ? NO_VALUE : value.length;
+    int index = find(key);
+    int offset = offsetOf(slots[index]);
+    if (slots[index] == 0 || valueLength(offset) < length) {
+      count += slots[index] == 0 ? 1 : 0;
+      offset = allocate(HEADER_BYTES + key.length() + Math.max(0, length));
+      records.putInt(offset, key.length()).put(offset + HEADER_BYTES, key.bytes());
+      slots[index] = (long) key.hashCode() << Integer.SIZE | (offset + 1);
+    }
+    records.putInt(offset + Integer.BYTES, length);
+    if (value != null) {
+      records.put(offset + HEADER_BYTES + key.length(), value);
+    }
+  }
+
+  /** Forgets every key, and keeps the memory for the next ones. */
+  VersionTable cleared() {
+    Arrays.fill(slots, 0);
+    count = 0;
+    end = 0;
+    return this;
+  }
+
+  long usedBytes() {
+    return end + 2L * count * Long.BYTES;
+  }
+
+  long weightBytes() {
+    return records.capacity() + (long) slots.length * Long.BYTES;
+  }
+
+  /** Returns the index of the key's slot, or else of the free one where it belongs. */
+  private int find(Key key) {
+    int hash = key.hashCode();
+    int index = home(hash);
+    while (slots[index] != 0 && !(hashOf(slots[index]) == hash && holds(slots[index], key))) {
+      index = next(index);
+    }
+    return index;
+  }
+
+  private boolean holds(long slot, Key key) {
+    int from = offsetOf(slot) + HEADER_BYTES;
+    int to = from + records.getInt(offsetOf(slot));
+    return Arrays.equals(records.array(), from, to, key.bytes(), 0, key.length());
+  }
+
+  private int allocate(int bytes) {
+    int offset = end;
+    end = Math.addExact(end, bytes);
+    if (end > records.capacity()) {
+      records = ByteBuffer.wrap(Arrays.copyOf(records.array(), Math.max(end, end + end / 2)));
+    }
+    return offset;
+  }
+
+  private void growSlots() {
+    long[] before = slots;
+    slots = new long[Math.max(SLOTS_MIN, 2 * before.length)];
+    for (long slot : before) {
+      if (slot != 0) {
+        int index = home(hashOf(slot));
+        while (slots[index] != 0) {
+          index = next(index);
+        }
+        slots[index] = slot;
+      }
+    }
+  }
+
+  private int home(int hash) {
+    return (hash ^ hash >>> 16) & (slots.length - 1);
+  }
+
+  private int next(int index) {
+    return (index + 1) & (slots.length - 1);
+  }
+
+  private int valueLength(int offset) {
+    return records.getInt(offset + Integer.BYTES);
+  }
+
+  private static int hashOf(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private static int offsetOf(long slot) {
+    return (int) slot - 1;
+  }
+}
