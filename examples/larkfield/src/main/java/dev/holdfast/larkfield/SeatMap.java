@@ -1,8 +1,6 @@
 package dev.holdfast.larkfield;
 
-import java.util.Arrays;
-
-/** The states of a show's seats, in memory: two bits a seat, four seats a byte, lowest first. */
+/** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
   static final int SEATS_PER_BYTE = 4;
 
@@ -57,11 +55,9 @@ final class SeatMap {
     return packed.length;
   }
 
-  /**
-   * Returns a copy of the packed bytes from {@code offset}: {@code limit}, or all that there are.
-   */
-  byte[] bytes(int offset, int limit) {
-    return Arrays.copyOfRange(packed, offset, Math.min(offset + limit, packed.length));
+  /** Copies the packed bytes to {@code offset} in {@code whole}, as far as they fit. */
+  void copyTo(byte[] whole, int offset) {
+    System.arraycopy(packed, 0, whole, offset, Math.min(packed.length, whole.length - offset));
   }
 
   byte[] bytes() {

@@ -2,13 +2,15 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Context;
 import dev.holdfast.api.OrderedMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /**
  * A show's seats. Their states are stored in small pages, so that a change logs 64 bytes and yet
  * the largest show loads in one short scan. Questions are answered from a copy in memory, which is
- * safe because a turn that fails takes its instance with it.
+ * safe because a turn that fails takes its instance with it. The copy has only the stored pages:
+ * the runtime judges an object's size by what it reads, and a vast, empty show would pass for tiny.
  */
 final class Seats {
   private static final int PAGE_BYTES = 64;
@@ -16,8 +18,10 @@ final class Seats {
 
   private final OrderedMap<Integer, byte[]> pages; // a page that is absent is all free
   private final OrderedMap<Integer, Long> lastHeldAt; // by seat; stale while the seat is free
-  private SeatMap map = new SeatMap(new byte[0]);
+  private final Map<Integer, SeatMap> copy = new HashMap<>();
   private int size;
+  private int held;
+  private int sold;
 
   Seats(Context show) {
     pages = show.map("pages", Integer.class, byte[].class);
@@ -26,13 +30,12 @@ final class Seats {
 
   /** Builds the copy in memory, for a show of {@code size} seats. */
   void load(int size) {
-    var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
-    for (Map.Entry<Integer, byte[]> page : pages.entries()) {
-      byte[] bytes = page.getValue();
-      System.arraycopy(bytes, 0, packed, page.getKey() * PAGE_BYTES, bytes.length);
-    }
-    this.map = new SeatMap(packed);
     this.size = size;
+    for (Map.Entry<Integer, byte[]> stored : pages.entries()) {
+      var page = new SeatMap(stored.getValue());
+      copy.put(stored.getKey(), page);
+      tally(page, 1);
+    }
   }
 
   boolean exist(int... seats) {
@@ -46,7 +49,7 @@ final class Seats {
 
   boolean areFree(int[] seats) {
     for (int seat : seats) {
-      if (map.get(seat) != SeatState.FREE) {
+      if (state(seat) != SeatState.FREE) {
         return false;
       }
     }
@@ -54,15 +57,15 @@ final class Seats {
   }
 
   void mark(int[] seats, SeatState state) {
-    for (int seat : seats) {
-      map.set(seat, state);
-    }
-    int written = -1;
-    for (int seat : seats) {
-      int page = seat / SEATS_PER_PAGE;
-      if (page != written) { // Friends sit together, and so share a page.
-        pages.put(page, map.bytes(page * PAGE_BYTES, PAGE_BYTES));
-        written = page;
+    for (int i = 0; i < seats.length; i++) {
+      int number = seats[i] / SEATS_PER_PAGE;
+      SeatMap page = copy.computeIfAbsent(number, _ -> new SeatMap(new byte[PAGE_BYTES]));
+      tally(page, -1);
+      page.set(seats[i] % SEATS_PER_PAGE, state);
+      tally(page, 1);
+      // Friends sit together, and so share a page.
+      if (i + 1 == seats.length || seats[i + 1] / SEATS_PER_PAGE != number) {
+        pages.put(number, page.bytes());
       }
     }
   }
@@ -75,7 +78,8 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    return map.get(seat);
+    SeatMap page = copy.get(seat / SEATS_PER_PAGE);
+    return page == null ? SeatState.FREE : page.get(seat % SEATS_PER_PAGE);
   }
 
   /** Returns the id of the hold that has the seat, unless it is free. */
@@ -85,14 +89,21 @@ final class Seats {
 
   int count(SeatState state) {
     return switch (state) {
-      case FREE -> size - map.held() - map.sold();
-      case HELD -> map.held();
-      case SOLD -> map.sold();
+      case FREE -> size - held - sold;
+      case HELD -> held;
+      case SOLD -> sold;
     };
   }
 
   /** Returns the whole map, as a {@link SeatMap} packs it. */
   byte[] packed() {
-    return map.bytes();
+    var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
+    copy.forEach((number, page) -> page.copyTo(packed, number * PAGE_BYTES));
+    return packed;
+  }
+
+  private void tally(SeatMap page, int sign) {
+    held += sign * page.held();
+    sold += sign * page.sold();
   }
 }

@@ -34,6 +34,11 @@ class SeatMapTest {
 
   @Test
   void theLastPageMayBeShort() {
-    assertThat(map.bytes(2, 64)).hasSize(1);
+    var whole = new byte[2];
+    map.set(0, SeatState.HELD);
+
+    map.copyTo(whole, 1);
+
+    assertThat(whole).containsExactly(0, 1);
   }
 }
