@@ -7,6 +7,13 @@
     </encoder>
   </appender>
 
+  <!-- A full pipe or a stalled disk behind stderr must cost messages, and never hold up a loop. -->
+  <appender name="queued" class="ch.qos.logback.classic.AsyncAppender">
+    <queueSize>4096</queueSize>
+    <neverBlock>true</neverBlock>
+    <appender-ref ref="stderr"/>
+  </appender>
+
   <logger name="dev.holdfast" level="${holdfast.log.level:-INFO}"/>
 
   <!-- These print a stack trace at each attempt to reach an absent member, many times a second.
@@ -15,6 +22,6 @@
   <logger name="org.apache.curator" level="OFF"/>
 
   <root level="WARN">
-    <appender-ref ref="stderr"/>
+    <appender-ref ref="queued"/>
   </root>
 </configuration>

@@ -2,13 +2,12 @@ package dev.holdfast.server.call;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,25 +27,34 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
   private final Executor loop;
   private final EventLoopGroup group;
   private final int threads;
+  private final SocketBudget sockets;
   private final int connectionsMax;
   private final Dialer.Resolver resolver;
   private final Tls tls;
   private final Map<String, Dealer> dealers = new HashMap<>();
 
   /** Its threads start with the first call. Callbacks run on {@code loop}. */
-  public HttpCalls(Executor loop) {
+  public HttpCalls(Executor loop, SocketBudget sockets) {
     this(
         loop,
         Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
-        descriptorsMax() / 2,
+        sockets,
+        sockets.max() / 2,
         InetAddress::getAllByName,
         new Tls(null));
   }
 
   /** {@code connectionsMax} is for each destination, whose concurrency may set a lower bound. */
-  HttpCalls(Executor loop, int threads, int connectionsMax, Dialer.Resolver resolver, Tls tls) {
+  HttpCalls(
+      Executor loop,
+      int threads,
+      SocketBudget sockets,
+      int connectionsMax,
+      Dialer.Resolver resolver,
+      Tls tls) {
     this.loop = loop;
     this.threads = threads;
+    this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.resolver = resolver;
     this.tls = tls;
@@ -68,12 +76,6 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-  }
-
-  private static int descriptorsMax() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? Math.clamp(unix.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE)
-        : Integer.MAX_VALUE;
   }
 
   /** Spreads one destination's calls evenly, so that its pools need few more sockets than one. */
@@ -129,7 +131,9 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
     int underWay;
 
     Share(EventLoop thread, Dialer dialer, int connections) {
-      pool = new Pool(thread, dialer, connections, ended -> loop.execute(() -> report(ended)));
+      pool =
+          new Pool(
+              thread, dialer, sockets, connections, ended -> loop.execute(() -> report(ended)));
     }
 
     private void report(List<Call> ended) {

@@ -2,6 +2,7 @@ package dev.holdfast.server.call;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.holdfast.server.loop.SocketBudget;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
@@ -31,8 +32,12 @@ final class Pool {
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
 
+  /** So many may be open even when clients have spent the budget, or they could stop all calls. */
+  static final int CONNECTIONS_ASSURED = 64;
+
   private final EventLoop thread;
   private final Dialer dialer;
+  private final SocketBudget sockets;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
 
@@ -53,9 +58,15 @@ final class Pool {
   private boolean timerSet;
 
   /** {@code onEnded} gets the calls that ended in a burst. */
-  Pool(EventLoop thread, Dialer dialer, int connectionsMax, Consumer<List<Call>> onEnded) {
+  Pool(
+      EventLoop thread,
+      Dialer dialer,
+      SocketBudget sockets,
+      int connectionsMax,
+      Consumer<List<Call>> onEnded) {
     this.thread = thread;
     this.dialer = dialer;
+    this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
@@ -119,8 +130,10 @@ final class Pool {
     while (!dialsPaused
         && (long) dialing * expectedCapacity < unsent.size()
         && dialing < DIALS_MAX
-        && open + dialing < connectionsMax) {
+        && open + dialing < connectionsMax
+        && (open + dialing < CONNECTIONS_ASSURED || !sockets.isSpent())) {
       dialing++;
+      sockets.take();
       Future<Connection> opening = dialer.dial(this::onRoom);
       opening.addListener(_ -> onDialed(opening));
     }
@@ -134,16 +147,23 @@ final class Pool {
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
-    } else if (open == 0) {
+    } else {
+      onDialFailed(opening.cause());
+    }
+    settleSoon();
+  }
+
+  private void onDialFailed(Throwable cause) {
+    sockets.giveBack();
+    if (open == 0) {
       while (!unsent.isEmpty()) {
-        unsent.remove().fail(opening.cause());
+        unsent.remove().fail(cause);
       }
     } else if (!dialsPaused) {
       // Out of descriptors, perhaps, or at the server's limit. The open connections carry on.
       dialsPaused = true;
       thread.schedule(this::resumeDials, DIAL_PAUSE_NANOS, NANOSECONDS);
     }
-    settleSoon();
   }
 
   private void resumeDials() {
@@ -153,6 +173,7 @@ final class Pool {
 
   private void onClosed(Connection connection) {
     open--;
+    sockets.giveBack();
     withRoom.remove(connection);
     settleSoon();
   }

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.disk.Boot;
+import dev.holdfast.server.loop.Logs;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
 import java.io.IOException;
@@ -108,7 +109,12 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeServer node = NodeServer.start(config());
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Runnable stop =
+        () -> {
+          node.close();
+          Logs.finish();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     node.awaitStopped();
     return 0;
   }

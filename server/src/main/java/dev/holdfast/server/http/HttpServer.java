@@ -2,6 +2,7 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
@@ -22,7 +23,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final List<HttpThread> threads = new ArrayList<>();
   private final AtomicInteger connections = new AtomicInteger();
-  private final int connectionsMax;
+  private final SocketBudget sockets;
   private final Channel listener;
   private int nextThread;
 
@@ -38,7 +39,7 @@ public final class HttpServer implements AutoCloseable {
       HttpLimits limits,
       Function<Loop, Service> services)
       throws IOException {
-    connectionsMax = limits.connectionsMax();
+    sockets = limits.sockets();
     for (int i = 0; i < threadCount; i++) {
       var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
       threads.add(new HttpThread(new Loop(name), limits, budget, services));
@@ -86,13 +87,19 @@ public final class HttpServer implements AutoCloseable {
   private void accept(SocketChannel channel) {
     HttpThread thread = threads.get(nextThread);
     nextThread = (nextThread + 1) % threads.size();
-    int excess = connections.incrementAndGet() - connectionsMax;
+    connections.incrementAndGet();
+    int excess = sockets.take();
     thread.loop().execute(() -> open(channel, thread, excess));
   }
 
   private void open(SocketChannel channel, HttpThread thread, int excess) {
     thread.loop().eventLoop().register(channel);
-    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          connections.decrementAndGet();
+          sockets.giveBack();
+        });
     if (excess > TURNED_AWAY_MAX || !channel.isActive()) {
       channel.close();
     } else if (excess > 0) {

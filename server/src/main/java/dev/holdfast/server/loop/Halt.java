@@ -19,6 +19,7 @@ public final class Halt {
   public static void because(String reason, Throwable cause) {
     try {
       log.error("Stopping this node: {}", reason, cause);
+      Logs.finish();
     } finally {
       Runtime.getRuntime().halt(EXIT_STATUS);
     }

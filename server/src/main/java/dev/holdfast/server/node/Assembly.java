@@ -22,6 +22,7 @@ import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.turn.Workers;
@@ -50,6 +51,7 @@ final class Assembly {
   private final Blueprint blueprint;
   private final Metrics metrics;
   private final Instruments instruments;
+  private final SocketBudget sockets = SocketBudget.ofThisProcess();
   private final Loop loop = new Loop("loop");
   private final Workers workers;
   private @Nullable DataFolder data;
@@ -108,11 +110,11 @@ final class Assembly {
   }
 
   HttpServer serveClients(Node node) throws IOException {
-    var limits = HttpLimits.forClients();
+    var limits = HttpLimits.forClients(sockets);
     var watchers =
         keep(
             new Watchers(
-                FeedLimits.within(limits.connectionsMax()),
+                FeedLimits.within(sockets.max()),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
         thread -> new Gateway(thread, loop, blueprint.router(), node::submit, watchers::accept);
@@ -155,7 +157,7 @@ final class Assembly {
     new SecureRandom().nextBytes(seed);
     var random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
     return new RuntimePorts(
-        loop, workers, new SystemClock(), random, keep(new HttpCalls(loop)), metrics);
+        loop, workers, new SystemClock(), random, keep(new HttpCalls(loop, sockets)), metrics);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

@@ -57,6 +57,10 @@ final class Diagnosis {
     if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
       return new IOException("the disk of " + folder + " is full", failure);
     }
+    // It has no code of its own, and the probe would pass: RocksDB has closed its files by now.
+    if (String.valueOf(failure.getMessage()).contains("Too many open files")) {
+      return new IOException("cannot open " + folder + ": " + failure.getMessage(), failure);
+    }
     try {
       probe();
     } catch (IOException trouble) {

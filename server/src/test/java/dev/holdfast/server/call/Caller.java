@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
+import dev.holdfast.server.loop.SocketBudget;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Caller implements AutoCloseable {
   static final Dialer.Resolver LOOPBACK = _ -> new InetAddress[] {InetAddress.getLoopbackAddress()};
 
+  final SocketBudget sockets = new SocketBudget(10_000);
+
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final AtomicInteger reportedTwice = new AtomicInteger();
   private final HttpCalls calls;
@@ -28,7 +31,7 @@ final class Caller implements AutoCloseable {
   }
 
   Caller(int threads, int connectionsMax, Dialer.Resolver resolver, Tls tls) {
-    calls = new HttpCalls(loop, threads, connectionsMax, resolver, tls);
+    calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls);
   }
 
   String call(Destination destination, String path) {

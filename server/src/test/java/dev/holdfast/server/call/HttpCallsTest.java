@@ -74,6 +74,25 @@ class HttpCallsTest {
   }
 
   @Test
+  void callsKeepToTheSocketsThatClientsHaveLeftButAlwaysGetAFew() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      while (!caller.sockets.isSpent()) {
+        caller.sockets.take();
+      }
+      int few = Pool.CONNECTIONS_ASSURED;
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 2 * few);
+      for (int round = 0; round < 2; round++) {
+        await().until(() -> provider.held.size() == few);
+        IntStream.range(0, few).forEach(_ -> provider.held.remove().run());
+      }
+
+      assertEachEchoes(calls);
+      assertThat(provider.accepted).hasValue(few);
+    }
+  }
+
+  @Test
   void whenNoMoreConnectionsCanBeOpenedTheOpenOnesCarryOn() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = caller()) {

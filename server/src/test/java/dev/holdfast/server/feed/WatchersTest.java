@@ -21,6 +21,7 @@ import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.SocketBudget;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -201,7 +202,7 @@ class WatchersTest {
             "test",
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             1,
-            HttpLimits.forClients(),
+            HttpLimits.forClients(SocketBudget.ofThisProcess()),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
     opened.push(server);
   }

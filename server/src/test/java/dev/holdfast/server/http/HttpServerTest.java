@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.SocketBudget;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -320,7 +321,8 @@ class HttpServerTest {
   }
 
   private static HttpLimits limits(int connections, long held, Duration patience, Duration idle) {
-    return new HttpLimits(connections, 1000, BODY_MAX, DEPTH_MAX, held, patience, idle);
+    return new HttpLimits(
+        new SocketBudget(connections), 1000, BODY_MAX, DEPTH_MAX, held, patience, idle);
   }
 
   private RawClient start() throws IOException {

@@ -104,6 +104,20 @@ class NodeServerIT {
   }
 
   @Test
+  void aNodeThatIsStoppingCanBeScrapedUntilItsPortCloses() throws Exception {
+    Future<?> stopping = threads.submit(nodes.getFirst()::close);
+
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                assertThat(call("GET", admin(0, "/metrics")).statusCode()).isEqualTo(200);
+              }
+            })
+        .hasCauseInstanceOf(IOException.class);
+    stopping.get();
+  }
+
+  @Test
   void anOwnerThatStopsUnderLoadHandsOverAndNoRequestToAnotherNodeFails() throws Exception {
     int owner = ownerOf("a", 0);
     int other = (owner + 1) % NODES;
