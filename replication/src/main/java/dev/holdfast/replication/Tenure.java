@@ -24,6 +24,9 @@ public interface Tenure {
   /** False while so much awaits a majority or the store that new turns should be refused. */
   boolean hasRoom();
 
+  /** True while something has long waited for a majority in vain. It may yet get one. */
+  boolean isAtStandstill();
+
   /** G2: every entry up to this position is synced on a majority, in this epoch. */
   long durable();
 

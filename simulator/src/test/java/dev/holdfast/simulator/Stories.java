@@ -257,6 +257,11 @@ abstract class Stories {
         .and(frame -> which.test((Message.Append) messageOf(frame).orElseThrow()));
   }
 
+  static Predicate<Frame> acks(Predicate<Message.Ack> which) {
+    return any(Message.Ack.class)
+        .and(frame -> which.test((Message.Ack) messageOf(frame).orElseThrow()));
+  }
+
   static Predicate<Frame> entries() {
     return appends(append -> !append.entries().isEmpty());
   }

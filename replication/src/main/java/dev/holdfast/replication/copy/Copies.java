@@ -17,6 +17,9 @@ public final class Copies {
   /** The whole node may hold this many times what one shard may, unfolded. */
   private static final int FULL_SHARDS_MAX = 4;
 
+  /** A shard that holds no more than this part of its bound is not what has filled the node. */
+  private static final int MODEST_SHARE = 64;
+
   private final Ledger ledger;
   private final Store store;
   private final Settings settings;
@@ -49,9 +52,14 @@ public final class Copies {
     copy.drop();
   }
 
+  /** Whether an owner may write more. */
   public boolean hasRoom(Copy copy) {
-    return copy.unfoldedBytes() < settings.unfoldedBytesMax()
-        && unfoldedBytes < FULL_SHARDS_MAX * settings.unfoldedBytesMax();
+    return allows(copy.unfoldedBytes());
+  }
+
+  /** Whether a follower should wait. An undecided tail must not stop it: appends decide that. */
+  public boolean isStoreBehind(Copy copy) {
+    return !allows(copy.log().weight(copy.folded(), copy.durable()));
   }
 
   /** How long the fold that is under way has taken so far. */
@@ -93,6 +101,12 @@ public final class Copies {
           done.run();
         };
     ledger.afterSync(() -> store.checkpoint(checkpoint, release));
+  }
+
+  private boolean allows(long shardBytes) {
+    long bytesMax = settings.unfoldedBytesMax();
+    return shardBytes <= bytesMax / MODEST_SHARE
+        || (shardBytes < bytesMax && unfoldedBytes < FULL_SHARDS_MAX * bytesMax);
   }
 
   private void fold() {

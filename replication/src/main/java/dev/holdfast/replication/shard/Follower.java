@@ -76,8 +76,8 @@ final class Follower implements Role {
       host.send(from, new Message.Gap(replica.shard(), replica.epoch()));
       return;
     }
-    if (log.weight(copy.folded(), copy.durable()) > host.settings.unfoldedBytesMax()) {
-      return; // The store has fallen behind. The owner will offer these again.
+    if (host.copies.isStoreBehind(copy)) {
+      return; // The owner will offer these again.
     }
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));

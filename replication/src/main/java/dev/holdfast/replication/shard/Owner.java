@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * is durable and which round is confirmed. Those two numbers are all that the gates go by.
  */
 final class Owner implements Role, Tenure {
+  /**
+   * A majority that leaves entries or rounds unanswered for this many silences is not just slow.
+   */
+  private static final int STANDSTILL_SILENCES = 5;
+
   private final Replica replica;
   private final Host host;
   private final Copy copy;
@@ -30,6 +35,7 @@ final class Owner implements Role, Tenure {
   private long round;
   private boolean roundWanted;
   private long confirmedRound;
+  private long progressAt;
   private @Nullable Tenant tenant;
   private @Nullable Handover handover;
 
@@ -42,6 +48,7 @@ final class Owner implements Role, Tenure {
     epoch = replica.epoch();
     barrier = copy.log().end() + 1;
     beganAt = host.now();
+    progressAt = beganAt;
     shippers = new Shippers(replica);
     change = new ReplicaChange(replica, shippers, barrier);
   }
@@ -76,6 +83,11 @@ final class Owner implements Role, Tenure {
   @Override
   public boolean hasRoom() {
     return host.copies.hasRoom(copy);
+  }
+
+  @Override
+  public boolean isAtStandstill() {
+    return host.hasPassed(STANDSTILL_SILENCES * host.settings.silenceNanos(), progressAt);
   }
 
   @Override
@@ -148,6 +160,9 @@ final class Owner implements Role, Tenure {
   @Override
   public void tick() {
     shippers.tick();
+    if (copy.durable() == copy.log().end() && confirmedRound == round) {
+      progressAt = host.now();
+    }
     if (handover == null) {
       change.advance(isEstablished());
       if (host.isLeaving() || change.awaitsAnotherOwner()) {
@@ -245,6 +260,9 @@ final class Owner implements Role, Tenure {
       copy.advanceDurable(position);
     }
     confirmedRound = Math.max(confirmedRound, echoed);
+    if (advanced) {
+      progressAt = host.now();
+    }
     if (tenant == null) {
       openWhenReady();
     } else if (advanced) {

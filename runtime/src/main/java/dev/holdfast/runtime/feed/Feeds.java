@@ -35,6 +35,7 @@ public final class Feeds {
   private final Network network;
   private final Clock clock;
   private final BiConsumer<ObjectRequest, Consumer<Response>> submit;
+  private final long viewBytesMax;
   private final Subscribers subscribers;
   private final Map<Topic, Subscription> subscriptions = new LinkedHashMap<>();
   private final Set<Topic> stirred = new LinkedHashSet<>();
@@ -49,6 +50,17 @@ public final class Feeds {
       Network network,
       Clock clock,
       BiConsumer<ObjectRequest, Consumer<Response>> submit) {
+    this(self, map, network, clock, submit, VIEW_BYTES_MAX);
+  }
+
+  Feeds(
+      NodeId self,
+      ShardMap map,
+      Network network,
+      Clock clock,
+      BiConsumer<ObjectRequest, Consumer<Response>> submit,
+      long viewBytesMax) {
+    this.viewBytesMax = viewBytesMax;
     this.self = self;
     this.map = map;
     this.network = network;
@@ -94,7 +106,7 @@ public final class Feeds {
   private void join(Topic topic, Encoding encoding, Joiner joiner) {
     Subscription subscription = subscriptions.get(topic);
     if (subscription == null) {
-      if (viewBytes > VIEW_BYTES_MAX) {
+      if (viewBytes > viewBytesMax) {
         joiner.refused(Problems.OVERLOADED);
         return;
       }
@@ -109,12 +121,25 @@ public final class Feeds {
     submit.accept(
         subscription.beginProbe(self, now).toRequest(topic),
         response -> {
-          subscription.onAnswer(response, clock.nanos());
+          takeAnswer(subscription, response);
           stirred.add(topic);
           if (subscription.mirror().hasEnded()) {
             drop(topic, subscription);
           }
         });
+  }
+
+  /** A view's size is known only now, and any number of topics may have been taken on meanwhile. */
+  private void takeAnswer(Subscription subscription, Response response) {
+    Mirror mirror = subscription.mirror();
+    int bytesBefore = mirror.viewBytes();
+    if (bytesBefore == 0 && viewBytes > viewBytesMax) {
+      subscription.onAnswer(Problems.OVERLOADED, clock.nanos());
+      mirror.end();
+    } else {
+      subscription.onAnswer(response, clock.nanos());
+      viewBytes += mirror.viewBytes() - bytesBefore;
+    }
   }
 
   private void push(Set<NodeId> relays, Push push) {

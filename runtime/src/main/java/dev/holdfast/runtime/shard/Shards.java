@@ -76,7 +76,13 @@ public final class Shards implements Tenant.Factory, Reception {
   @Override
   public long servedEpoch(int shard) {
     ShardTenant tenant = serving(shard);
-    return tenant == null ? 0 : tenant.objects().tenure().epoch();
+    if (tenant == null) {
+      return 0;
+    }
+    // What waits at a gate never times out, and would fill the room that all shards share. So
+    // errands are left with their forwarders, which have a deadline.
+    Tenure tenure = tenant.objects().tenure();
+    return tenure.isAtStandstill() ? 0 : tenure.epoch();
   }
 
   @Override

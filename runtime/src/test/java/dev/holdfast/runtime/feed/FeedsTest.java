@@ -8,6 +8,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.feed.Newsroom.Reader;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,19 @@ class FeedsTest {
     write("c");
 
     assertThat(reader.read()).isEqualTo("{'from':1,'version':3,'changes':['b','c']}");
+  }
+
+  @Test
+  void aBurstOfJoinersToDifferentFeedsCannotOverrunTheRoomForViews() {
+    room.write("x".repeat(Newsroom.VIEW_BYTES_MAX / 4));
+    var readers = IntStream.range(0, 20).mapToObj(n -> room.join("page" + n)).toList();
+
+    room.run(500);
+
+    assertThat(readers.subList(0, 4)).allMatch(reader -> reader.watch != null);
+    assertThat(readers.subList(4, 20))
+        .allMatch(reader -> Problems.OVERLOADED.equals(reader.refusal));
+    assertThat(room.viewsRead).isEqualTo(20);
   }
 
   @Test

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 final class Newsroom implements Clock, Network {
   static final ObjectAddress OBJECT = new ObjectAddress("page", "front");
 
+  static final int VIEW_BYTES_MAX = 4000;
+
   /** The view is all the words so far. */
   static final Feed<String, String> WORDS =
       Feed.json("words", String.class, String.class, Newsroom::append);
@@ -81,8 +83,13 @@ final class Newsroom implements Clock, Network {
   }
 
   Reader join() {
+    return join(OBJECT.id());
+  }
+
+  /** Every page has the same words. */
+  Reader join(String page) {
     var reader = new Reader();
-    relay.watch(OBJECT, WORDS, reader);
+    relay.watch(new ObjectAddress(OBJECT.type(), page), WORDS, reader);
     return reader;
   }
 
@@ -147,7 +154,12 @@ final class Newsroom implements Clock, Network {
 
   private Feeds node(String name) {
     return new Feeds(
-        new NodeId(name), map, this, this, (probe, reply) -> probes.add(new Asked(probe, reply)));
+        new NodeId(name),
+        map,
+        this,
+        this,
+        (probe, reply) -> probes.add(new Asked(probe, reply)),
+        VIEW_BYTES_MAX);
   }
 
   private Optional<String> view() {

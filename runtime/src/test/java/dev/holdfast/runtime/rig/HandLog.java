@@ -99,6 +99,11 @@ public final class HandLog implements Tenure {
   }
 
   @Override
+  public boolean isAtStandstill() {
+    return false;
+  }
+
+  @Override
   public long durable() {
     return live(durable);
   }

@@ -165,7 +165,7 @@ final class Assembly {
     return part;
   }
 
-  private static void diskFailed(Throwable cause) {
+  static void diskFailed(Throwable cause) {
     Halt.because("its disk has failed", cause);
   }
 }

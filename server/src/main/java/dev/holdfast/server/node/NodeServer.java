@@ -9,6 +9,7 @@ import dev.holdfast.server.admin.AdminService.Desk;
 import dev.holdfast.server.admin.Inspector;
 import dev.holdfast.server.admin.Orders;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.disk.RoomProbe;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
@@ -98,6 +99,7 @@ public final class NodeServer implements AutoCloseable {
 
     var coordinator = keep(ZooKeeperCoordinator.connect(config.coordinator(), loop));
     Engine engine = assembly.join(coordinator);
+    keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
     assembly.servePeers(engine, new ShardMonitor(metrics));
     // The node is a replica again by now, so only its own clients wait for this.
@@ -126,10 +128,11 @@ public final class NodeServer implements AutoCloseable {
         handOver(now.replicator());
         now.http().drain(DRAIN_PATIENCE);
       }
-      assembly.stop();
+      // The admin port goes first, since a scrape reads the store.
       for (AutoCloseable part : parts) {
         part.close();
       }
+      assembly.stop();
       log.info("{} has stopped", config.name());
     } catch (Exception failure) {
       log.warn("Failed to stop in good order", failure);

@@ -1,0 +1,62 @@
+# Bugs found by review
+
+Someone who had written none of it read `replication`, `runtime`, `server` and Larkfield, looking for
+lost writes, stale answers, repeated effects, shards that stay shut, crashes and unbounded memory.
+Each suspicion was made to happen before it was fixed. The reading found nothing that loses a saved
+write or gives a wrong answer. What it did find has one theme: **a bound that holds for each part, and
+not for their sum**. The simulator's storms were too short and too narrow to add the parts up.
+
+## A client could crash a node
+
+**Vast, empty shows.** The runtime cannot measure an instance's fields, so it counts what the
+constructor read. Larkfield allocated the whole seat map, 1 MB for 4,000,000 seats, having read
+nothing. On three real nodes with 512 MB heaps, the 1,323rd `PUT` ended one with `OutOfMemoryError`.
+`Seats` now keeps only the pages that are stored. The general weakness remains: see the doubts.
+
+**Descriptors were promised twice.** Clients could take all but 2,000, and HTTP/1.1 calls half. With
+`ulimit -n 4000`, 1,990 idle clients and a provider that did not answer, the owner stopped with "its
+disk has failed: Too many open files". At a limit of 20,000, a big on-sale comes near this unaided.
+Both now draw on one `SocketBudget`, and calls are assured of a few sockets so that clients cannot
+stop the payments. The same run then ended with the node serving. (`HttpCallsTest`)
+
+**A burst of watchers of different shows.** The 256 MB bound on views was checked when a watcher
+joined, but a view's size is known only when it arrives. 2,500 joiners at once got 1,025 views of
+1 MB onto one node. The bound is now checked on arrival too. (`FeedsTest`)
+
+## One shard's trouble shut its neighbours
+
+**Tails with no majority** counted against the node's room for unfolded entries, whether the node
+owned or followed them. Four full ones made every other shard answer 429. A shard may now always hold a
+sixty-fourth of its own bound. (`NeighbourStoriesTest`)
+
+**Requests at a gate never time out.** An owner with no majority does not step down, and kept taking
+requests until they filled the node's waiting room; their clients had long had their 503. After five
+silences with no progress it now says that it is not serving, so requests wait at their forwarders,
+which have a deadline. The first fix refused them with 429. That is within the contract, but it is the
+wrong word, and it turns away a buyer who would have been served a moment later.
+(`NeighbourStoriesTest`)
+
+**A follower with a stuck store** took 64 MB for each shard, with no bound for the node: 3 GB for 48
+shards. This one was found by arithmetic and not provoked, since the simulator stalls a store only
+together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
+
+## Smaller ones
+
+- **Logging could block the loop**, behind a full pipe or a stalled disk, and could keep `Halt` from
+  halting. Messages now go through a bounded queue that drops them. (`LogsTest`)
+- **A sound store was set aside as damaged** if it had more tables than the process may open. That
+  would strike all replicas alike. The test feeds `Diagnosis` RocksDB's message. (`DiagnosisTest`)
+- **`GET /metrics` answered 500** while a node stopped: the store closed before the admin port.
+  The first test of this failed for the wrong reason, which showed only because it still failed after
+  the fix. (`NodeServerIT`)
+- **A merge dropped the probe for a full disk**: the class stayed, and nothing started it.
+
+## Doubts that remain
+
+- An object's size is an estimate. An application whose instances hold much more than they read can
+  still fill the heap. Evicting on real heap pressure would close this for all applications.
+- After `accept-loss`, a former member may hold folded entries that the shard has given up. It deletes
+  them when it sees the record that leaves it out. If it were chosen as a newcomer before it saw that
+  record, it would keep them, since a follower assumes that all before its base is common to every owner.
+- `GET /accounts/{account}` has no paging, and a reply may have 8 MB. An account with more tickets
+  than that holds gets 500 for ever.
