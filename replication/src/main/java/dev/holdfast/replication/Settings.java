@@ -43,7 +43,7 @@ public record Settings(
           400 * MILLIS,
           20 * MILLIS,
           30_000 * MILLIS,
-          32 << 20,
+          12 << 20,
           256 << 10,
           4 << 20,
           64 << 20,

@@ -37,6 +37,10 @@ final class SnapshotSender {
   private long position;
   private byte[] nextKey = new byte[0];
   private long sequence;
+
+  /** Bytes of keys that the entries sent so far have paid for. */
+  private long prepaidBytes;
+
   private Message.@Nullable SnapshotPart unconfirmed;
   private long sentAt;
   private boolean stopped;
@@ -98,6 +102,8 @@ final class SnapshotSender {
     log.slice(position, folding, (long) ENTRY_BATCHES_MAX * batchBytes)
         .forEach(entry -> changes.add(entry.changes()));
     position += changes.size();
+    long entryBytes = changes.stream().mapToLong(bytes -> bytes.length).sum();
+    prepaidBytes = Math.min(prepaidBytes + entryBytes, host.settings.windowBytes());
     if (position < folding) {
       sendNext(changes, 0, null);
       return;
@@ -116,10 +122,21 @@ final class SnapshotSender {
               if (next != null) {
                 nextKey = next;
               }
-              int bytes = chunk.changes().length;
-              host.repairCredit.spend(
-                  bytes, () -> sendNext(changes, bytes, next == null ? point : null));
+              payAndSend(changes, chunk.changes().length, next == null ? point : null);
             });
+  }
+
+  /**
+   * Each byte that the shard writes pays for a byte of keys, on top of the node's credit. A shard
+   * grows by less than it writes, so the copy gains on it however low the rate of repair is set.
+   */
+  private void payAndSend(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {
+    if (prepaidBytes >= chunkBytes) {
+      prepaidBytes -= chunkBytes;
+      sendNext(changes, 0, last);
+    } else {
+      host.repairCredit.spend(chunkBytes, () -> sendNext(changes, chunkBytes, last));
+    }
   }
 
   private void sendNext(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {

@@ -37,6 +37,7 @@ public final class Forwarder {
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
   private final Map<NodeId, Channel> channels = new HashMap<>();
+  private final Crowds crowds = new Crowds();
   private final List<Channel> unflushed = new ArrayList<>();
   private long attempts;
   private long pendingBytes;
@@ -73,7 +74,8 @@ public final class Forwarder {
       routes.put(shard, route);
     }
     // A shard with no owner fills its part of the bound, and leaves the rest to the others.
-    if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes) {
+    if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes
+        || !crowds.admit(errand.object())) {
       done.accept(Miss.REFUSED);
     } else {
       route.add(errand, done, now);
@@ -119,6 +121,7 @@ public final class Forwarder {
       route.tick(nowNanos, limits.deadlineNanos());
     }
     routes.values().removeIf(Route::isEmpty);
+    crowds.tick(nowNanos);
   }
 
   /** Sends one frame to each node for which there is news. */
@@ -157,6 +160,10 @@ public final class Forwarder {
 
   boolean hasRoom(NodeId node) {
     return node.equals(self.node()) || network.hasRoom(node);
+  }
+
+  Crowds crowds() {
+    return crowds;
   }
 
   long nextAttempt() {

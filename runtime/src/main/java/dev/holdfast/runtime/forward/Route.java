@@ -86,6 +86,11 @@ final class Route {
       doubt();
     } else {
       sent.remove(attempt);
+      if (outcome == Miss.REFUSED) {
+        forwarder.crowds().onRefused(pending.errand.object());
+      } else {
+        forwarder.crowds().onAnswered(pending.errand.object());
+      }
       // "Not run" is true of this attempt, but the caller would take it to be true of all.
       finish(pending, outcome == Miss.REFUSED && pending.repeated ? Miss.UNKNOWN : outcome);
     }
