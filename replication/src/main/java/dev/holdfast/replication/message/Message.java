@@ -112,8 +112,7 @@ public sealed interface Message {
   /**
    * Changes to stage, in order.
    *
-   * @param chunkBytes how much of it costs repair credit: copied state, and never live
-   *     entries
+   * @param chunkBytes how much of it costs repair credit: copied state, and never live entries
    * @param last on the final part, the point that the staged state has reached
    */
   record SnapshotPart(

@@ -19,6 +19,7 @@ final class Resident {
   private final Residents node;
   private final RuntimePorts ports;
   private final Mailbox mailbox = new Mailbox();
+  private final Backlog backlog = new Backlog();
   private final OutputGate gate;
   private final TurnRunner runner;
 
@@ -58,13 +59,17 @@ final class Resident {
   boolean admits(long nowNanos) {
     return hasRoom()
         && node.hasRoomBeside(mailboxBytes + gateBytes)
-        && !mailbox.isCongested(nowNanos, node.limits());
+        && !mailbox.isCongested(nowNanos, node.limits())
+        && backlog.admits(nowNanos, node.limits());
   }
 
   void post(Event event, long nowNanos) {
     usedAtNanos = nowNanos;
     unfinishedEvents++;
     account(weightOf(event), 0);
+    if (event instanceof Arrival) {
+      backlog.entered();
+    }
     if (mailbox.add(event, nowNanos)) {
       ports.workers().execute(runner);
     }
@@ -74,6 +79,7 @@ final class Resident {
     if (!host.isFenced()) {
       unfinishedEvents--;
       account(-arrival.weightBytes(), 0);
+      backlog.left(0, ports.clock().nanos(), node.limits());
     }
     arrival.refused();
   }
@@ -82,6 +88,10 @@ final class Resident {
     if (host.isFenced()) {
       abandon(turn.event());
       return;
+    }
+    if (turn.event() instanceof Arrival) {
+      long now = ports.clock().nanos();
+      backlog.left(turn.queuedNanos() + now - turn.endedAtNanos(), now, node.limits());
     }
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);
