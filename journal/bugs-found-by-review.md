@@ -58,5 +58,7 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
 - After `accept-loss`, a former member may hold folded entries that the shard has given up. It deletes
   them when it sees the record that leaves it out. If it were chosen as a newcomer before it saw that
   record, it would keep them, since a follower assumes that all before its base is common to every owner.
+- `VersionTable` probes linearly on an unseeded hash, and clients choose their idempotency keys. Keys made
+  to collide would slow that one object. This was not tried.
 - `GET /accounts/{account}` has no paging, and a reply may have 8 MB. An account with more tickets
   than that holds gets 500 for ever.

@@ -1,0 +1,66 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.users.Provider;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Deadlines under load, which random seeds cannot check because their bounds are so tiny. These
+ * keep the shipped bounds but for the window, so that timers and calls still overflow to the store.
+ */
+class PaceStoriesTest extends Stories {
+  private static final int HOLDS = 1000;
+
+  @BeforeEach
+  void shrinkTheWindow() {
+    limits = Tuning.with(limits, "windowBytes", 64L << 10);
+  }
+
+  @Test
+  void noHoldOfARushExpiresOverASecondLateWhileTheRushGoesOn() {
+    givenReplicas(3);
+    long holdMillis = 500;
+    BoxOffice rush = world.addShow("rush", HOLDS, 0, holdMillis);
+    answer(rush.create(() -> {}).persist());
+
+    var verdicts = new Errand[HOLDS];
+    for (int i = 0; i < HOLDS; i++) {
+      int seat = i;
+      Errand hold = rush.hold(Provider.UNDECIDED + seat, List.of(seat), null, true).sendTo(b);
+      world.scheduler.after(
+          millis(holdMillis) + seconds(1), () -> verdicts[seat] = rush.readSeat(seat).sendTo(a));
+      assertThat(answer(hold).status()).isEqualTo(201);
+      pass(millis(1));
+    }
+    pass(seconds(2));
+
+    assertThat(verdicts)
+        .allSatisfy(read -> assertThat(answer(read).body()).contains("\"state\":\"free\""));
+    itEndsWell();
+  }
+
+  @Test
+  void aBacklogOfChargesIsClearedSoonAfterTheProviderReturnsEvenByANewOwner() {
+    givenReplicas(3);
+    world.provider.setFailureRate(2);
+    List<String> holds = IntStream.range(0, HOLDS).mapToObj(seat -> hold(a, seat)).toList();
+    a.kill();
+    awaitOwnerOtherThan(a);
+    pass(seconds(20));
+    assertThat(holds).noneMatch(hold -> world.provider.hasCharged("gala", hold));
+
+    world.provider.setFailureRate(0);
+    pass(seconds(10));
+
+    assertThat(holds).allMatch(hold -> world.provider.hasCharged("gala", hold));
+    itEndsWell();
+  }
+}
