@@ -55,6 +55,8 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
 
 - An object's size is an estimate. An application whose instances hold much more than they read can
   still fill the heap. Evicting on real heap pressure would close this for all applications.
+  An empty show is counted as 2.2 KB and takes 4.6 KB (a histogram of 20,000), and the bounds do not
+  follow the heap's size, so reads of many different shows could fill a heap of much under 1 GB.
 - After `accept-loss`, a former member may hold folded entries that the shard has given up. It deletes
   them when it sees the record that leaves it out. If it were chosen as a newcomer before it saw that
   record, it would keep them, since a follower assumes that all before its base is common to every owner.
