@@ -93,7 +93,7 @@ final class LocalCluster implements AutoCloseable {
       started.add(
           new ClusterFile.Node(
               name,
-              nodes.start(name, command, folder.logOf(name)),
+              nodes.start(name, recipes.firstNode(number, name), folder.logOf(name)),
               Http.onLoopback(shape.portOf(number)),
               Http.onLoopback(shape.portOf(number) + 1),
               shape.zoneOf(number),

@@ -31,6 +31,9 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   static final int PORTS = 3;
 
+  /** As much as leaves a restart under ten seconds. */
+  static final Duration REHEARSAL = Duration.ofSeconds(7);
+
   @Option(
       names = "--coordinator",
       paramLabel = "HOST:PORT,...",
@@ -101,8 +104,8 @@ final class NodeCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER,
       description =
           "How long the node plays the application's sample traffic to itself before it takes"
-              + " clients, to get its code compiled. The default is 6s, and 0s is not at all.")
-  Duration rehearsal = Duration.ofSeconds(6);
+              + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
+  Duration rehearsal = REHEARSAL;
 
   @Mixin ApplicationOptions application;
 

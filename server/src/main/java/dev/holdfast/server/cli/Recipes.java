@@ -16,6 +16,9 @@ record Recipes(
     List<String> jvmOptions,
     List<String> nodeOptions) {
 
+  private static final long REHEARSAL_CORE_SECONDS = 75;
+  private static final long REHEARSAL_SECONDS_MAX = 15;
+
   /** The jar that this code runs from. */
   static Path serverJar() {
     try {
@@ -25,7 +28,27 @@ record Recipes(
     }
   }
 
+  /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
+    return node(number, name, List.of());
+  }
+
+  /** Starts a node together with all the others, with which its rehearsal shares the cores. */
+  List<String> firstNode(int number, String name) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return node(number, name, List.of("--rehearsal", rehearsalSeconds(shape.nodes(), cores) + "s"));
+  }
+
+  /** With under two cores for each node, the little that got compiled is not worth the wait. */
+  static long rehearsalSeconds(int nodes, int cores) {
+    if (cores < 2 * nodes) {
+      return 0;
+    }
+    long needed = Math.ceilDiv(REHEARSAL_CORE_SECONDS * nodes, cores);
+    return Math.clamp(needed, NodeCommand.REHEARSAL.toSeconds(), REHEARSAL_SECONDS_MAX);
+  }
+
+  private List<String> node(int number, String name, List<String> defaults) {
     var options = new ArrayList<>(List.of("-Xmx" + heap));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.add("-XX:+UseZGC");
@@ -37,6 +60,7 @@ record Recipes(
     command.addAll(List.of("--coordinator", shape.ensemble().connectString()));
     command.addAll(List.of("--app", application.toString()));
     settings.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
+    command.addAll(defaults);
     command.addAll(nodeOptions);
     return command;
   }

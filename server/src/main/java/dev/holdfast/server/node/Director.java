@@ -15,33 +15,31 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the application's rehearsal, so that a node's first client finds its code compiled.
  *
- * <p>It has two acts, each on a cluster of its own. Starting, failing over and stopping take
- * branches that compiled code leaves out until it has seen them, and it is thrown away when it
- * does. So the first act shows them all, and what the second compiles is kept.
+ * <p>Compiled code leaves out the branches that it has not seen taken, and is thrown away when one
+ * is. Starting, changing owners and stopping take many such branches, so one long run would end by
+ * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last.
  */
 final class Director {
   private static final Logger log = LoggerFactory.getLogger(Director.class);
-  private static final String FOLDER = "rehearsal";
+  private static final Duration ACT_MAX = Duration.ofSeconds(3);
 
   private final NodeConfig config;
-  private final Rehearsal script;
   private final Path folder;
   private long answered;
 
-  private Director(NodeConfig config, Rehearsal script) {
+  /** The caller must hold the data folder's lock. */
+  Director(NodeConfig config) {
     this.config = config;
-    this.script = script;
-    folder = config.data().resolve(FOLDER);
+    folder = config.data().resolve("rehearsal");
   }
 
-  /** The caller must hold the data folder's lock. A failure only leaves the node cold. */
-  static void rehearse(NodeConfig config, Blueprint blueprint) throws InterruptedException {
-    Rehearsal script = blueprint.rehearsal().orElse(null);
-    if (script == null || !config.rehearsal().isPositive()) {
-      return;
-    }
+  /** A failure only leaves the node cold. */
+  void rehearse(Blueprint application) throws InterruptedException {
     try {
-      new Director(config, script).run(blueprint);
+      Folders.deleteTree(folder);
+      if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
+        playActs(application, application.rehearsal().get());
+      }
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception failure) {
@@ -49,34 +47,47 @@ final class Director {
     }
   }
 
-  private void run(Blueprint real) throws Exception {
+  private void playActs(Blueprint application, Rehearsal script) throws Exception {
     long start = System.nanoTime();
     long length = config.rehearsal().toNanos();
-    Folders.deleteTree(folder);
+    long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
+    log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
     try (var understudy = new Understudy(script)) {
-      Blueprint sealed = real.withDestinations(understudy::replace);
-      playAct(sealed, start + length / 3, true);
-      playAct(sealed, start + length, false);
+      Blueprint sealed = application.withDestinations(understudy::replace);
+      for (long act = 1; act <= acts; act++) {
+        long end = start + length / acts * act;
+        // On a slow machine, one act may use up the next one's time.
+        if (end - System.nanoTime() > 0) {
+          playAct(sealed, script, end, act < acts);
+        }
+      }
     }
-    long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-    log.info("Rehearsed {} requests in {} ms", answered, millis);
+    log.info("Rehearsed {} requests", answered);
   }
 
-  private void playAct(Blueprint blueprint, long endNanos, boolean failover) throws Exception {
+  private void playAct(Blueprint sealed, Rehearsal script, long endNanos, boolean withMishaps)
+      throws Exception {
     var cluster = new ScratchCluster(config, folder);
     try {
-      List<InetSocketAddress> nodes = cluster.start(blueprint);
+      List<InetSocketAddress> nodes = cluster.start(sealed);
       try (var crowd = new Crowd(script, nodes)) {
-        if (failover) {
-          Thread.sleep(Duration.ofNanos((endNanos - System.nanoTime()) * 2 / 3));
+        if (withMishaps) {
+          sleepPart(endNanos, 2);
+          cluster.handOverFirst();
+          sleepPart(endNanos, 2);
           crowd.moveTo(nodes.subList(0, nodes.size() - 1));
-          cluster.loseOne();
+          cluster.crashLast();
         }
-        Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+        sleepPart(endNanos, 1);
         answered += crowd.answered();
       }
     } finally {
       cluster.discard();
     }
+  }
+
+  /** Sleeps for one of so many parts of the time that is left. */
+  private static void sleepPart(long endNanos, int parts) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos((endNanos - System.nanoTime()) / parts));
   }
 }

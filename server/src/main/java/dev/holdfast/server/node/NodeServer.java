@@ -103,7 +103,7 @@ public final class NodeServer implements AutoCloseable {
     Node node = engine.node();
     assembly.servePeers(engine, new ShardMonitor(metrics));
     // The node is a replica again by now, so only its own clients wait for this.
-    Director.rehearse(config, blueprint);
+    new Director(config).rehearse(blueprint);
     HttpServer http = assembly.serveClients(node);
 
     var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);

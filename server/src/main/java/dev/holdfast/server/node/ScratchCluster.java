@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
@@ -29,6 +31,7 @@ final class ScratchCluster {
   private final Path folder;
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
   private final List<Assembly> nodes = new ArrayList<>();
+  private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
   /** Of the real node's configuration it takes only timings and bounds. */
   ScratchCluster(NodeConfig real, Path folder) {
@@ -50,15 +53,23 @@ final class ScratchCluster {
     return starts.stream().map(CompletableFuture::join).toList();
   }
 
-  /** The last of the nodes crashes, and the others take its shards over. */
-  void loseOne() throws Exception {
+  /** One node gives its shards away. */
+  void handOverFirst() {
+    Assembly first = nodes.getFirst();
+    first
+        .loop()
+        .execute(Objects.requireNonNull(engines.get(first)).node().replicator()::handOverAll);
+  }
+
+  /** The last of the nodes stops without a word, and the others take its shards over. */
+  void crashLast() throws Exception {
     nodes.removeLast().stop();
   }
 
   /** Stops the nodes, and deletes all that they stored. */
   void discard() throws Exception {
     while (!nodes.isEmpty()) {
-      loseOne();
+      crashLast();
     }
     Folders.deleteTree(folder);
   }
@@ -67,7 +78,11 @@ final class ScratchCluster {
     try {
       Engine engine = node.join(coordinator.membership(node.loop()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
-      return node.serveClients(engine.node()).address();
+      engines.put(node, engine);
+      InetSocketAddress address = node.serveClients(engine.node()).address();
+      // A process's first scrape shows new classes to sorts and streams that requests use too.
+      var _ = metrics.scrape();
+      return address;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       coordinator.abandon(failure);
       throw new CompletionException(failure);

@@ -16,10 +16,11 @@ import org.slf4j.LoggerFactory;
 /** The clients of a rehearsal: threads that pay visit after visit to the throw-away nodes. */
 public final class Crowd implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Crowd.class);
-  private static final int CLIENTS = 32;
-  private static final int RATE = 10_000;
-  private static final int REQUESTS_PER_BUSY_ID = 4_000;
-  private static final long NANOS_BETWEEN_REQUESTS = Duration.ofSeconds(CLIENTS).toNanos() / RATE;
+  private static final int CLIENTS = 96;
+  private static final int REQUESTS_PER_SECOND_MAX = 30_000;
+  private static final int REQUESTS_PER_BUSY_ID = 6_000;
+  private static final long PAUSE_NANOS_MAX =
+      2 * Duration.ofSeconds(CLIENTS).toNanos() / REQUESTS_PER_SECOND_MAX;
   private static final long NANOS_AFTER_FAILURE = Duration.ofMillis(10).toNanos();
 
   private final Rehearsal script;
@@ -59,7 +60,7 @@ public final class Crowd implements AutoCloseable {
 
   /** More requests would only take cores from the compiler. */
   void awaitTurn() throws IOException {
-    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(NANOS_BETWEEN_REQUESTS));
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(PAUSE_NANOS_MAX));
     if (closed) {
       throw new IOException("the rehearsal is over");
     }
