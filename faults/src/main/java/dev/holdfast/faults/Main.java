@@ -140,6 +140,8 @@ public final class Main implements Callable<Integer> {
     options.addAll(List.of("--nodes=" + nodes, "--replicas=" + replicas));
     options.addAll(List.of("--coordinators=" + coordinators));
     options.add("--node-option=--repair-grace=" + repairGraceSeconds + "s");
+    // A rehearsing node says "ready" long after it has rejoined, and faults would miss their cue.
+    options.add("--node-option=--rehearsal=0s");
     options.addAll(clusterOptions);
     Path checkout = plant == null ? Cluster.checkout() : root.resolve("planted");
     if (plant != null) {

@@ -28,7 +28,7 @@ public final class Cluster implements AutoCloseable {
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final JsonNode model;
   private final List<Member> coordinators;
-  private final Thread reaper = new Thread(this::killAll);
+  private final Thread reaper = new Thread(this::killForGood);
   private @Nullable Shim shim;
 
   private Cluster(Path folder, Process launcher, JsonNode description) {
@@ -170,7 +170,7 @@ public final class Cluster implements AutoCloseable {
   /** Kills every process, and leaves the folder as it is. */
   @Override
   public void close() {
-    killAll();
+    killForGood();
     Runtime.getRuntime().removeShutdownHook(reaper);
     for (Node node : nodes) {
       node.http().close();
@@ -187,6 +187,11 @@ public final class Cluster implements AutoCloseable {
       Folders.delete(member.data());
       member.loseRunFolder();
     }
+  }
+
+  private void killForGood() {
+    members().forEach(Member::retire);
+    killAll();
   }
 
   /** The launcher goes last, because it is the one that reaps its children. */

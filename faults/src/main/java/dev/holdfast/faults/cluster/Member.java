@@ -24,6 +24,7 @@ public sealed class Member permits Node {
   private final Path log;
   private volatile Map<String, String> environment = Map.of();
   private volatile Optional<ProcessHandle> process;
+  private boolean retired;
 
   Member(JsonNode description, Path logs) {
     name = Json.text(description, "name");
@@ -59,9 +60,9 @@ public sealed class Member permits Node {
   }
 
   /** Runs the member's command, from another folder and with a bare environment. */
-  public void start() {
-    if (isRunning()) {
-      throw new IllegalStateException(name + " is already running");
+  public synchronized void start() {
+    if (retired || isRunning()) {
+      throw new IllegalStateException(name + " is already running, or its cluster is closed");
     }
     var builder =
         new ProcessBuilder(command)
@@ -112,6 +113,11 @@ public sealed class Member permits Node {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Forbids further starts, or a nemesis would revive what an interrupted run has just killed. */
+  synchronized void retire() {
+    retired = true;
   }
 
   void setEnvironment(Map<String, String> environment) {
