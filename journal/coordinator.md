@@ -40,5 +40,8 @@ session rather than wait for it, which is why the election is a single znode and
 The publisher also places a new cluster's shards, because a thousand nodes need not all do so. It writes down the list
 of founders first, so a successor computes the same placement and finishes it.
 
-**Not done.** A *paused* ZooKeeper leader holds its clients until their read time-out, 4 s. Opening a second session after
-400 ms cut such a stall to about 2 s in the early measurement. It matters only if an owner fails at the same moment.
+**A paused member.** ZooKeeper's client stays with a paused member until its read time-out, 4 s, and a takeover would wait
+as long. So a claim that has no answer after 400 ms is also sent on a spare session, which tries the next member every 400 ms
+(`Detour`). Both copies name the same version, so at most one writes. Replacing the main session was the alternative, but it
+carries the node's presence and watches, and a slow ensemble would then be asked for the whole map again by every node. The
+idea cut such a stall to about 2 s in the early measurement; the stall has not been timed since it was built.
