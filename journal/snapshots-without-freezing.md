@@ -26,7 +26,7 @@ snapshot held open. Neither side keeps more than about one part, however hot or 
 The receiver builds this beside its old copy, which goes on being a witness in takeovers until the
 last part replaces it in one step.
 
-A replica that is only a little behind needs none of this: nodes keep up to 128 MB of folded entries
+A replica that is only a little behind needs none of this: nodes keep up to a fifth of their heap in folded entries
 in memory while someone lags. We do not read old entries back from the write-ahead log. That would
 need an index and would let one slow follower pin the log of every shard on the node.
 
@@ -35,3 +35,19 @@ need an index and would let one slow follower pin the log of every shard on the 
 Only the copied keys cost repair credit. Charging for the entries too would let a hot shard outrun
 its repair again. Both sides pay, the receiver by holding back its receipt, and live writes use the
 credit first, down to a floor of half.
+
+## What real runs changed
+
+**The first rate, 32 MiB/s, was no throttle at all.** Repair costs CPU for each key, in the receiver's store and
+later in its compactions, and Larkfield's keys are tiny. With twelve nodes on one machine, the other shows' p99 went
+from about 30 ms to between 250 and 2,300 ms for the 25 s that it took. The default is now 12 MiB/s.
+
+**A floor does not make a repair end.** A shard can grow faster than any floor, and the hot one took 66 s even at the
+old rate. Now each byte of entries that a transfer carries pays for a byte of keys, so the copy always gains on the
+shard. A part may also hold 2 MiB of entries and not 256 KiB: at 16 MB/s of writes, most parts had no room for keys.
+
+**A shard that waits for the copy is not throttled.** If an owner fails while its other follower is being seeded, the
+new owner has no majority until that is done.
+
+**128 MB of entries was 7 s of a hot show**, less than a restart or the pause that we promise to ride out. It is now a
+fifth of the heap.

@@ -50,7 +50,7 @@ public record Settings(
           128 << 20,
           64 << 20);
 
-  public Settings withRepair(long graceNanos, long bytesPerSecond) {
+  public Settings withRepair(long graceNanos, long bytesPerSecond, long retainedBytes) {
     return new Settings(
         heartbeatNanos,
         silenceNanos,
@@ -62,7 +62,7 @@ public record Settings(
         batchBytes,
         windowBytes,
         unfoldedBytesMax,
-        retainedBytesMax,
+        retainedBytes,
         checkpointBytes);
   }
 }

@@ -131,12 +131,17 @@ final class SnapshotSender {
    * grows by less than it writes, so the copy gains on it however low the rate of repair is set.
    */
   private void payAndSend(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {
-    if (prepaidBytes >= chunkBytes) {
-      prepaidBytes -= chunkBytes;
+    if (prepaidBytes >= chunkBytes || isShardWaiting()) {
+      prepaidBytes = Math.max(0, prepaidBytes - chunkBytes);
       sendNext(changes, 0, last);
     } else {
       host.repairCredit.spend(chunkBytes, () -> sendNext(changes, chunkBytes, last));
     }
+  }
+
+  /** A shard that has no majority until this copy is made has no live traffic to yield to. */
+  private boolean isShardWaiting() {
+    return replica.status().inSync().size() <= replica.record().voters().size() / 2;
   }
 
   private void sendNext(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {

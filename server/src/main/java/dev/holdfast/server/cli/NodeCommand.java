@@ -34,6 +34,12 @@ final class NodeCommand implements Callable<Integer> {
   /** As much as leaves a restart under ten seconds. */
   static final Duration REHEARSAL = Duration.ofSeconds(7);
 
+  /**
+   * One part in this many of the heap may keep entries for a replica that is away, to spare it a
+   * snapshot.
+   */
+  private static final int RETAINED_HEAP_SHARE = 5;
+
   @Option(
       names = "--coordinator",
       paramLabel = "HOST:PORT,...",
@@ -146,7 +152,10 @@ final class NodeCommand implements Callable<Integer> {
         InetSocketAddress.createUnresolved(advertised, port + 2),
         application.jar(),
         application.settings(),
-        Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20),
+        Settings.DEFAULTS.withRepair(
+            repairGrace.toNanos(),
+            (long) repairRate << 20,
+            Runtime.getRuntime().maxMemory() / RETAINED_HEAP_SHARE),
         Limits.DEFAULTS,
         rehearsal);
   }
