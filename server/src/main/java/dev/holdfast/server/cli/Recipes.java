@@ -75,6 +75,8 @@ record Recipes(
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-XX:+ExitOnOutOfMemoryError");
+    // Or else the JVM drops compiled code that has not run lately, and with it a rehearsal's work.
+    command.add("-XX:NmethodSweepActivity=0");
     command.addAll(options);
     command.addAll(List.of("-jar", serverJar().toString(), subcommand));
     command.addAll(List.of("--data", folder.dataOf(name).toString()));
