@@ -55,8 +55,8 @@ final class Director {
     Folders.deleteTree(folder);
     try (var understudy = new Understudy(script)) {
       Blueprint sealed = real.withDestinations(understudy::replace);
-      playAct(sealed, start + length / 3, true);
-      playAct(sealed, start + length, false);
+      if (Integer.getInteger("x.acts", 2) > 1) playAct(sealed, start + length / 3, true);
+      playAct(sealed, start + length, Boolean.getBoolean("x.fail2"));
     }
     long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
     log.info("Rehearsed {} requests in {} ms", answered, millis);

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /** The clients of a rehearsal: threads that pay visit after visit to the throw-away nodes. */
 public final class Crowd implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Crowd.class);
-  private static final int CLIENTS = 32;
-  private static final int RATE = 10_000;
+  private static final int CLIENTS = Integer.getInteger("x.clients", 32);
+  private static final int RATE = Integer.getInteger("x.rate", 10_000);
   private static final int REQUESTS_PER_BUSY_ID = 4_000;
   private static final long NANOS_BETWEEN_REQUESTS = Duration.ofSeconds(CLIENTS).toNanos() / RATE;
   private static final long NANOS_AFTER_FAILURE = Duration.ofMillis(10).toNanos();
