@@ -2,9 +2,7 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Feed;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 
 /**
  * The live seat map, as each node with watchers keeps and encodes it. Numbers are LEB128 varints.
@@ -34,7 +32,6 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   }
 
   private final SeatMap map;
-  private final BitSet touched = new BitSet(); // sorts and merges; empty between messages
 
   SeatFeed(byte[] packed) {
     map = new SeatMap(packed);
@@ -52,30 +49,31 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
     // A listed seat takes one or two bytes, and a packed one a quarter.
     boolean fewAreTaken = map.held() + map.sold() < map.sizeInBytes() / 2;
     return fewAreTaken
-        ? withEntries(new Message(LISTED).number(version), map::nextTaken)
+        ? listTaken(version)
         : new Message(PACKED).number(version).followedBy(map.bytes());
   }
 
   @Override
   public byte[] encodeChanges(long from, long version, List<Change> changes) {
+    int[] touched = new int[changes.stream().mapToInt(change -> change.seats().length).sum()];
+    int count = 0;
     for (Change change : changes) {
       for (int seat : change.seats()) {
-        touched.set(seat);
+        touched[count++] = seat;
       }
     }
-    var head = new Message(TOUCHED).number(from).number(version);
-    byte[] message = withEntries(head, touched::nextSetBit);
-    touched.clear();
-    return message;
+    Arrays.sort(touched);
+    var message = new Message(TOUCHED).number(from).number(version);
+    for (int seat : touched) {
+      message.entry(seat, map.get(seat));
+    }
+    return message.followedBy();
   }
 
-  /** {@code next} gives the first seat to list from some seat on, or -1. */
-  private byte[] withEntries(Message message, IntUnaryOperator next) {
-    int previous = -1;
-    for (int seat = next.applyAsInt(0); seat >= 0; seat = next.applyAsInt(seat + 1)) {
-      int gap = seat - previous - 1;
-      message.number((gap << 2) | map.get(seat).bits());
-      previous = seat;
+  private byte[] listTaken(long version) {
+    var message = new Message(LISTED).number(version);
+    for (int seat = map.nextTaken(0); seat >= 0; seat = map.nextTaken(seat + 1)) {
+      message.entry(seat, map.get(seat));
     }
     return message.followedBy();
   }
@@ -85,9 +83,18 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
     private byte[] bytes = new byte[256];
     private int size;
+    private int lastSeat = -1;
 
     Message(int kind) {
       bytes[size++] = (byte) kind;
+    }
+
+    /** Seats must ascend. One that comes again is listed once. */
+    void entry(int seat, SeatState state) {
+      if (seat != lastSeat) {
+        number((long) (seat - lastSeat - 1) << 2 | state.bits());
+        lastSeat = seat;
+      }
     }
 
     Message number(long value) {

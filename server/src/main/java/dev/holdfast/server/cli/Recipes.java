@@ -4,7 +4,10 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The command lines of a local cluster's processes. They need no folder or environment. */
 record Recipes(
@@ -49,7 +52,7 @@ record Recipes(
   }
 
   private List<String> node(int number, String name, List<String> defaults) {
-    var options = new ArrayList<>(List.of("-Xmx" + heap));
+    var options = new ArrayList<>(heapOptions());
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.add("-XX:+UseZGC");
     }
@@ -63,6 +66,21 @@ record Recipes(
     command.addAll(defaults);
     command.addAll(nodeOptions);
     return command;
+  }
+
+  /**
+   * The first touch of a page can cost more than a request, above all in a virtual machine. So a
+   * node touches half its heap as it starts, and goes beyond that half only if it must.
+   */
+  private List<String> heapOptions() {
+    Matcher size =
+        Pattern.compile("([1-9][0-9]{0,6})([mg])").matcher(heap.toLowerCase(Locale.ROOT));
+    if (!size.matches()) {
+      throw new IllegalArgumentException("--heap is a size such as 512m or 2g, not " + heap);
+    }
+    String half = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1) / 2 + "m";
+    return List.of(
+        "-Xmx" + heap, "-Xms" + half, "-XX:SoftMaxHeapSize=" + half, "-XX:+AlwaysPreTouch");
   }
 
   List<String> coordinator(int id, String name) {
