@@ -57,6 +57,8 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
   still fill the heap. Evicting on real heap pressure would close this for all applications.
   An empty show is counted as 2.2 KB and takes 4.6 KB (a histogram of 20,000), and the bounds do not
   follow the heap's size, so reads of many different shows could fill a heap of much under 1 GB.
+- The node's bounds on objects, views, waiting requests, HTTP buffers and unfolded and retained entries
+  add up to more than the default heap of 2 GB. Nothing has filled them all at once, and nothing prevents it.
 - After `accept-loss`, a former member may hold folded entries that the shard has given up. It deletes
   them when it sees the record that leaves it out. If it were chosen as a newcomer before it saw that
   record, it would keep them, since a follower assumes that all before its base is common to every owner.
