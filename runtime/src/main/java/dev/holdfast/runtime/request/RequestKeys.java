@@ -70,7 +70,7 @@ public final class RequestKeys {
   @Nullable Response find(Turn turn, ObjectRequest request, String key) {
     ObjectState state = turn.state();
     List<Key> prefixes = livePrefixes(turn);
-    state.filterRequestKeysIfBusy(prefixes);
+    state.filterRequestKeysIfBusy(prefixes, host.ports().workers());
     for (Key prefix : prefixes) {
       byte[] stored = state.get(prefix.text(key));
       if (stored != null) {

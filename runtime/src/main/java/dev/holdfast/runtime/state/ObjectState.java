@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectState {
   private static final int READS_UNTIL_BUSY = 16;
-  private static final int FILTER_SCAN_MAX = 1024;
 
   private final ShardStore store;
   private final Overlay overlay = new Overlay();
@@ -25,10 +25,8 @@ public final class ObjectState {
   private long cacheBytesMax;
   private long storeBytesRead;
   private long requestKeyReads;
-  private boolean filterTried;
 
-  /** If there is one, it has every request key that the object has, or may yet look for. */
-  private @Nullable KeyFilter requestKeys;
+  private @Nullable RequestKeyFilter requestKeys;
 
   private Map<Key, Version> written = new LinkedHashMap<>();
   private @Nullable Changes changes;
@@ -55,7 +53,7 @@ public final class ObjectState {
   /** Returns the value of a key, or null. */
   public byte @Nullable [] get(Key key) {
     boolean isRequestKey = Layout.isRequestKey(key);
-    if (isRequestKey && requestKeys != null && !requestKeys.mayHave(key)) {
+    if (isRequestKey && requestKeys != null && requestKeys.rulesOut(key)) {
       return null;
     }
     Version known = inMemory(key);
@@ -102,25 +100,14 @@ public final class ObjectState {
   }
 
   /**
-   * Lets a busy object tell from memory that a request key is new. It gets one try, and does
-   * without if it already has too many keys to read within a turn.
-   *
-   * @param prefixes under which lie all the request keys that it has and may yet look for
+   * Starts a {@link RequestKeyFilter} once the object has shown that it needs one. Call it before
+   * the turn writes anything.
    */
-  public void filterRequestKeysIfBusy(List<Key> prefixes) {
-    if (filterTried || requestKeyReads < READS_UNTIL_BUSY) {
-      return;
+  public void filterRequestKeysIfBusy(List<Key> prefixes, Executor workers) {
+    if (requestKeys == null && requestKeyReads >= READS_UNTIL_BUSY) {
+      requestKeys = new RequestKeyFilter(store, workers, prefixes);
+      overlay.unfolded().map(Version::key).filter(Layout::isRequestKey).forEach(requestKeys::add);
     }
-    filterTried = true;
-    var filter = new KeyFilter();
-    for (Key prefix : prefixes) {
-      List<Map.Entry<Key, byte[]>> rows = scan(prefix, prefix.end(), FILTER_SCAN_MAX);
-      if (rows.size() == FILTER_SCAN_MAX) {
-        return;
-      }
-      rows.forEach(row -> filter.add(row.getKey()));
-    }
-    requestKeys = filter;
   }
 
   /** Sets a key, or deletes it if {@code value} is null. */

@@ -161,7 +161,11 @@ final class Resident {
     mailboxBytes += mailboxChange;
     gateBytes += gateChange;
     node.addWaitingBytes(mailboxChange + gateChange);
-    gateFull = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
+    boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
+    if (full
+        != gateFull) { // The worker reads it in every turn, and a write would cost it a cache miss.
+      gateFull = full;
+    }
   }
 
   private void resize(long stateBytes) {

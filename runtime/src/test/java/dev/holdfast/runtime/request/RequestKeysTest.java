@@ -31,7 +31,7 @@ class RequestKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 40, 1_500})
+  @ValueSource(ints = {0, 40, 5_000})
   void aBusyObjectKnowsEveryKeyWhoeverWroteIt(int inherited) {
     for (int i = 0; i < inherited; i++) {
       rig.a.send(increment.withKey("k" + i, false));

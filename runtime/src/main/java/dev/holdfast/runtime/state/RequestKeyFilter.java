@@ -1,0 +1,81 @@
+package dev.holdfast.runtime.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Lets a busy object tell from memory that a request key is new. Asking the store was a quarter of
+ * a hot object's time.
+ *
+ * <p>The object adds each key that it writes from the moment this is made. Another worker reads the
+ * keys from before, of which a new owner may inherit millions, and until it is done this says
+ * nothing.
+ */
+final class RequestKeyFilter {
+  private static final int KEYS_PER_TASK = 4096;
+
+  /** No filter that is worth its memory holds more. */
+  private static final long STORED_KEYS_MAX = 12_000_000;
+
+  private final ShardStore store;
+  private final Executor workers;
+  private final KeyFilter written = new KeyFilter();
+
+  // One task at a time uses these, and the object only once the last has set the flag.
+  private final KeyFilter stored = new KeyFilter();
+  private final ArrayDeque<Key> unreadPrefixes;
+  private long storedKeys;
+  private volatile boolean complete;
+
+  /**
+   * @param prefixes under which lie all the keys that the object has, and may yet look for
+   */
+  RequestKeyFilter(ShardStore store, Executor workers, List<Key> prefixes) {
+    this.store = store;
+    this.workers = workers;
+    unreadPrefixes = new ArrayDeque<>(prefixes);
+    readSoon(unreadPrefixes.element());
+  }
+
+  /** Notes a key that the store may not have had when this was made. */
+  void add(Key key) {
+    written.add(key);
+  }
+
+  boolean rulesOut(Key key) {
+    return complete && !written.mayHave(key) && !stored.mayHave(key);
+  }
+
+  long weightBytes() {
+    return written.weightBytes() + (complete ? stored.weightBytes() : 0);
+  }
+
+  private void readSoon(Key from) {
+    workers.execute(() -> read(from));
+  }
+
+  private void read(Key from) {
+    var keys = new ArrayList<Key>();
+    store.scan(
+        from,
+        unreadPrefixes.element().end(),
+        (key, _) -> keys.add(key) && keys.size() < KEYS_PER_TASK);
+    keys.forEach(stored::add);
+    storedKeys += keys.size();
+    if (storedKeys > STORED_KEYS_MAX) {
+      return;
+    }
+    if (keys.size() == KEYS_PER_TASK) {
+      readSoon(keys.getLast().successor());
+      return;
+    }
+    unreadPrefixes.remove();
+    if (unreadPrefixes.isEmpty()) {
+      complete = true;
+    } else {
+      readSoon(unreadPrefixes.element());
+    }
+  }
+}
