@@ -15,6 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "holdfast simulate",
     sortOptions = false,
+    subcommands = FleetCommand.class,
     description = {
       "Runs the production code on a fake network, disk and clock, under faults, and checks its"
           + " promises. A seed always runs the same way. Exits with 1 if any seed fails."

@@ -74,6 +74,7 @@ abstract class Stories {
     var layout =
         new Layout(
             replicas + spares,
+            replicas + spares,
             spares,
             replicas,
             shards,

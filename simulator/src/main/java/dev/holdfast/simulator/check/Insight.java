@@ -6,7 +6,13 @@ import dev.holdfast.simulator.world.Witness;
 /** Checks what outsiders are told against what only the simulator can know. */
 public interface Insight extends Witness {
   /** Knows nothing, which shows what the checks on outsiders' records can catch by themselves. */
-  Insight NONE = new Insight() {};
+  Insight NONE =
+      new Insight() {
+        @Override
+        public boolean followsDurability() {
+          return false;
+        }
+      };
 
   /** An output has revealed that one of an object's counters has reached {@code value}. */
   default void released(ObjectAddress object, String counter, long value) {}

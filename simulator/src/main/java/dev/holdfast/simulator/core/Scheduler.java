@@ -22,6 +22,7 @@ public final class Scheduler {
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
   private long now;
   private long scheduled;
+  private long stepsMax = STEPS_MAX;
   private Promise.@Nullable Broken failure;
 
   public long now() {
@@ -30,6 +31,11 @@ public final class Scheduler {
 
   public long stepsTaken() {
     return scheduled - steps.size();
+  }
+
+  /** For a cluster so many times the size of a seed's. */
+  public void allowStepsTimes(int factor) {
+    stepsMax = STEPS_MAX * factor;
   }
 
   public void at(long time, Runnable action) {
@@ -56,7 +62,7 @@ public final class Scheduler {
       steps.remove();
       now = next.time;
       take(next);
-      Promise.PROGRESS.check(scheduled < STEPS_MAX, () -> "the cluster is busy without end");
+      Promise.PROGRESS.check(scheduled < stepsMax, () -> "the cluster is busy without end");
     }
     return true;
   }

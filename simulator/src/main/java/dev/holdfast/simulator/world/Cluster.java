@@ -12,7 +12,10 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Machines named a, b, c and so on, with the network and the coordinator between them. */
@@ -24,10 +27,12 @@ public final class Cluster {
   final CallTransport outside;
   final long startMillis;
   Witness witness = new Witness() {};
+  int workersBlocked;
 
   private final FakeNetwork network;
   private final FakeCoordinator coordinator;
   private final List<Machine> machines = new ArrayList<>();
+  private final Map<NodeId, Machine> byName = new HashMap<>();
   private long disksMade;
 
   /** The machines are on, and their nodes not yet started. */
@@ -49,12 +54,15 @@ public final class Cluster {
             scheduler, dice.fork(), story, frame -> witness.sent(frame), layout.latencyNanos());
     coordinator = new FakeCoordinator(scheduler, dice.fork(), story, layout.hintNanos());
     for (int i = 0; i < layout.nodes(); i++) {
-      machines.add(new Machine(new NodeId(Character.toString('a' + i)), this, dice.fork()));
+      var machine =
+          new Machine(new NodeId(nameOf(i)), nameOf(i % layout.zones()), this, dice.fork());
+      machines.add(machine);
+      byName.put(machine.id(), machine);
     }
     List<Member> founders =
         machines.stream()
             .limit(layout.nodes() - layout.spares())
-            .map(machine -> new Member(machine.replica(), machine.id().name(), Member.State.ACTIVE))
+            .map(machine -> new Member(machine.replica(), machine.zone(), Member.State.ACTIVE))
             .toList();
     coordinator.found(founders, layout.shards(), layout.replicas());
   }
@@ -89,7 +97,7 @@ public final class Cluster {
   }
 
   public Machine machine(NodeId node) {
-    return machines.get(node.name().charAt(0) - 'a');
+    return Objects.requireNonNull(byName.get(node));
   }
 
   public int shardOf(ObjectAddress object) {
@@ -149,6 +157,11 @@ public final class Cluster {
       }
     }
     return text.toString();
+  }
+
+  /** After z come a1, b1 and so on. */
+  private static String nameOf(int index) {
+    return Character.toString('a' + index % 26) + (index < 26 ? "" : index / 26);
   }
 
   long newDiskId() {

@@ -20,10 +20,13 @@ import dev.holdfast.simulator.core.Story;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator. Its records are always right, and all else about it is unreliable: an attempt
@@ -44,6 +47,9 @@ public final class FakeCoordinator {
   private final Set<NodeId> cutOff = new TreeSet<>();
   private List<NodeId> absent = List.of();
   private boolean erratic;
+  private @Nullable Bulletin bulletin;
+  private long writes;
+  private long freshReads;
 
   /** Where a node takes its hints. */
   interface Hints {
@@ -85,6 +91,23 @@ public final class FakeCoordinator {
     return Roster.of(members.values()).withAbsent(absent);
   }
 
+  /** How often nodes have tried to change a record. */
+  public long writes() {
+    return writes;
+  }
+
+  public long freshReads() {
+    return freshReads;
+  }
+
+  /**
+   * From now on, only a shard's own nodes are told of its changes one by one. All else goes out in
+   * batches, as from the real map's publisher. Without that, a fleet's start is millions of hints.
+   */
+  public void publishEvery(long nanos) {
+    bulletin = new Bulletin(scheduler, nanos, this::publish);
+  }
+
   public void cutOff(NodeId node) {
     cutOff.add(node);
   }
@@ -117,12 +140,23 @@ public final class FakeCoordinator {
 
   /** What an operator's command does to a shard's record. */
   public void overrule(ShardRecord record) {
+    ShardRecord before = record(record.shard());
     history.get(record.shard()).add(record);
-    sessions.values().forEach(session -> session.hint(record));
+    if (bulletin == null) {
+      sessions.values().forEach(session -> session.hint(record));
+      return;
+    }
+    bulletin.add(record);
+    Stream.concat(before.members().stream(), record.members().stream())
+        .distinct()
+        .map(sessions::get)
+        .filter(Objects::nonNull)
+        .forEach(session -> session.hint(record));
   }
 
   /** Counts a new run, and then reads the records that it must have fresh (D1). */
-  void register(ReplicaId replica, Set<Integer> stored, Loop loop, Consumer<Registration> done) {
+  void register(
+      ReplicaId replica, String zone, Set<Integer> stored, Loop loop, Consumer<Registration> done) {
     NodeId node = replica.node();
     whenReachable(
         node,
@@ -134,7 +168,7 @@ public final class FakeCoordinator {
           long run = runs.merge(node, 1L, Long::sum);
           Member was = members.get(node);
           Member.State state = was == null ? Member.State.ACTIVE : was.state();
-          members.put(node, new Member(replica, node.name(), state));
+          members.put(node, new Member(replica, zone, state));
           sessions.values().forEach(Session::hintRoster);
           List<ShardRecord> records =
               records().stream()
@@ -191,6 +225,7 @@ public final class FakeCoordinator {
 
     @Override
     public void readFresh(int shard, Consumer<ShardRecord> done) {
+      freshReads++;
       whenReachable(node, loop, () -> answer(done, record(shard)));
     }
 
@@ -202,17 +237,23 @@ public final class FakeCoordinator {
       scheduler.after(
           delay(),
           () -> {
-            records().forEach(record -> loop.newSource().post(() -> hints.learn(record)));
+            if (bulletin == null) {
+              records().forEach(record -> post(List.of(record)));
+            } else {
+              post(records());
+            }
             postRoster();
           });
     }
 
     private void hint(ShardRecord record) {
       if (hearsHints()) {
-        scheduler.after(
-            delay() + dice.between(0, hintNanos),
-            () -> loop.newSource().post(() -> hints.learn(record)));
+        scheduler.after(delay() + dice.between(0, hintNanos), () -> post(List.of(record)));
       }
+    }
+
+    private void post(List<ShardRecord> records) {
+      loop.newSource().post(() -> records.forEach(hints::learn));
     }
 
     private void hintRoster() {
@@ -235,6 +276,12 @@ public final class FakeCoordinator {
     }
   }
 
+  private void publish(List<ShardRecord> changed) {
+    sessions.values().stream()
+        .filter(Session::hearsHints)
+        .forEach(session -> session.post(changed));
+  }
+
   private void expireSessions() {
     List<NodeId> silent =
         sessions.values().stream().filter(Session::isSilent).map(session -> session.node).toList();
@@ -246,6 +293,7 @@ public final class FakeCoordinator {
   }
 
   private boolean attempt(NodeId node, ShardRecord proposed) {
+    writes++;
     ShardRecord current = record(proposed.shard());
     if (proposed.version() != current.version() + 1) {
       story.reach(Moment.RACE_LOST, node, () -> Words.of(proposed));

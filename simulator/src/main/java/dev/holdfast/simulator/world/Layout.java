@@ -12,11 +12,13 @@ import java.util.List;
 /**
  * A cluster's shape, speed and settings.
  *
+ * @param zones how many zones the nodes are dealt out to
  * @param spares how many of the nodes start with no shard
  * @param hintNanos how late the coordinator may tell nodes of a change
  */
 public record Layout(
     int nodes,
+    int zones,
     int spares,
     int replicas,
     int shards,
@@ -31,6 +33,7 @@ public record Layout(
     int replicas = dice.chance(0.7) ? 3 : 5;
     int extra = dice.pick(List.of(0, 0, 1, 1, 2));
     return new Layout(
+        replicas + extra,
         replicas + extra,
         dice.between(0, extra),
         replicas,

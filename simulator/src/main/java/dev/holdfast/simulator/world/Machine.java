@@ -23,6 +23,7 @@ public final class Machine {
   final FakeMarkFile mark = new FakeMarkFile();
 
   private final NodeId id;
+  private final String zone;
   private final Cluster cluster;
   private final Dice dice;
   private final Drive drive;
@@ -34,8 +35,9 @@ public final class Machine {
   private long clockErrorMillis;
   private long turnNanos = micros(30);
 
-  Machine(NodeId id, Cluster cluster, Dice dice) {
+  Machine(NodeId id, String zone, Cluster cluster, Dice dice) {
     this.id = id;
+    this.zone = zone;
     this.cluster = cluster;
     this.dice = dice;
     drive = new Drive(dice.fork(), cluster.layout.syncNanos());
@@ -44,6 +46,10 @@ public final class Machine {
 
   public NodeId id() {
     return id;
+  }
+
+  public String zone() {
+    return zone;
   }
 
   public ReplicaId replica() {
@@ -89,6 +95,7 @@ public final class Machine {
         .coordinator()
         .register(
             replica(),
+            zone,
             found.folded().keySet(),
             started,
             registration ->

@@ -47,7 +47,7 @@ final class Reporter {
 
   /** Must run in the same step as any change of a durable position, before any disk moves on. */
   void checkDurable() {
-    if (serving.isEmpty()) {
+    if (serving.isEmpty() || !cluster.witness.followsDurability()) {
       return;
     }
     for (ShardStatus status : replicator.status()) {

@@ -9,6 +9,11 @@ import dev.holdfast.simulator.world.FakeNetwork.Frame;
 
 /** Sees what no real observer could. It only looks. */
 public interface Witness extends FakeStore.Inspector {
+  /** Saying no spares each node a look at all its shards after every step. */
+  default boolean followsDurability() {
+    return true;
+  }
+
   default void sent(Frame frame) {}
 
   /** A node's loop is about to handle the frame. */

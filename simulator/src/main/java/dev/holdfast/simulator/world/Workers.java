@@ -12,6 +12,9 @@ import java.util.concurrent.Executor;
  * world run on top of it, so folds, fences and other turns do happen in the middle of a turn.
  */
 final class Workers implements Executor {
+  /** They lie on top of each other on the real thread's stack, which a fleet's would overflow. */
+  private static final int BLOCKED_MAX = 32;
+
   private final Cluster cluster;
   private final Machine machine;
   private final Loop loop;
@@ -39,11 +42,13 @@ final class Workers implements Executor {
 
   /** Called wherever a real worker could lose its processor or wait for the disk. */
   void mayBlock() {
-    if (working && !blocked && dice.chance(0.1)) {
+    if (working && !blocked && cluster.workersBlocked < BLOCKED_MAX && dice.chance(0.1)) {
       cluster.story.count(Moment.TURN_OVERTAKEN);
       working = false;
       blocked = true;
+      cluster.workersBlocked++;
       cluster.scheduler.runFor(dice.around(machine.turnNanos() + cluster.layout.syncNanos()));
+      cluster.workersBlocked--;
       blocked = false;
       working = true;
     }
