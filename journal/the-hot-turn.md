@@ -55,7 +55,7 @@ went from 150 to 190 ms, which is all that a lag of 250 ms allows. A fifth of th
 4,000,000 seats, scanned for 6,000 changes; now those are sorted. Together: from 1.5 cores a node to 1.1.
 
 The feeds' and the store's threads run at a lower priority, and calls are handed to their threads once a
-millisecond. Both are reasoned and not measured apart: the noise was larger than their effect.
+millisecond. Both rest on reasoning; neither was measured by itself.
 
 ## What is left
 
