@@ -79,7 +79,7 @@ each, on a busy machine).
 - Five nodes start in 17.6 s instead of 6.1.
 - When a majority restarts together, clients wait for the rehearsal too. `./holdfast check` with it on broke no promise
   in 97,999 operations and 12 faults, but its longest wait for service was 17.5 s.
-- Each of those five used about 50 s more CPU.
+- A node that starts with four others uses about 50 s more CPU.
 - An idle node keeps 350 MB more outside its heap, of which about 170 MB is free memory that `malloc` has not given back. No scratch
   node stays reachable, and no thread or descriptor is left.
 - The JVM drops compiled code that has not run for some collections: after a rehearsal its log said as few as 8. No loss
