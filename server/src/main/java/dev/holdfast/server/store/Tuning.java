@@ -78,9 +78,6 @@ final class Tuning implements AutoCloseable {
     options.setRateLimiter(limiter);
     options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
-    // Checkpoints flush small tables that span all keys, and each merge of them rewrites the whole
-    // level below. Taking eight at a time, and not four, does that half as often.
-    options.setLevel0FileNumCompactionTrigger(8);
   }
 
   private void staySmall() {
