@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -31,6 +30,7 @@ final class Ledger {
   private final @Nullable Hold[] changed;
   private final int[] held;
   private final int[] sold;
+  private final int highestSeat;
 
   /** Reads the audit's pages, and reports it if no one order of writes could have made them. */
   Ledger(List<Exchange> pages, Findings findings) {
@@ -45,6 +45,7 @@ final class Ledger {
             .ifPresent(flaw -> findings.add(Promise.ONE_ORDER, "in the end, " + flaw, source));
       }
     }
+    highestSeat = holdsBySeat.keySet().stream().max(Integer::compare).orElse(-1);
     for (int at = 1; at <= version; at++) {
       Hold hold = changed[at];
       held[at] = held[at - 1];
@@ -96,8 +97,17 @@ final class Ledger {
     return sold[at];
   }
 
-  Set<Integer> seatsEverHeld() {
-    return holdsBySeat.keySet();
+  /**
+   * Returns the state of each of the first {@code seats} seats, and of any beyond that was held.
+   */
+  byte[] seatStates(int seats, int at) {
+    var states = new byte[Math.max(seats, highestSeat + 1)];
+    for (Hold hold : holds.values()) {
+      if (hold.heldAt() <= at && at < hold.endedAt()) {
+        hold.seats().forEach(seat -> states[seat] = (byte) (hold.paidAt() <= at ? SOLD : HELD));
+      }
+    }
+    return states;
   }
 
   Optional<Hold> occupant(int seat, int at) {

@@ -39,7 +39,7 @@ final class WatcherCheck {
       show.report(WATCHERS, "this went to a watcher that had version " + had, push);
     }
     if (show.survives(message.version(), Promise.NO_LOST_EFFECT, push)) {
-      wrongSeat(message)
+      (message.isWhole() ? wrongSeatInMap(message) : wrongSeatInChanges(message))
           .ifPresent(seat -> {
             String truth = Ledger.SEAT_STATES.get(show.ledger.seatState(seat, message.version()));
             show.report(
@@ -50,16 +50,29 @@ final class WatcherCheck {
     }
   }
 
+  /** A whole map has up to four million seats, so they are not looked up one by one. */
+  private Optional<Integer> wrongSeatInMap(MapMessage map) {
+    byte[] owed = show.ledger.seatStates(show.seats, map.version());
+    for (var listed : map.states().entrySet()) {
+      int seat = listed.getKey();
+      if (seat >= show.seats || listed.getValue() != owed[seat]) {
+        return Optional.of(seat);
+      }
+      owed[seat] = Ledger.FREE;
+    }
+    return IntStream.range(0, owed.length)
+        .filter(seat -> owed[seat] != Ledger.FREE)
+        .boxed()
+        .findFirst();
+  }
+
   /** Changes that list every touched seat rightly turn a right map into a right map. */
-  private Optional<Integer> wrongSeat(MapMessage message) {
-    Stream<Integer> owed =
-        message.isWhole() ? show.ledger.seatsEverHeld().stream() : touched(message);
-    int unlisted = message.isWhole() ? Ledger.FREE : -1;
-    return Stream.concat(message.states().keySet().stream(), owed)
+  private Optional<Integer> wrongSeatInChanges(MapMessage changes) {
+    return Stream.concat(changes.states().keySet().stream(), touched(changes))
         .filter(seat ->
             seat >= show.seats
-                || message.states().getOrDefault(seat, unlisted)
-                    != show.ledger.seatState(seat, message.version()))
+                || changes.states().getOrDefault(seat, -1)
+                    != show.ledger.seatState(seat, changes.version()))
         .findFirst();
   }
 
