@@ -1,0 +1,38 @@
+# What separate machines showed
+
+Everything before this ran on one machine, with one clock, warm memory and a page cache that survives every kill. The
+results are in [checking.md](../docs/checking.md) and [performance.md](../docs/performance.md). These were the surprises.
+
+**A large heap was slow.** With `-Xmx8g` the hot show fell from 30,000 operations a second to 8,000, for ten seconds at a
+time, with requests waiting 25 to 100 ms in its mailbox. The profile showed no hot method, no lock and no collection. We
+first suspected the checker, and then the store. With `-Xmx2g`, or 3 GB touched at the start, the dips were gone, while a
+cluster with 8 GB beside them still had them. We take it that a virtual machine pays dearly for the first touch of each
+page, and that a collector with room to spare keeps touching new ones. We did not measure the page faults themselves.
+
+**Seven seconds away cost a snapshot, and the snapshot cost 14.8 s of service.** We cut off a follower of the hot show, and
+then its owner. The new owner logged "Claimed" and "Started a snapshot", and could not serve until the follower had it.
+Then it was cut off in turn, and the next owner began the snapshot again. A majority was connected all along, and no promise
+was broken. 5cc85f1 keeps more entries for a replica that is away, and no longer throttles such a copy. It has not been
+run on separate machines.
+
+**Thirteen holds expired early.** They were 300 ms holds, and the worst of the three that the report explains was refunded
+288 ms after its request was sent. The old owner's log shows a hand-over of that shard 50 ms before the first. For about
+300 ms after it, refunds came 287 to 305 ms after their requests, and before and after that, 307 ms or more. That is what a new
+owner with a clock about 20 ms ahead would do to deadlines that it inherited. Twelve minutes later the clocks of four of those
+machines spanned 18 ms, though the two that matter were then only 6 ms apart; we have no reading from the moment itself. The contract
+says "by its owner's clock", and the checker has only its own. We could have given the check a tolerance, but that would
+hide a timer that really is early. We set the machines' clocks by the checker's instead, and left the check alone. It passed.
+
+**The server without syncs did not fail quietly.** We expected it to reopen with a shorter history. Instead its nodes
+found their disks lost, and all 80 shards stayed shut. That is safe, but the closing audit then waits out a time-out for
+each show and account, and we stopped it after eight minutes. Accepting the loss lets the audit finish.
+
+**Judging took longer than the load.** Seven million operations took over six minutes, with every thread that we looked at
+comparing a watcher's whole map with the ledger through two hash lookups a seat. Comparing it with an array takes under two.
+
+**Wrong guess: 50,000 watchers would be out of reach.** A node with 800 watchers sends 64 MB a second, which doubled the buyers'
+p99 when that node also held the shards. But a drained node still serves clients, so the watchers can have machines of their
+own. With 62 of those, the owner used two cores, and 143 GB reached the watchers in one run, with a p99 lag of 61 ms.
+
+**A slow disk costs throughput, and not only waiting.** We expected batching to absorb slow syncs, and the log did put 45 to 64
+writes in each, against 14. But the show fell behind. The cap counts the store's writes too; which of the two held it back is not known.
