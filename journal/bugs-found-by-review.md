@@ -66,3 +66,9 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
   to collide would slow that one object. This was not tried.
 - `GET /accounts/{account}` has no paging, and a reply may have 8 MB. An account with more tickets
   than that holds gets 500 for ever.
+
+## Found by fuzzing, afterwards
+
+`DecoderFuzzTest` finds every decoder by reflection, so none is forgotten. The codec of stored values answered a damaged
+enum with the wrong kind of exception, and reading it then showed that it allocated an array on the word of an unchecked
+length. Both are refused as malformed now. Checksums stand in front of it, so neither had been reachable by accident.

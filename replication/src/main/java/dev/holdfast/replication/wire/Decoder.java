@@ -59,6 +59,15 @@ public final class Decoder {
     return (int) value;
   }
 
+  /** The count of some items that follow, each of which takes at least a byte. */
+  public int length() {
+    int length = count();
+    if (length > remaining()) {
+      throw new MalformedException("list is longer than its input");
+    }
+    return length;
+  }
+
   public byte[] bytes() {
     return raw(count());
   }
@@ -76,10 +85,7 @@ public final class Decoder {
   }
 
   public <T> List<T> list(Function<Decoder, T> reader) {
-    int size = count();
-    if (size > remaining()) {
-      throw new MalformedException("list is longer than its input");
-    }
+    int size = length();
     var values = new ArrayList<T>(size);
     for (int i = 0; i < size; i++) {
       values.add(reader.apply(this));

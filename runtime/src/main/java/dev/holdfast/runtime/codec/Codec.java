@@ -2,6 +2,8 @@ package dev.holdfast.runtime.codec;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import java.time.DateTimeException;
 
 /** Writes and reads one type of stored value. Immutable, so any thread may use it. */
 public interface Codec<V> {
@@ -30,6 +32,10 @@ public interface Codec<V> {
 
   /** Reads what {@link #encode} wrote. */
   default V decode(byte[] bytes) {
-    return read(new Decoder(bytes));
+    try {
+      return read(new Decoder(bytes));
+    } catch (ArithmeticException | DateTimeException e) {
+      throw new MalformedException("a stored value is out of range: " + e.getMessage());
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.codec;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -117,7 +118,7 @@ final class Codecs {
           String name = in.text();
           Enum<?> constant = byName.get(name);
           if (constant == null) {
-            throw new IllegalStateException(type.getName() + " has no constant " + name);
+            throw new MalformedException(type.getName() + " has no constant " + name);
           }
           return constant;
         });
@@ -170,7 +171,7 @@ final class Codecs {
   }
 
   private static int[] readInts(Decoder in) {
-    var values = new int[in.count()];
+    var values = new int[in.length()];
     Arrays.setAll(values, _ -> Math.toIntExact(signed(in)));
     return values;
   }
@@ -183,7 +184,7 @@ final class Codecs {
   }
 
   private static long[] readLongs(Decoder in) {
-    var values = new long[in.count()];
+    var values = new long[in.length()];
     Arrays.setAll(values, _ -> signed(in));
     return values;
   }
