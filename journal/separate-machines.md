@@ -36,3 +36,22 @@ own. With 62 of those, the owner used two cores, and 143 GB reached the watchers
 
 **A slow disk costs throughput, and not only waiting.** We expected batching to absorb slow syncs, and the log did put 45 to 64
 writes in each, against 14. But the show fell behind. The cap counts the store's writes too; which of the two held it back is not known.
+
+## Two changes to the check, looked at again
+
+Both were made by the person who ran the check, so somebody else went over them.
+
+**Keeping the clocks in step.** The test was wrong, and not the system. The contract and `Timers` both say "by its owner's
+clock", and `ShardTimers` compares a deadline with that clock inside the very turn that fires it. The check used its own
+clock in place of the owner's, which holds only where they agree. The show of the three explained violations hashes to shard 18, whose
+hand-over was logged at 23.449 s; their holds were made at 23.21 to 23.29 s and refunded at 23.50 to 23.58 s, so one clock set each
+deadline and another met it. In the run that passed, 775 readings put the machines within 1.2 ms of the checker, inside the
+check's unchanged 2 ms. So a timer that is early by its owner's clock is caught as before, and a slow clock can no longer hide one.
+Two things stay unproved: nobody read the two clocks at that moment, and the other ten violations were not kept. For
+operators, the lesson is that a hold can be short by as much as two owners' clocks differ.
+
+**Comparing a whole map with an array (f76712d).** It is as strict. The ledger admits no two holds that overlap on a seat, so
+filling an array from the live holds gives what the look-up of each seat gave. The old and the new comparison agreed on a million
+random maps over 20,000 random ledgers, flawed ones included; 420,484 of the maps were wrong. They differ only on seats that the
+show lacks. One that was held and freed again no longer fails a map, but still fails as a hold that differs from its request. A
+negative one now ends the judging with an exception, which is not a pass.
