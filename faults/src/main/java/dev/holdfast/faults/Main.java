@@ -73,6 +73,11 @@ public final class Main implements Callable<Integer> {
   private int seasonOperations = 150_000;
 
   @Option(
+      names = "--seats-per-operation",
+      description = "A hot show's seats for each operation of its season. More means fewer 409s.")
+  private int seatsPerOperation = 2;
+
+  @Option(
       names = "--seed",
       description = "Decides the faults. Random if left out.",
       showDefaultValue = CommandLine.Help.Visibility.NEVER)
@@ -227,7 +232,7 @@ public final class Main implements Callable<Integer> {
     if (rate < 1 || seasonOperations < 1000 || hotPercent < 0 || hotPercent > 100) {
       throw refusal("--rate must be positive, --season at least 1000 and --hot-percent 0 to 100");
     }
-    return new Workload.Size(rate, hotPercent, watchers, seasonOperations);
+    return new Workload.Size(rate, hotPercent, watchers, seasonOperations, seatsPerOperation);
   }
 
   private Path newFolder() throws IOException {

@@ -20,9 +20,9 @@ final class Season {
   private final List<Show> shows = new ArrayList<>();
   private final List<String> accounts;
 
-  Season(String name, int operations) {
+  Season(String name, long hotSeats) {
     this.name = name;
-    add("hot", Kind.HOT, Math.clamp(2L * operations, HOT_SEATS_MIN, 4_000_000));
+    add("hot", Kind.HOT, Math.clamp(hotSeats, HOT_SEATS_MIN, 4_000_000));
     add("contested", Kind.CONTESTED, 200);
     add("brief", Kind.BRIEF, 10_000);
     IntStream.range(0, QUIET_SHOWS).forEach(i -> add("quiet" + i, Kind.QUIET, 500));

@@ -30,8 +30,14 @@ public final class Workload implements AutoCloseable {
    * @param rate operations begun each second, whether or not earlier ones have been answered
    * @param hotPercent how many of them go to the hot show
    * @param seasonOperations after this many, the load moves on to new shows
+   * @param seatsPerOperation sizes the hot show, and so decides how many holds are refused
    */
-  public record Size(int rate, int hotPercent, int watchers, int seasonOperations) {}
+  public record Size(
+      int rate, int hotPercent, int watchers, int seasonOperations, int seatsPerOperation) {
+    long hotSeats() {
+      return (long) seasonOperations * seatsPerOperation;
+    }
+  }
 
   /** How long service may take to return. It tells "stuck" from "slow", and is no target. */
   public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
@@ -169,7 +175,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private Season openSeason() {
-    var season = new Season("%s-%04d".formatted(prefix, seasons.size()), size.seasonOperations());
+    var season = new Season("%s-%04d".formatted(prefix, seasons.size()), size.hotSeats());
     for (Show show : season.shows()) {
       showsByName.put(show.name(), show);
       if (doors.insist(season, show.creation(), true, RECOVERY_LIMIT.multipliedBy(3)).isEmpty()) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** The short form of {@code ./holdfast check}, at a load that two cores can carry. */
 class UnderLoadIT {
-  private static final Workload.Size LOAD = new Workload.Size(300, 35, 6, 5000);
+  private static final Workload.Size LOAD = new Workload.Size(300, 35, 6, 5000, 2);
   private static final Duration REPAIR_GRACE = Duration.ofSeconds(30);
 
   @Test
