@@ -32,3 +32,14 @@ and the owner is dead as well, the shard waits until one of those two faults end
   each tick. Otherwise a node that wakes after 15 seconds finds everyone silent.
 - **A handover is a takeover.** The owner stops writing, waits until its successor has the whole
   log, and invites it. Requests in hand are repeated under their keys, as after a crash.
+
+## A bug: handing over to nobody
+
+The history check found this once in 671 faults. With every coordinator member dead, the balancer went on proposing
+handovers, and owners stepped down for successors that could not claim. Some 19 of 80 shards were shut for 70 s, though
+owners are meant to go on serving. The simulator had both faults, but asks for service only after all faults have ended.
+
+Serving again in the same epoch was rejected: G4 is final, and the runtime numbers its calls by epoch. Now an owner reads
+its record fresh, and stops serving only if that answer came promptly. A coordinator that dies in the next few milliseconds
+still leaves that shard shut until it returns, as if its owner had crashed. To close that too, the owner would have to write
+the successor's claim itself, and the successor would have to fetch the entries that it then lacks.

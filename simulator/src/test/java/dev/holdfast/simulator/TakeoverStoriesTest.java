@@ -209,6 +209,21 @@ class TakeoverStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @Test
+  void anOwnerKeepsItsShardWhileNoSuccessorCouldClaimIt() {
+    givenReplicas(3);
+    List.of(a, b, c).forEach(this::loseCoordinator);
+
+    a.node().orElseThrow().post(node -> node.replicator().handOver(0, b.id()));
+    pass(seconds(2));
+
+    assertThat(status(a).serving()).isTrue();
+    String hold = hold(c, 14);
+    List.of(a, b, c).forEach(this::regainCoordinator);
+    itEndsWell();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+  }
+
   /** 24. Simulated time is exact, so this compares no real clocks. */
   @Test
   void aDeadFollowerAddsNothingToTheWait() {

@@ -37,6 +37,7 @@ final class Owner implements Role, Tenure {
   private long confirmedRound;
   private long progressAt;
   private @Nullable Tenant tenant;
+  private boolean awaitingCoordinator;
   private @Nullable Handover handover;
 
   private record Handover(NodeId successor, long beganAt) {}
@@ -203,19 +204,46 @@ final class Owner implements Role, Tenure {
     return isServing() && change.plan(voters);
   }
 
-  /** Stops writing, so that the successor can catch up to the very end and win its takeover. */
+  /**
+   * A successor needs the coordinator to claim, and a fenced tenant never comes back. So the owner
+   * goes on serving until it has just had an answer from the coordinator.
+   */
   boolean handOver(NodeId successor) {
+    if (awaitingCoordinator || !mayHandOverTo(successor)) {
+      return false;
+    }
+    awaitingCoordinator = true;
+    long askedAt = host.now();
+    host.ports
+        .coordinator()
+        .readFresh(
+            shard(),
+            fresh -> {
+              awaitingCoordinator = false;
+              host.map.learn(fresh);
+              if (replica.hasRole(this)
+                  && !host.hasPassed(host.settings.silenceNanos(), askedAt)
+                  && mayHandOverTo(successor)) {
+                beginHandover(successor);
+              }
+            });
+    return true;
+  }
+
+  private boolean mayHandOverTo(NodeId successor) {
     boolean fit =
         change.electorates().stream()
             .flatMap(List::stream)
             .anyMatch(voter -> voter.node().equals(successor) && shippers.isInSync(voter));
-    if (!isServing() || !change.isIdle() || !fit || host.isSelf(successor)) {
-      return false;
-    }
+    return isServing() && change.isIdle() && fit && !host.isSelf(successor);
+  }
+
+  /** Stops writing, so that the successor can catch up to the very end and win its takeover. */
+  private void beginHandover(NodeId successor) {
     handover = new Handover(successor, host.now());
     replica.report(Event.Kind.HANDING_OVER);
     fenceTenant();
-    return true;
+    continueHandover();
   }
 
   private void heed(Peer balancer, Message.WithRecord proposal, Runnable action) {
@@ -229,7 +257,7 @@ final class Owner implements Role, Tenure {
   private void handOverToAnyone() {
     List<ReplicaId> heirs = change.electorates().getLast();
     // Each shard starts with another voter, so that a leaving node's shards spread out.
-    for (int i = 0; i < heirs.size() && handover == null; i++) {
+    for (int i = 0; i < heirs.size() && !awaitingCoordinator; i++) {
       handOver(heirs.get((shard() + i) % heirs.size()).node());
     }
   }
