@@ -38,6 +38,18 @@ public interface ObjectType<T> {
    */
   ObjectType<T> watch(String path, Feed<?, ?> feed);
 
+  /**
+   * Declares a {@code GET} route that lists the ids of this type's objects that have any state or
+   * timer. Its path has no parameter.
+   *
+   * <p>It answers {@code {"ids":[…],"next":"…"}} with up to {@code ?limit=} ids (1,000 by default
+   * and at most), in no useful order. Ask again with {@code ?after=} and that {@code next}, until
+   * it is null; a page before the last may be short or empty. An object that exists from the first
+   * page to the last is listed exactly once, and one whose making is later lost never is. Objects
+   * that come or go meanwhile may be listed or not: the pages are no snapshot.
+   */
+  ObjectType<T> list(String path);
+
   /** Declares a {@code POST} route whose handler needs only the {@linkplain Request#body body}. */
   default <B> ObjectType<T> post(String path, Class<B> body, BiFunction<T, B, Reply> handler) {
     return post(path, (object, request) -> handler.apply(object, request.body(body)));

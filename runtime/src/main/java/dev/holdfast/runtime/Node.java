@@ -12,10 +12,12 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.listing.Lister;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -80,7 +82,11 @@ public final class Node {
 
   /** Answers a client's request exactly once, perhaps inline, wherever its object is. */
   public void submit(ObjectRequest request, Consumer<Response> done) {
-    desk.submit(request, done);
+    if (request.isListing()) {
+      new Lister(replicator.map(), desk::submit, done).fill(PageQuery.read(request));
+    } else {
+      desk.submit(request, done);
+    }
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */

@@ -7,12 +7,21 @@ import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import java.util.ArrayList;
+import java.util.Map;
 
 /** A customer's history of purchases, across all shows. */
 final class Account {
   static final Message<Ticket> TICKET = new Message<>("account", "ticket", Ticket.class);
 
-  record Ticket(String show, String hold, long paidAt) {}
+  /** A reply may have 8 MiB. */
+  private static final int PAGE_BYTES_MAX = (8 << 20) - 64;
+
+  record Ticket(String show, String hold, long paidAt) {
+    int jsonBytes() {
+      String frame = "{'show':'','hold':'','paidAt':},";
+      return frame.length() + show.length() + hold.length() + Long.toString(paidAt).length();
+    }
+  }
 
   private final Counter count;
   private final OrderedMap<Long, Ticket> tickets;
@@ -24,9 +33,22 @@ final class Account {
     self.on(TICKET, ticket -> tickets.put(count.next(), ticket));
   }
 
+  /** Lists the tickets after the first {@code ?after=}: up to {@code ?limit=}, or all that fit. */
   Reply tickets(Request request) {
-    var all = new ArrayList<Ticket>();
-    tickets.entries().forEach(entry -> all.add(entry.getValue()));
-    return Reply.ok(new Replies.Tickets(all));
+    long last = request.query("after", 0, 0, Long.MAX_VALUE);
+    long limit = request.query("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
+    var page = new ArrayList<Ticket>();
+    long bytes = 0;
+    while (last < count.get()) {
+      for (Map.Entry<Long, Ticket> entry : tickets.after(last, Math.clamp(limit, 1, 1_000))) {
+        bytes += entry.getValue().jsonBytes();
+        if (page.size() == limit || bytes > PAGE_BYTES_MAX) {
+          return Reply.ok(new Replies.SomeTickets(page, last));
+        }
+        page.add(entry.getValue());
+        last = entry.getKey();
+      }
+    }
+    return Reply.ok(new Replies.Tickets(page));
   }
 }

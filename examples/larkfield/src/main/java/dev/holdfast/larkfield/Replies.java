@@ -48,6 +48,9 @@ final class Replies {
 
   record Tickets(List<Account.Ticket> tickets) {}
 
+  /** More follow, for whoever asks with {@code ?after=next}. */
+  record SomeTickets(List<Account.Ticket> tickets, long next) {}
+
   private static String inLowerCase(Enum<?> state) {
     return state.name().toLowerCase(Locale.ROOT);
   }

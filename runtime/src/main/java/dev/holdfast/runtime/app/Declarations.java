@@ -31,6 +31,7 @@ final class Declarations implements Definition {
   Declarations(Class<?> application, Map<String, String> settings) {
     this.application = application;
     this.settings = settings;
+    bind("GET", new PathPattern("/.holdfast/map"), new Endpoint.Atlas());
   }
 
   @Override
@@ -119,6 +120,16 @@ final class Declarations implements Definition {
     public ObjectType<T> watch(String path, Feed<?, ?> feed) {
       ObjectAddress.requireName(feed.name());
       bind("GET", objectPath(path), new Endpoint.Watch(type, feed));
+      return this;
+    }
+
+    @Override
+    public ObjectType<T> list(String path) {
+      var pattern = new PathPattern(path);
+      if (pattern.hasParameter()) {
+        throw new IllegalArgumentException("the path " + path + " lists, and takes no parameter");
+      }
+      bind("GET", pattern, new Endpoint.Listing(type));
       return this;
     }
 

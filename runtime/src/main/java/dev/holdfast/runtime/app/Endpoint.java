@@ -13,6 +13,12 @@ sealed interface Endpoint {
   /** A feed of an object of a type. */
   record Watch(String type, Feed<?, ?> feed) implements Endpoint {}
 
+  /** The ids of a type's objects. */
+  record Listing(String type) implements Endpoint {}
+
+  /** The map with which clients go straight to an owner. */
+  record Atlas() implements Endpoint {}
+
   /** A file of the application's. */
   record File(Routed.Asset asset) implements Endpoint {}
 }

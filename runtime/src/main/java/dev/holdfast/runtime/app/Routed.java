@@ -4,6 +4,7 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import java.util.List;
 
 /** What a server should do with an HTTP request. */
 public sealed interface Routed {
@@ -15,6 +16,12 @@ public sealed interface Routed {
 
   /** Answer 200 with a file. The content is shared: do not change it. */
   record Asset(String contentType, byte[] content) implements Routed {}
+
+  /** Answer with the map of owners. */
+  record ToAtlas() implements Routed {}
+
+  /** Answer 405, and say which methods the path takes. */
+  record WrongMethod(List<String> allowed) implements Routed {}
 
   /** Answer with an error. No object was involved, so no gate is. */
   record Refused(Response response) implements Routed {}

@@ -8,13 +8,13 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Matches HTTP requests to what the application declared. Immutable, so any thread may use it. */
 public final class Router {
   private static final byte[] NO_BODY = {};
-  private static final Response WRONG_METHOD =
-      Problems.of(405, "method_not_allowed", "This path does not take this method.");
 
   private final List<Binding> bindings;
 
@@ -41,11 +41,15 @@ public final class Router {
       var parsed = new Target(target);
       Binding binding = find(method, parsed);
       if (binding == null) {
-        boolean known = bindings.stream().anyMatch(other -> other.path.matches(parsed));
-        return new Routed.Refused(known ? WRONG_METHOD : Problems.NO_ROUTE);
+        return refuse(parsed);
       }
       return switch (binding.endpoint) {
         case Endpoint.File file -> file.asset();
+        case Endpoint.Atlas _ -> new Routed.ToAtlas();
+        case Endpoint.Listing listing ->
+            new Routed.ToObject(
+                PageQuery.of(listing.type(), new RouteRequest(binding.path, parsed, NO_BODY))
+                    .toRequest());
         case Endpoint.Watch watch ->
             new Routed.ToFeed(binding.path.object(watch.type(), parsed), watch.feed());
         case Endpoint.Route route -> {
@@ -81,6 +85,25 @@ public final class Router {
       case Reply.Problem problem ->
           Problems.of(problem.status(), problem.code(), problem.detail(), problem.fields());
     };
+  }
+
+  /** Returns the type of object behind each route, by method and shape: {@code GET /shows/{}}. */
+  public SortedMap<String, String> typesByRoute() {
+    var types = new TreeMap<String, String>();
+    for (Binding binding : bindings) {
+      if (binding.endpoint instanceof Endpoint.Route route) {
+        types.put(binding.method + " " + binding.path.shape(), route.type());
+      }
+    }
+    return types;
+  }
+
+  private Routed refuse(Target target) {
+    List<String> allowed =
+        bindings.stream().filter(b -> b.path.matches(target)).map(Binding::method).toList();
+    return allowed.isEmpty()
+        ? new Routed.Refused(Problems.NO_ROUTE)
+        : new Routed.WrongMethod(allowed);
   }
 
   private @Nullable Binding find(String method, Target target) {

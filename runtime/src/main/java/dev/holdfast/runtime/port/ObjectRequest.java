@@ -23,9 +23,17 @@ public record ObjectRequest(
   /** The method of a relay's question about a feed, whose name is the target. No route has it. */
   public static final String PROBE = "PROBE";
 
+  /** The method of a request for a page of ids, whose type is the target. No route has it. */
+  public static final String LIST = "LIST";
+
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
   public boolean readOnly() {
-    return method.equals("GET") || method.equals(PROBE);
+    return method.equals("GET") || method.equals(PROBE) || isListing();
+  }
+
+  /** Returns whether the request asks for a page of ids. */
+  public boolean isListing() {
+    return method.equals(LIST);
   }
 
   /** Returns this request under a key, as a first attempt or a repeat. */

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.listing.Clerk;
 import dev.holdfast.runtime.message.DeliveryEvent;
 import dev.holdfast.runtime.message.MessageOutbox;
 import dev.holdfast.runtime.port.RuntimeMetrics;
@@ -28,6 +29,7 @@ public final class ShardTenant {
   private final Subscribers subscribers;
   private final ObjectHost objects;
   private final RequestKeys keys;
+  private final Clerk clerk;
   private final ShardTimers timers;
   private final MessageOutbox messages;
   private final Map<String, CallOutbox> calls = new TreeMap<>();
@@ -37,6 +39,7 @@ public final class ShardTenant {
     subscribers = node.subscribers();
     objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
     keys = new RequestKeys(objects, head);
+    clerk = new Clerk(objects);
     timers = new ShardTimers(objects, head);
     messages = new MessageOutbox(objects, head, node.forwarder());
     for (Dispatcher dispatcher : node.dispatchers()) {
@@ -50,6 +53,10 @@ public final class ShardTenant {
   }
 
   void receive(Errand errand, Consumer<Outcome> done) {
+    if (errand instanceof Errand.Request(var request) && request.isListing()) {
+      clerk.ask(request, done);
+      return;
+    }
     RuntimeMetrics metrics = objects.ports().metrics();
     objects.offer(
         errand.object(),
@@ -58,6 +65,16 @@ public final class ShardTenant {
               new RequestEvent(request, application.router(), keys, metrics, done);
           case Errand.Delivery delivery -> new DeliveryEvent(delivery, done);
         });
+  }
+
+  void advanced() {
+    objects.advanced();
+    clerk.advanced();
+  }
+
+  void fence() {
+    objects.fence();
+    clerk.fence();
   }
 
   void tick(long nowNanos) {

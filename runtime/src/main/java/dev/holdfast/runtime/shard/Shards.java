@@ -202,7 +202,7 @@ public final class Shards implements Tenant.Factory, Reception {
     @Override
     public void advanced() {
       if (tenant != null) {
-        tenant.objects().advanced();
+        tenant.advanced();
       }
     }
 
@@ -211,7 +211,7 @@ public final class Shards implements Tenant.Factory, Reception {
       fenced = true;
       if (tenant != null) {
         served.remove(shardStore.shard());
-        tenant.objects().fence();
+        tenant.fence();
       }
     }
   }

@@ -22,7 +22,7 @@ public final class Layout {
   public static final Key CALLS = space(4);
   public static final Key MESSAGES = space(5);
   public static final Key PARKED = space(6);
-  private static final Key OBJECTS = space(1);
+  public static final Key OBJECTS = space(1);
 
   /** The parts of one object's keys. */
   public enum Part {
@@ -43,6 +43,11 @@ public final class Layout {
 
     Part(char tag) {
       this.tag = tag;
+    }
+
+    /** Returns whether a part's tag is that of what an author stores, and not of bookkeeping. */
+    public static boolean isOwnState(int tag) {
+      return tag == CELL.tag || tag == MAP.tag || tag == TIMER.tag;
     }
 
     /** Returns the prefix of this part of an object. */

@@ -57,7 +57,8 @@ class RouterTest {
   void anUnknownPathOrMethodIsRefused() {
     assertThat(call("GET", "/nothing", "")).startsWith("404");
     assertThat(call("GET", "/shows//page", "")).startsWith("404");
-    assertThat(call("PUT", "/shows/s", "")).startsWith("405");
+    assertThat(router.route("PUT", "/shows/s", new byte[0], null, null))
+        .isInstanceOf(Routed.WrongMethod.class);
   }
 
   @ParameterizedTest

@@ -103,9 +103,8 @@ public final class AdminService implements Service {
       }
       methods.add(route.method());
     }
-    String takes = "This path takes " + String.join(" or ", methods) + ".";
     exchange.respond(
-        methods.isEmpty() ? Problems.NO_ROUTE : Problems.of(405, "method_not_allowed", takes));
+        methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
   }
 
   private void inspect(

@@ -24,6 +24,9 @@ public interface Membership extends Coordinator {
   /** Where a node serves its peers, if that is known. It never blocks. */
   @Nullable InetSocketAddress peerAddress(NodeId node);
 
+  /** Where a node serves clients, if that is known. It never blocks. */
+  @Nullable InetSocketAddress httpAddress(NodeId node);
+
   /** Every node that has been heard of, in order of name. It never blocks. */
   List<Member> members();
 }

@@ -85,6 +85,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
+  public @Nullable InetSocketAddress httpAddress(NodeId node) {
+    return directory.find(node).map(found -> found.addresses().http()).orElse(null);
+  }
+
+  @Override
   public List<Member> members() {
     return directory.all().stream().map(Registrant::member).toList();
   }

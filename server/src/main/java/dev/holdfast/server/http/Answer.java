@@ -2,17 +2,39 @@ package dev.holdfast.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** An HTTP response. The body may be shared, and is never changed. */
-public record Answer(int status, String contentType, byte[] body) {
+/**
+ * An HTTP response. The body may be shared, and is never changed.
+ *
+ * @param moreHeaders whole lines, none of which comes from the client
+ */
+public record Answer(int status, String contentType, byte[] body, String moreHeaders) {
   private static final int HEAD_BYTES_EXPECTED = 160;
   private static final byte[][] STATUS_LINES =
       IntStream.range(0, 600).mapToObj(Answer::statusLine).toArray(byte[][]::new);
+
+  public Answer(int status, String contentType, byte[] body) {
+    this(status, contentType, body, "");
+  }
+
+  /** Returns 405, for a path that takes only the {@code allowed} methods. */
+  public static Answer wrongMethod(List<String> allowed) {
+    var all = new TreeSet<>(allowed);
+    if (all.contains("GET")) {
+      all.add("HEAD");
+    }
+    String methods = String.join(", ", all);
+    Response problem = Problems.of(405, "method_not_allowed", "This path takes " + methods + ".");
+    return new Answer(405, problem.contentType(), problem.body(), "allow: " + methods + "\r\n");
+  }
 
   public static Answer of(Response response) {
     return new Answer(response.status(), response.contentType(), response.body());
@@ -39,7 +61,8 @@ public record Answer(int status, String contentType, byte[] body) {
   /** Nothing in the head comes from the client, so there is nothing to escape or validate. */
   ByteBuf encode(ByteBufAllocator allocator, Persistence persistence, boolean headOnly) {
     ByteBuf out = allocator.ioBuffer(HEAD_BYTES_EXPECTED + body.length);
-    var headers = new StringBuilder(HEAD_BYTES_EXPECTED).append(persistence.header);
+    var headers =
+        new StringBuilder(HEAD_BYTES_EXPECTED).append(persistence.header).append(moreHeaders);
     if (body.length > 0) {
       headers.append("content-type: ").append(contentType).append("\r\n");
     }

@@ -23,6 +23,7 @@ public final class Gateway implements Service {
   private static final int TRIPS_MAX = 65_536;
 
   private final Router router;
+  private final Atlas atlas;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
@@ -36,9 +37,11 @@ public final class Gateway implements Service {
       Loop httpLoop,
       Loop nodeLoop,
       Router router,
+      Atlas atlas,
       BiConsumer<ObjectRequest, Consumer<Response>> node,
       BiConsumer<Exchange, Routed.ToFeed> watchers) {
     this.router = router;
+    this.atlas = atlas;
     this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
@@ -58,6 +61,8 @@ public final class Gateway implements Service {
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(new Answer(200, type, content));
+      case Routed.ToAtlas _ -> exchange.respond(atlas.page());
+      case Routed.WrongMethod(var allowed) -> exchange.respond(Answer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);
     }
   }

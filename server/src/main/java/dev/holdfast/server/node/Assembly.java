@@ -16,6 +16,7 @@ import dev.holdfast.server.disk.MappedMarkFile;
 import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.FeedLimits;
 import dev.holdfast.server.feed.Watchers;
+import dev.holdfast.server.http.Atlas;
 import dev.holdfast.server.http.Gateway;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
@@ -109,7 +110,10 @@ final class Assembly {
     return address;
   }
 
-  HttpServer serveClients(Node node) throws IOException {
+  HttpServer serveClients(Engine engine) throws IOException {
+    Node node = engine.node();
+    var atlas =
+        new Atlas(node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
     var limits = HttpLimits.forClients(sockets);
     var watchers =
         keep(
@@ -117,7 +121,8 @@ final class Assembly {
                 FeedLimits.within(sockets.max()),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
-        thread -> new Gateway(thread, loop, blueprint.router(), node::submit, watchers::accept);
+        thread ->
+            new Gateway(thread, loop, blueprint.router(), atlas, node::submit, watchers::accept);
     var http = keep(new HttpServer("http", config.http(), HTTP_THREADS, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);

@@ -79,6 +79,10 @@ final class Engine implements Links.Receiver {
     node.replicator().onRoster(roster);
   }
 
+  Membership membership() {
+    return coordinator;
+  }
+
   Links links() {
     return links;
   }

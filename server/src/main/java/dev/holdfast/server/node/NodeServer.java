@@ -104,7 +104,7 @@ public final class NodeServer implements AutoCloseable {
     assembly.servePeers(engine, new ShardMonitor(metrics));
     // The node is a replica again by now, so only its own clients wait for this.
     new Director(config).rehearse(blueprint);
-    HttpServer http = assembly.serveClients(node);
+    HttpServer http = assembly.serveClients(engine);
 
     var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);
     running =

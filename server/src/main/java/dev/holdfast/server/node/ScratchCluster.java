@@ -79,7 +79,7 @@ final class ScratchCluster {
       Engine engine = node.join(coordinator.membership(node.loop()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
-      InetSocketAddress address = node.serveClients(engine.node()).address();
+      InetSocketAddress address = node.serveClients(engine).address();
       // A process's first scrape shows new classes to sorts and streams that requests use too.
       var _ = metrics.scrape();
       return address;

@@ -117,6 +117,11 @@ public final class ScratchCoordinator {
     }
 
     @Override
+    public @Nullable InetSocketAddress httpAddress(NodeId node) {
+      return null; // A rehearsal's clients are told where to go.
+    }
+
+    @Override
     public List<Member> members() {
       return everyone();
     }
