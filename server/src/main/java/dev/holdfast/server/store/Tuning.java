@@ -4,11 +4,14 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's options, and the native objects that must live as long as the database does. */
 final class Tuning implements AutoCloseable {
@@ -18,11 +21,16 @@ final class Tuning implements AutoCloseable {
   private static final long CACHE_BYTES = 128 * MIB;
   private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB;
   private static final long BACKGROUND_REFILL_MICROS = 2_000;
+  private static final long DELETED_AT_ONCE_BYTES = 2 * MIB;
+
+  /** Past this many times the store's own size, dead tables are deleted at once after all. */
+  private static final double TRASH_RATIO_MAX = 8;
 
   private final Cache cache = new LRUCache(CACHE_BYTES, 4, false, 0.5);
   private final BloomFilter filter = new BloomFilter(10);
   private final RateLimiter limiter =
       new RateLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_REFILL_MICROS);
+  private final SstFileManager tables = slowDeleter();
   private final Options options = new Options();
 
   Tuning(boolean create) {
@@ -75,9 +83,26 @@ final class Tuning implements AutoCloseable {
 
   /** A sync of the log waits behind whatever the disk has queued, so tables go out in sips. */
   private void yieldToTheLog() {
-    options.setRateLimiter(limiter);
+    options.setRateLimiter(limiter).setSstFileManager(tables);
     options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
+  }
+
+  /**
+   * Freeing a large file's blocks can hold up the whole disk, above all where they are discarded at
+   * once. So a dead table is cut shorter, a little at a time.
+   */
+  private static SstFileManager slowDeleter() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(),
+          null,
+          BACKGROUND_BYTES_PER_SECOND,
+          TRASH_RATIO_MAX,
+          DELETED_AT_ONCE_BYTES);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("it was given no folder, and so nothing to fail on", e);
+    }
   }
 
   private void staySmall() {
@@ -89,6 +114,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    tables.close();
     limiter.close();
     filter.close();
     cache.close();
