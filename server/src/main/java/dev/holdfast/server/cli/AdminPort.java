@@ -8,7 +8,11 @@ import dev.holdfast.server.coordinator.Applicant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** How the operator's commands reach a cluster: through the admin port of any one node. */
@@ -21,7 +25,23 @@ final class AdminPort {
       description = "Any node's admin port. Of several, the first that can answer is used.")
   List<InetSocketAddress> addresses;
 
+  @Option(
+      names = "--tls",
+      paramLabel = "DIR",
+      showDefaultValue = Visibility.NEVER,
+      description = "A folder with the cluster's ca.pem and admin.token, if its nodes have --tls.")
+  @Nullable Path tls;
+
+  private @Nullable Http http;
+
   private record Problem(String detail) {}
+
+  Http http() throws IOException {
+    if (http == null) {
+      http = new Http(tls);
+    }
+    return http;
+  }
 
   ClusterHealth health() throws IOException, InterruptedException {
     return Json.read(ask("GET", "/cluster", ""), ClusterHealth.class);
@@ -37,12 +57,15 @@ final class AdminPort {
   byte[] ask(String method, String path, String body) throws IOException, InterruptedException {
     String failure = "";
     for (InetSocketAddress address : addresses) {
-      String origin = Http.origin(address);
+      String origin = http().origin(address);
       HttpResponse<byte[]> response;
       try {
-        response = Http.send(method, origin + path, body);
+        response = http().send(method, origin + path, body);
+      } catch (SSLException e) {
+        failure = "TLS with " + origin + " failed (" + e.getMessage() + "); see --tls";
+        continue;
       } catch (IOException _) {
-        failure = "no node answers at " + origin + "; see --admin";
+        failure = "no node answers at " + origin + "; see --admin and --tls";
         continue;
       }
       if (response.statusCode() == HTTP_OK) {

@@ -43,6 +43,11 @@ final class ClusterCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "PORT", description = "The lowest port used: 7000.")
   @Nullable Integer basePort;
 
+  @Option(
+      names = "--tls",
+      description = "TLS on every port, and an admin token. The files are made in DIR/tls.")
+  boolean tls;
+
   @Mixin ApplicationOptions application;
 
   @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's largest heap.")
@@ -80,11 +85,14 @@ final class ClusterCommand implements Callable<Integer> {
       if (demo) {
         settings.put(LarkfieldDemo.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
-      var recipes = new Recipes(folder, shape, jar, settings, heap, jvmOptions, nodeOptions);
+      Path credentials = tls ? folder.issueCredentials() : null;
+      var recipes =
+          new Recipes(folder, shape, credentials, jar, settings, heap, jvmOptions, nodeOptions);
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start();
-        String invitation = demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http()) : "";
+        String invitation =
+            demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http(), credentials) : "";
         folder.publish(running);
         System.out.println(running.describe());
         System.out.println("Logs and cluster.json are in " + folder.path() + ". Ctrl-C stops it.");

@@ -1,7 +1,10 @@
 package dev.holdfast.server.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of {@code cluster.json}, which tools outside this project read: fields may be added,
@@ -9,8 +12,13 @@ import java.util.stream.Collectors;
  * from any folder, and {@code run} is the volatile folder whose removal passes for a reboot.
  *
  * @param coordinator the connect string of {@code coordinators}
+ * @param tls the folder of credentials, if the cluster has TLS
  */
-record ClusterFile(List<Node> nodes, String coordinator, List<Coordinator> coordinators) {
+record ClusterFile(
+    List<Node> nodes,
+    String coordinator,
+    List<Coordinator> coordinators,
+    @JsonInclude(Include.NON_NULL) @Nullable String tls) {
   record Node(
       String name,
       long pid,

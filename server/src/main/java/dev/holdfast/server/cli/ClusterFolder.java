@@ -3,11 +3,14 @@ package dev.holdfast.server.cli;
 import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.disk.FolderLock;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.security.Authority;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -47,6 +50,11 @@ final class ClusterFolder implements AutoCloseable {
 
   Path logOf(String name) {
     return path.resolve("logs").resolve(name + ".log");
+  }
+
+  /** Returns credentials for this machine. The authority is made once, and then kept. */
+  Path issueCredentials() throws IOException {
+    return Authority.in(path.resolve("tls")).issue(List.of("localhost"), Duration.ofDays(825));
   }
 
   @Nullable Shape savedShape() throws IOException {

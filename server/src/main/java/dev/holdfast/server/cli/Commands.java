@@ -29,6 +29,7 @@ import picocli.CommandLine.TypeConversionException;
       ClusterCommand.class,
       NodeCommand.class,
       CoordinatorCommand.class,
+      CertsCommand.class,
       InitCommand.class,
       StatusCommand.class,
       DrainCommand.class,

@@ -4,6 +4,7 @@ import dev.holdfast.server.coordinator.ensemble.Ensemble;
 import dev.holdfast.server.coordinator.ensemble.EnsembleMember;
 import dev.holdfast.server.coordinator.ensemble.MemberConfig;
 import dev.holdfast.server.disk.Boot;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -54,9 +56,15 @@ final class CoordinatorCommand implements Callable<Integer> {
               + " until the rest have a quorum.")
   Set<Integer> presumedLost = new HashSet<>();
 
+  @Mixin SecurityOptions guard;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var config = new MemberConfig(new Ensemble(members), id, data, runFolder, presumedLost);
+    Security security = guard.load();
+    var config =
+        new MemberConfig(new Ensemble(members), id, data, runFolder, presumedLost, security);
+    String host = members.get(id - 1).getHostString();
+    guard.check(security, Ports.resolve(host), host);
     new EnsembleMember(config).run();
     return 0;
   }

@@ -2,6 +2,7 @@ package dev.holdfast.server.cli;
 
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import dev.holdfast.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -10,30 +11,44 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The command line's few requests to nodes. */
 final class Http {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
 
-  private Http() {}
+  private final HttpClient client;
+  private final @Nullable String token;
 
-  static String onLoopback(int port) {
-    return "http://" + Ports.LOOPBACK + ":" + port;
+  /** With a folder of credentials, every request goes by TLS and bears the admin token. */
+  Http(@Nullable Path tls) throws IOException {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (tls != null) {
+      builder.sslContext(new Credentials(tls).clientContext());
+    }
+    client = builder.build();
+    token = tls == null ? null : new Credentials(tls).token();
   }
 
-  static String origin(InetSocketAddress address) {
+  String onLoopback(int port) {
+    return origin(InetSocketAddress.createUnresolved(Ports.LOOPBACK, port));
+  }
+
+  String origin(InetSocketAddress address) {
     String host = address.getHostString();
-    return "http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
+    return (token == null ? "http://" : "https://")
+        + (host.contains(":") ? "[" + host + "]" : host)
+        + ":"
+        + address.getPort();
   }
 
   /** The answer's status; no answer counts as 503. */
-  static int status(String method, String url, String json) throws InterruptedException {
+  int status(String method, String url, String json) throws InterruptedException {
     try {
       return send(method, url, json).statusCode();
     } catch (IOException _) {
@@ -41,14 +56,16 @@ final class Http {
     }
   }
 
-  static HttpResponse<byte[]> send(String method, String url, String body)
+  HttpResponse<byte[]> send(String method, String url, String body)
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create(url))
             .method(method, BodyPublishers.ofString(body))
             .header("Content-Type", "application/json")
-            .timeout(TIMEOUT)
-            .build();
-    return CLIENT.send(request, BodyHandlers.ofByteArray());
+            .timeout(TIMEOUT);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return client.send(request.build(), BodyHandlers.ofByteArray());
   }
 }

@@ -2,7 +2,9 @@ package dev.holdfast.server.cli;
 
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,12 +40,17 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "3|5", description = "Copies of each shard.")
   int replicas = 3;
 
+  @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
+  @Nullable Path tls;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int shardCount = shards != null ? shards : ClusterSettings.defaultShards(nodes);
     ClusterSettings made =
         Founding.initialise(
-            coordinator.text(), ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
+            coordinator.text(),
+            tls == null ? Security.OFF : Security.load(tls),
+            ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the command line knows of the example application: where its jar is built, a stand-in
@@ -45,13 +46,14 @@ final class LarkfieldDemo {
     server.createContext("/refunds", call -> answer(call, "refunded"));
     server.setExecutor(Thread::startVirtualThread);
     server.start();
-    return Http.onLoopback(port);
+    return "http://" + Ports.LOOPBACK + ":" + port;
   }
 
   /** Makes the demo show unless it is there, and returns words on how to try it. */
-  static String openShow(String node) throws IOException, InterruptedException {
+  static String openShow(String node, @Nullable Path tls) throws IOException, InterruptedException {
     String show = node + "/shows/demo";
-    for (int attempt = 1; Http.status("PUT", show, "{\"seats\":60000}") >= 429; attempt++) {
+    var http = new Http(tls);
+    for (int attempt = 1; http.status("PUT", show, "{\"seats\":60000}") >= 429; attempt++) {
       if (attempt == SHOW_ATTEMPTS_MAX) {
         throw new IOException("the cluster does not answer PUT " + show);
       }
@@ -61,9 +63,9 @@ final class LarkfieldDemo {
 
     Pick a seat at %s/?show=demo, or hold one from here:
 
-      curl %s/holds -H 'Content-Type: application/json' -d '{"buyer":"me","seats":[14]}'
+      curl %s%s/holds -H 'Content-Type: application/json' -d '{"buyer":"me","seats":[14]}'
     """
-        .formatted(node, show);
+        .formatted(node, tls == null ? "" : "--cacert " + tls.resolve("ca.pem") + " ", show);
   }
 
   /** Decided by the hold's version, so a repeat gets the same answer, and a first try succeeds. */

@@ -5,7 +5,9 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import dev.holdfast.server.cli.Children.Child;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,14 +27,16 @@ final class LocalCluster implements AutoCloseable {
   private final ClusterFolder folder;
   private final Shape shape;
   private final Recipes recipes;
+  private final Http http;
   private final BlockingQueue<Child> deaths = new LinkedBlockingQueue<>();
   private final Children coordinators = new Children(deaths::add);
   private final Children nodes = new Children(deaths::add);
 
-  LocalCluster(ClusterFolder folder, Shape shape, Recipes recipes) {
+  LocalCluster(ClusterFolder folder, Shape shape, Recipes recipes) throws IOException {
     this.folder = folder;
     this.shape = shape;
     this.recipes = recipes;
+    http = new Http(recipes.tls());
   }
 
   /** Returns once every node is ready and every shard has an owner. */
@@ -40,15 +44,20 @@ final class LocalCluster implements AutoCloseable {
     System.out.printf("Starting %d nodes in %s%n", shape.nodes(), folder.path());
     String servers = shape.ensemble().connectString();
     List<ClusterFile.Coordinator> members = startCoordinators();
-    var running = new ClusterFile(startNodes(), servers, members);
-    await("the coordinator", () -> Founding.initialise(servers, shape.newSettings()));
+    Path tls = recipes.tls();
+    var running =
+        new ClusterFile(startNodes(), servers, members, tls == null ? null : tls.toString());
+    Security security = tls == null ? Security.OFF : Security.load(tls);
+    await("the coordinator", () -> Founding.initialise(servers, security, shape.newSettings()));
     for (ClusterFile.Node node : running.nodes()) {
       await(
           node.name(),
-          () -> poll(() -> Http.status("GET", node.admin() + "/health/ready", "") == HTTP_OK));
+          () -> poll(() -> http.status("GET", node.admin() + "/health/ready", "") == HTTP_OK));
     }
     try (var coordinator =
-        await("the coordinator", () -> ZooKeeperCoordinator.connect(servers, Runnable::run))) {
+        await(
+            "the coordinator",
+            () -> ZooKeeperCoordinator.connect(servers, security, Runnable::run))) {
       await("the shards' owners", () -> poll(coordinator::isEveryShardOwned));
     }
     return running;
@@ -94,8 +103,8 @@ final class LocalCluster implements AutoCloseable {
           new ClusterFile.Node(
               name,
               nodes.start(name, recipes.firstNode(number, name), folder.logOf(name)),
-              Http.onLoopback(shape.portOf(number)),
-              Http.onLoopback(shape.portOf(number) + 1),
+              http.onLoopback(shape.portOf(number)),
+              http.onLoopback(shape.portOf(number) + 1),
               shape.zoneOf(number),
               folder.dataOf(name).toString(),
               folder.runFolderOf(name).toString(),

@@ -8,11 +8,11 @@ import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.loop.Logs;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -76,7 +76,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--host",
       paramLabel = "HOST",
       description =
-          "Where others reach this node. The default is its address on the way to the coordinator.")
+          "Where others reach this node. The default is the first name in its certificate, or else"
+              + " its address on the way to the coordinator.")
   @Nullable String host;
 
   @Option(
@@ -113,6 +114,8 @@ final class NodeCommand implements Callable<Integer> {
               + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
   Duration rehearsal = REHEARSAL;
 
+  @Mixin SecurityOptions guard;
+
   @Mixin ApplicationOptions application;
 
   @Override
@@ -138,8 +141,10 @@ final class NodeCommand implements Callable<Integer> {
     if (repairRate < 1) {
       throw new IllegalArgumentException("--repair-rate must be at least 1");
     }
-    String advertised = host != null ? host : addressTowardsCoordinator();
-    InetAddress local = resolve(bind != null ? bind : advertised);
+    Security security = guard.load();
+    String advertised = host != null ? host : defaultHost(security);
+    InetAddress local = Ports.resolve(bind != null ? bind : advertised);
+    guard.check(security, local, advertised);
     return new NodeConfig(
         new NodeId(nodeName),
         zone,
@@ -150,6 +155,7 @@ final class NodeCommand implements Callable<Integer> {
         new InetSocketAddress(local, port + 1),
         new InetSocketAddress(local, port + 2),
         InetSocketAddress.createUnresolved(advertised, port + 2),
+        security,
         application.jar(),
         application.settings(),
         Settings.DEFAULTS.withRepair(
@@ -160,20 +166,18 @@ final class NodeCommand implements Callable<Integer> {
         rehearsal);
   }
 
+  private String defaultHost(Security security) throws IOException {
+    return security instanceof Security.On on && !on.hosts().isEmpty()
+        ? on.hosts().getFirst()
+        : addressTowardsCoordinator();
+  }
+
   /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */
   private String addressTowardsCoordinator() throws IOException {
     InetSocketAddress first = coordinator.firstMember();
     try (var socket = new DatagramSocket()) {
-      socket.connect(new InetSocketAddress(resolve(first.getHostString()), first.getPort()));
+      socket.connect(new InetSocketAddress(Ports.resolve(first.getHostString()), first.getPort()));
       return socket.getLocalAddress().getHostAddress();
-    }
-  }
-
-  private static InetAddress resolve(String host) throws IOException {
-    try {
-      return InetAddress.getByName(host);
-    } catch (UnknownHostException e) {
-      throw new IOException("cannot find the address of " + host, e);
     }
   }
 }

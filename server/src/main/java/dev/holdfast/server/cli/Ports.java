@@ -2,8 +2,10 @@ package dev.holdfast.server.cli;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.UnknownHostException;
 
 /** Checks on runs of consecutive ports. */
 final class Ports {
@@ -29,6 +31,14 @@ final class Ports {
                 .formatted(port, e.getMessage(), first, first + count - 1),
             e);
       }
+    }
+  }
+
+  static InetAddress resolve(String host) throws IOException {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      throw new IOException("cannot find the address of " + host, e);
     }
   }
 }

@@ -8,11 +8,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The command lines of a local cluster's processes. They need no folder or environment. */
 record Recipes(
     ClusterFolder folder,
     Shape shape,
+    @Nullable Path tls,
     Path application,
     Map<String, String> settings,
     String heap,
@@ -99,6 +101,9 @@ record Recipes(
     command.addAll(List.of("-jar", serverJar().toString(), subcommand));
     command.addAll(List.of("--data", folder.dataOf(name).toString()));
     command.addAll(List.of("--run-dir", folder.runFolderOf(name).toString()));
+    if (tls != null) {
+      command.addAll(List.of("--tls", tls.toString()));
+    }
     return command;
   }
 }

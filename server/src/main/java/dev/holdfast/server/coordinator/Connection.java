@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.server.security.Security;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -13,6 +14,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +51,14 @@ final class Connection implements AutoCloseable {
     void run() throws InterruptedException;
   }
 
-  Connection(String servers) {
+  Connection(String servers, Security security) {
     this.servers = servers;
-    detour = new Detour(servers);
+    ZKClientConfig config = ZooKeeperTls.forClient(security);
+    detour = new Detour(servers, config);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(servers)
+            .zkClientConfig(config)
             .sessionTimeoutMs((int) SESSION_TIMEOUT.toMillis())
             .connectionTimeoutMs((int) SESSION_TIMEOUT.toMillis())
             .retryPolicy(new RetryNTimes(0, 0))
@@ -66,6 +70,18 @@ final class Connection implements AutoCloseable {
         .getConnectionStateListenable()
         .addListener((_, state) -> LOG.info("Connection to the coordinator: {}", state));
     curator.start();
+    spawn(this::explainSilence);
+  }
+
+  /** To ZooKeeper's client, a failed TLS handshake is just one more lost connection. */
+  private void explainSilence() throws InterruptedException {
+    if (!curator.blockUntilConnected((int) SESSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      LOG.warn(
+          "No answer yet from the coordinator at {}. If it is running, check that both ends have"
+              + " --tls from one authority or neither has, and that its certificate names that"
+              + " host",
+          servers);
+    }
   }
 
   boolean isConnected() {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +27,14 @@ final class Detour {
   private static final int SESSION_MILLIS = 4000;
 
   private final List<String> members;
+  private final ZKClientConfig config;
   private @Nullable ZooKeeper handle;
   private long openedAt;
   private int turn;
   private int users;
 
-  Detour(String servers) {
+  Detour(String servers, ZKClientConfig config) {
+    this.config = config;
     var parsed = new ConnectStringParser(servers);
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     members = parsed.getServerAddresses().stream().map(it -> text(it) + chroot).toList();
@@ -59,7 +62,7 @@ final class Detour {
       turn = (turn + 1) % members.size();
       openedAt = System.nanoTime();
       try {
-        handle = new ZooKeeper(members.get(turn), SESSION_MILLIS, _ -> {});
+        handle = new ZooKeeper(members.get(turn), SESSION_MILLIS, _ -> {}, config);
       } catch (IOException e) {
         LOG.debug("No spare session with {}", members.get(turn), e);
         throw new KeeperException.ConnectionLossException();

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +30,13 @@ public final class Founding {
    * @return the settings in force, whose id is not {@code wanted}'s if the cluster was there
    * @throws IOException if the ensemble holds a cluster of another shape
    */
-  public static ClusterSettings initialise(String servers, ClusterSettings wanted)
+  public static ClusterSettings initialise(
+      String servers, Security security, ClusterSettings wanted)
       throws IOException, InterruptedException {
     var writes = new ArrayList<Op>();
     writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
     new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
-    try (var connection = new Connection(servers)) {
+    try (var connection = new Connection(servers, security)) {
       ClusterSettings found =
           connection.retry(znodes -> {
             znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -52,10 +53,10 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    * @param servers a ZooKeeper connect string
    * @param loop runs every callback
    */
-  public static ZooKeeperCoordinator connect(String servers, Executor loop)
+  public static ZooKeeperCoordinator connect(String servers, Security security, Executor loop)
       throws InterruptedException {
     LOG.info("Waiting for the coordinator at {} to hold a cluster (see holdfast init)", servers);
-    var connection = new Connection(servers);
+    var connection = new Connection(servers, security);
     try {
       connection.await(Layout.SETTINGS);
       var settings = connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read));

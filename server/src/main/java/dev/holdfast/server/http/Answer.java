@@ -71,6 +71,8 @@ public record Answer(int status, String contentType, byte[] body, String moreHea
     }
     if (status == 429 || status == 503) {
       headers.append("retry-after: 1\r\n");
+    } else if (status == 401) {
+      headers.append("www-authenticate: Bearer\r\n");
     }
     out.writeBytes(STATUS_LINES[status]);
     out.writeBytes(headers.append("\r\n").toString().getBytes(US_ASCII));

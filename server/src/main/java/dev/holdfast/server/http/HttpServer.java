@@ -4,6 +4,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<HttpThread> threads = new ArrayList<>();
   private final AtomicInteger connections = new AtomicInteger();
   private final SocketBudget sockets;
+  private final Tls tls;
   private final Channel listener;
   private int nextThread;
 
@@ -35,11 +37,13 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       String name,
       InetSocketAddress address,
+      Tls tls,
       int threadCount,
       HttpLimits limits,
       Function<Loop, Service> services)
       throws IOException {
     sockets = limits.sockets();
+    this.tls = tls;
     for (int i = 0; i < threadCount; i++) {
       var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
       threads.add(new HttpThread(new Loop(name), limits, budget, services));
@@ -102,10 +106,12 @@ public final class HttpServer implements AutoCloseable {
         });
     if (excess > TURNED_AWAY_MAX || !channel.isActive()) {
       channel.close();
-    } else if (excess > 0) {
-      thread.adopt(channel).refuse(Problems.OVERLOADED);
-    } else {
-      thread.adopt(channel);
+      return;
+    }
+    tls.protect(channel);
+    HttpConnection connection = thread.adopt(channel);
+    if (excess > 0) {
+      connection.refuse(Problems.OVERLOADED);
     }
   }
 }

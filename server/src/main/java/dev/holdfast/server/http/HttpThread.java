@@ -58,7 +58,9 @@ final class HttpThread {
     try {
       service.serve(exchange);
     } catch (RuntimeException unexpected) {
-      log.error("Failed to serve {} {}", exchange.method(), exchange.target(), unexpected);
+      // A query may hold a caller's credentials.
+      String path = exchange.target().split("\\?", -1)[0];
+      log.error("Failed to serve {} {}", exchange.method(), path, unexpected);
       exchange.respond(SERVER_FAILED);
     }
   }

@@ -12,10 +12,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,6 +155,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     switch (cause) {
       case MalformedException malformed ->
           links.rejected(channel.remoteAddress(), String.valueOf(malformed.getMessage()));
+      // Its message is a dump of what was sent.
+      case NotSslRecordException _ ->
+          links.rejected(channel.remoteAddress(), "it does not speak TLS, so it may lack --tls");
+      case SSLException refusal ->
+          links.rejected(channel.remoteAddress(), "TLS failed: " + refusal.getMessage());
       case IOException broken -> log.debug("The connection {} broke", channel, broken);
       default -> Halt.because("an unexpected exception on the connection " + channel, cause);
     }

@@ -7,6 +7,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -52,6 +53,7 @@ public final class Links implements Network {
   private final Peer self;
   private final Function<NodeId, @Nullable InetSocketAddress> directory;
   private final Receiver receiver;
+  private final Security security;
   private final Map<NodeId, Link> live = new HashMap<>();
   private final Map<NodeId, Link> repair = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -70,8 +72,10 @@ public final class Links implements Network {
       Peer self,
       Function<NodeId, @Nullable InetSocketAddress> directory,
       Receiver receiver,
-      LinkTimings timings) {
+      LinkTimings timings,
+      Security security) {
     this.loop = loop;
+    this.security = security;
     this.cluster = cluster;
     this.self = self;
     this.directory = directory;
@@ -214,6 +218,7 @@ public final class Links implements Network {
       protected void initChannel(Channel channel) {
         var connection = new Connection(Links.this, channel, dialledFor);
         connections.add(connection);
+        security.peers(dialledFor != null).protect(channel);
         channel.pipeline().addLast(new PacketDecoder(), connection);
         // Posted, because a write can close the channel, and no port calls back from inside a call.
         channel.closeFuture().addListener(_ -> loop.execute(() -> forget(connection)));

@@ -26,6 +26,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -89,6 +90,7 @@ final class Assembly {
                 loop,
                 membership,
                 registration,
+                config.security(),
                 network ->
                     new Node(
                         registration,
@@ -110,7 +112,7 @@ final class Assembly {
     return address;
   }
 
-  HttpServer serveClients(Engine engine) throws IOException {
+  HttpServer serveClients(Engine engine, Tls tls) throws IOException {
     Node node = engine.node();
     var atlas =
         new Atlas(node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
@@ -123,7 +125,7 @@ final class Assembly {
     Function<Loop, Service> gateways =
         thread ->
             new Gateway(thread, loop, blueprint.router(), atlas, node::submit, watchers::accept);
-    var http = keep(new HttpServer("http", config.http(), HTTP_THREADS, limits, gateways));
+    var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);
     return http;

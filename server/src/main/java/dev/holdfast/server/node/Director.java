@@ -70,7 +70,7 @@ final class Director {
     var cluster = new ScratchCluster(config, folder);
     try {
       List<InetSocketAddress> nodes = cluster.start(sealed);
-      try (var crowd = new Crowd(script, nodes)) {
+      try (var crowd = new Crowd(script, nodes, config.security().sockets())) {
         if (withMishaps) {
           sleepPart(endNanos, 2);
           cluster.handOverFirst();

@@ -15,6 +15,7 @@ import dev.holdfast.server.link.Links;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.security.Security;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -30,6 +31,7 @@ final class Engine implements Links.Receiver {
       Loop loop,
       Membership coordinator,
       Registration registration,
+      Security security,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
     this.coordinator = coordinator;
@@ -40,7 +42,8 @@ final class Engine implements Links.Receiver {
             registration.self(),
             coordinator::peerAddress,
             this,
-            LinkTimings.DEFAULTS);
+            LinkTimings.DEFAULTS,
+            security);
     node = nodeOn.apply(links);
     census =
         new Census(

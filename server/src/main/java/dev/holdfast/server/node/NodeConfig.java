@@ -3,6 +3,7 @@ package dev.holdfast.server.node;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Map;
  * @param admin where operators are served
  * @param peer where other nodes are served
  * @param advertisedPeer where other nodes are told to find {@code peer}; it may be unresolved
+ * @param security guards all three ports, and the way to the coordinator
  * @param application the application's jar
  * @param settings for the application
  * @param replication the protocol's timings and bounds
@@ -35,6 +37,7 @@ public record NodeConfig(
     InetSocketAddress admin,
     InetSocketAddress peer,
     InetSocketAddress advertisedPeer,
+    Security security,
     Path application,
     Map<String, String> settings,
     Settings replication,

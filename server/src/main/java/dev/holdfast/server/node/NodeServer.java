@@ -8,13 +8,16 @@ import dev.holdfast.server.admin.AdminService;
 import dev.holdfast.server.admin.AdminService.Desk;
 import dev.holdfast.server.admin.Inspector;
 import dev.holdfast.server.admin.Orders;
+import dev.holdfast.server.admin.TokenGuard;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.RoomProbe;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
+import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -53,6 +56,12 @@ public final class NodeServer implements AutoCloseable {
     blueprint = Blueprint.of(ApplicationJar.load(config.application()), config.settings());
     assembly = new Assembly(config, blueprint, metrics);
     loop = assembly.loop();
+    if (config.security() instanceof Security.On on) {
+      metrics.gauge(
+          "certificate_expiry_timestamp_seconds",
+          "When this node's first certificate runs out.",
+          () -> on.expiry().getEpochSecond());
+    }
   }
 
   /**
@@ -95,22 +104,35 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void open() throws IOException, InterruptedException {
-    keep(new HttpServer("admin", config.admin(), 1, HttpLimits.forOperators(), this::adminService));
+    keep(
+        new HttpServer(
+            "admin",
+            config.admin(),
+            config.security().operators(),
+            1,
+            HttpLimits.forOperators(),
+            this::guardedAdminService));
 
-    var coordinator = keep(ZooKeeperCoordinator.connect(config.coordinator(), loop));
+    var coordinator =
+        keep(ZooKeeperCoordinator.connect(config.coordinator(), config.security(), loop));
     Engine engine = assembly.join(coordinator);
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
     assembly.servePeers(engine, new ShardMonitor(metrics));
     // The node is a replica again by now, so only its own clients wait for this.
     new Director(config).rehearse(blueprint);
-    HttpServer http = assembly.serveClients(engine);
+    HttpServer http = assembly.serveClients(engine, config.security().clients());
 
     var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);
     running =
         new Running(
             node.replicator(), http, new Desk(inspector, new Orders(engine.census(), coordinator)));
     log.info("{} is ready for requests on {}", config.name(), http.address());
+  }
+
+  private Service guardedAdminService(Loop thread) {
+    Service routes = adminService(thread);
+    return config.security().token().<Service>map(it -> new TokenGuard(it, routes)).orElse(routes);
   }
 
   private AdminService adminService(Loop thread) {

@@ -33,7 +33,7 @@ final class ScratchCluster {
   private final List<Assembly> nodes = new ArrayList<>();
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
-  /** Of the real node's configuration it takes only timings and bounds. */
+  /** Of the real node's configuration it takes only timings, bounds and credentials. */
   ScratchCluster(NodeConfig real, Path folder) {
     this.real = real;
     this.folder = folder;
@@ -79,7 +79,7 @@ final class ScratchCluster {
       Engine engine = node.join(coordinator.membership(node.loop()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
-      InetSocketAddress address = node.serveClients(engine).address();
+      InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();
       // A process's first scrape shows new classes to sorts and streams that requests use too.
       var _ = metrics.scrape();
       return address;
@@ -101,6 +101,7 @@ final class ScratchCluster {
         anyPort,
         anyPort,
         anyPort,
+        real.security(),
         real.application(),
         Map.of(),
         real.replication(),

@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.SocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +25,16 @@ public final class Crowd implements AutoCloseable {
   private static final long NANOS_AFTER_FAILURE = Duration.ofMillis(10).toNanos();
 
   private final Rehearsal script;
+  private final SocketFactory sockets;
   private final AtomicLong answered = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile List<InetSocketAddress> nodes;
   private volatile boolean closed;
 
   /** The clients start at once. */
-  public Crowd(Rehearsal script, List<InetSocketAddress> nodes) {
+  public Crowd(Rehearsal script, List<InetSocketAddress> nodes, SocketFactory sockets) {
     this.script = script;
+    this.sockets = sockets;
     this.nodes = nodes;
     for (int i = 0; i < CLIENTS; i++) {
       Thread.ofPlatform().name("rehearsal").daemon().start(this::keepVisiting);
@@ -76,7 +79,7 @@ public final class Crowd implements AutoCloseable {
     while (!closed) {
       List<InetSocketAddress> open = nodes;
       InetSocketAddress node = open.get(ThreadLocalRandom.current().nextInt(open.size()));
-      try (var visit = new Visit(this, node)) {
+      try (var visit = new Visit(this, node, sockets)) {
         script.visit(visit);
       } catch (IOException | UncheckedIOException nodeStopped) {
         LockSupport.parkNanos(NANOS_AFTER_FAILURE);

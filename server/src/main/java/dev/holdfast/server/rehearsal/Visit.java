@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import javax.net.SocketFactory;
 
 /**
  * One client's connections to one throw-away node. It uses bare sockets and knows only our own
@@ -26,12 +27,15 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   private final Crowd crowd;
   private final InetSocketAddress node;
-  private final Socket socket = new Socket();
+  private final SocketFactory sockets;
+  private final Socket socket;
   private final List<Socket> watching = new ArrayList<>();
   private byte[] received = new byte[4096];
 
-  Visit(Crowd crowd, InetSocketAddress node) {
+  Visit(Crowd crowd, InetSocketAddress node, SocketFactory sockets) throws IOException {
     this.crowd = crowd;
+    this.sockets = sockets;
+    socket = sockets.createSocket();
     this.node = node;
   }
 
@@ -70,13 +74,14 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   @Override
   public void watch(String path) {
-    var watcher = new Socket();
-    watching.add(watcher);
+
     StringBuilder request =
         begin("GET", path)
             .append("\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13")
             .append("\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==");
     try {
+      Socket watcher = sockets.createSocket();
+      watching.add(watcher);
       write(watcher, request.append(BLANK_LINE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -49,7 +49,7 @@ class ClusterCommandIT {
     ClusterFile cluster = awaitReady(launcher);
     String show = cluster.nodes().getLast().http() + "/shows/demo";
     eventually().untilAsserted(() -> assertThat(output()).contains("?show=demo", "curl"));
-    assertThat(Http.status("POST", show + "/holds", HOLD)).isEqualTo(201);
+    assertThat(new Http(null).status("POST", show + "/holds", HOLD)).isEqualTo(201);
     // Version 2 is the provider's answer, be it an approval or not.
     eventually().until(() -> get(show).contains("\"version\":2"));
     String before = get(show);
@@ -68,7 +68,8 @@ class ClusterCommandIT {
   void aDeadNodeStaysDeadUntilItsCommandIsRunFromAnywhere() throws Exception {
     Process launcher = launch("--base-port", basePort, "--payments", "off");
     ClusterFile.Node node = awaitReady(launcher).nodes().getFirst();
-    assertThat(Http.status("PUT", node.http() + "/shows/s", "{\"seats\":20}")).isEqualTo(201);
+    assertThat(new Http(null).status("PUT", node.http() + "/shows/s", "{\"seats\":20}"))
+        .isEqualTo(201);
 
     ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly();
     eventually().untilAsserted(() -> assertThat(output()).contains("n1 (pid " + node.pid()));
@@ -77,7 +78,7 @@ class ClusterCommandIT {
     restart.environment().clear();
     start(restart);
 
-    eventually().until(() -> Http.status("GET", node.http() + "/shows/s", "") == 200);
+    eventually().until(() -> new Http(null).status("GET", node.http() + "/shows/s", "") == 200);
     assertThat(launch().waitFor()).as("a second launcher on the folder").isEqualTo(1);
     assertThat(clusterFile()).exists();
   }

@@ -1,6 +1,7 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import dev.holdfast.server.security.Security;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +40,9 @@ abstract class CoordinatorFixture {
 
   ClusterSettings initialise(int shards, int firstNodes) throws Exception {
     return Founding.initialise(
-        ensemble.connectString(), ClusterSettings.ofNewCluster(shards, 3, firstNodes));
+        ensemble.connectString(),
+        Security.OFF,
+        ClusterSettings.ofNewCluster(shards, 3, firstNodes));
   }
 
   /** Makes a cluster of nodes n0, n1 and so on. */

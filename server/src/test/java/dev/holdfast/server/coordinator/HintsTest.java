@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.server.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -48,7 +49,7 @@ class HintsTest extends CoordinatorFixture {
   void aNodeHearsOfItsOwnShardsWithoutThePublisher() throws Exception {
     initialise(8, 3);
     var publisher = meanwhile(() -> join(relay.connectString(), "publisher"));
-    try (var connection = new Connection(ensemble.connectString())) {
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
       connection.await(new Layout(initialise(8, 3)).publisher());
     }
     List<TestNode> others = joinAll(ensemble.connectString(), 2);
@@ -83,7 +84,7 @@ class HintsTest extends CoordinatorFixture {
   @Test
   void aMapOfSixteenThousandShardsCostsANodeFewReadsAndATakeoverFewBytes() throws Exception {
     ClusterSettings settings = initialise(16_000, 1_000);
-    try (var connection = new Connection(ensemble.connectString())) {
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
       var registry = new Registry(new Layout(settings));
       for (int i = 1; i < 1_000; i++) {
         var absent = TestNode.applicant("n" + i, 0, Set.of());
@@ -108,7 +109,7 @@ class HintsTest extends CoordinatorFixture {
 
   private NodeId publisher(TestNode node) throws Exception {
     String path = new Layout(node.coordinator.settings()).publisher();
-    try (var connection = new Connection(ensemble.connectString())) {
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
       return connection.retry(znodes -> znodes.read(path, Peer::read)).node();
     }
   }

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +19,7 @@ final class TestNode implements AutoCloseable {
   volatile Roster roster;
 
   TestNode(String servers, Applicant applicant) throws JoinRefusedException, InterruptedException {
-    coordinator = ZooKeeperCoordinator.connect(servers, Runnable::run);
+    coordinator = ZooKeeperCoordinator.connect(servers, Security.OFF, Runnable::run);
     try {
       registration = coordinator.join(applicant);
     } catch (JoinRefusedException e) {

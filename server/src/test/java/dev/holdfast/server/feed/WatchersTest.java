@@ -22,6 +22,7 @@ import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.security.Tls;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -201,6 +202,7 @@ class WatchersTest {
         new HttpServer(
             "test",
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Tls.OFF,
             1,
             HttpLimits.forClients(SocketBudget.ofThisProcess()),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));

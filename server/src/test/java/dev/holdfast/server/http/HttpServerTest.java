@@ -9,6 +9,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.security.Tls;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -331,7 +332,7 @@ class HttpServerTest {
 
   private RawClient start(HttpLimits limits) throws IOException {
     var address = new InetSocketAddress("127.0.0.1", 0);
-    server = new HttpServer("test-http", address, 1, limits, loop -> e -> serve(loop, e));
+    server = new HttpServer("test-http", address, Tls.OFF, 1, limits, loop -> e -> serve(loop, e));
     opened.add(server);
     return connect();
   }

@@ -11,6 +11,7 @@ import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -59,7 +60,8 @@ class NodeServerIT {
     Files.writeString(services.resolve(Application.class.getName()), Tallies.class.getName());
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
     ensemble.start(1);
-    Founding.initialise(ensemble.connectString(), ClusterSettings.ofNewCluster(6, NODES, NODES));
+    Founding.initialise(
+        ensemble.connectString(), Security.OFF, ClusterSettings.ofNewCluster(6, NODES, NODES));
     basePort = FreePorts.run(3 * NODES);
     var starts =
         IntStream.range(0, NODES)
@@ -228,6 +230,7 @@ class NodeServerIT {
         new InetSocketAddress("127.0.0.1", port + 1),
         new InetSocketAddress("127.0.0.1", port + 2),
         InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
+        Security.OFF,
         folder.resolve(application),
         Map.of(),
         Settings.DEFAULTS,

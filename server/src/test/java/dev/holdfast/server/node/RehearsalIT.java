@@ -18,6 +18,7 @@ import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -109,7 +110,8 @@ class RehearsalIT {
     Files.writeString(services.resolve(Application.class.getName()), Bells.class.getName());
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
     ensemble.start(1);
-    Founding.initialise(ensemble.connectString(), ClusterSettings.ofNewCluster(6, NODES, NODES));
+    Founding.initialise(
+        ensemble.connectString(), Security.OFF, ClusterSettings.ofNewCluster(6, NODES, NODES));
     basePort = FreePorts.run(3 * NODES + 1);
     service = HttpServer.create(new InetSocketAddress("127.0.0.1", basePort + 3 * NODES), 0);
     service.createContext(
@@ -165,6 +167,7 @@ class RehearsalIT {
             new InetSocketAddress("127.0.0.1", port + 1),
             new InetSocketAddress("127.0.0.1", port + 2),
             InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
+            Security.OFF,
             folder.resolve("app"),
             Map.of("service", "127.0.0.1:" + service.getAddress().getPort()),
             Settings.DEFAULTS,

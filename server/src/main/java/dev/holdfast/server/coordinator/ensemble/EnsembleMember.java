@@ -1,6 +1,8 @@
 package dev.holdfast.server.coordinator.ensemble;
 
+import dev.holdfast.server.coordinator.ZooKeeperTls;
 import dev.holdfast.server.coordinator.ensemble.Activity.State;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,9 @@ public final class EnsembleMember {
   public EnsembleMember(MemberConfig config) {
     this.config = config;
     MarkingPeer.configureProcess();
+    if (config.security() instanceof Security.On on) {
+      ZooKeeperTls.configureServer(on);
+    }
   }
 
   /** Whether it votes, and is part of a quorum. */

@@ -1,12 +1,14 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import dev.holdfast.server.coordinator.ensemble.Ensemble.Port;
+import dev.holdfast.server.security.Security;
 import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.util.HashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -56,7 +58,12 @@ final class MarkingPeer extends QuorumPeer {
     setMaxSessionTimeout(60_000);
     setClientPortListenBacklog(2_048);
     initConfigInZKDatabase();
-    setCnxnFactory(listen(config));
+    if (config.security() instanceof Security.On) {
+      setSslQuorum(true);
+      setSecureCnxnFactory(listen(config, secureFactory(), true));
+    } else {
+      setCnxnFactory(listen(config, ServerCnxnFactory.createFactory(), false));
+    }
     initialize();
   }
 
@@ -122,12 +129,23 @@ final class MarkingPeer extends QuorumPeer {
     return new QuorumMaj(voters);
   }
 
-  private ServerCnxnFactory listen(MemberConfig config) throws IOException {
-    var factory = ServerCnxnFactory.createFactory();
+  /** Only ZooKeeper's Netty server speaks TLS, and only this property can ask for it. */
+  private static ServerCnxnFactory secureFactory() throws IOException {
+    System.setProperty(
+        ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+    try {
+      return ServerCnxnFactory.createFactory();
+    } finally {
+      System.clearProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY);
+    }
+  }
+
+  private ServerCnxnFactory listen(MemberConfig config, ServerCnxnFactory factory, boolean secure)
+      throws IOException {
     try {
       int unlimited = 0;
       var address = config.ensemble().resolve(config.id(), Port.CLIENT);
-      factory.configure(address, unlimited, getClientPortListenBacklog());
+      factory.configure(address, unlimited, getClientPortListenBacklog(), secure);
       return factory;
     } catch (BindException e) {
       String address = config.ensemble().authority(config.id(), Port.CLIENT);

@@ -1,6 +1,7 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import dev.holdfast.server.disk.Boot;
+import dev.holdfast.server.security.Security;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,12 @@ import java.util.Set;
  * @param presumedLost members that are switched off for good, and not to be waited for
  */
 public record MemberConfig(
-    Ensemble ensemble, int id, Path data, Path runFolder, Set<Integer> presumedLost) {
+    Ensemble ensemble,
+    int id,
+    Path data,
+    Path runFolder,
+    Set<Integer> presumedLost,
+    Security security) {
   public MemberConfig {
     List<Integer> ids = ensemble.ids();
     if (!ids.contains(id) || !ids.containsAll(presumedLost)) {

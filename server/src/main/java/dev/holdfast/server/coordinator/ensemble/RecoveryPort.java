@@ -6,17 +6,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import dev.holdfast.server.coordinator.ensemble.Activity.State;
 import dev.holdfast.server.coordinator.ensemble.Ensemble.Port;
+import dev.holdfast.server.security.Security;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.Optional;
+import javax.net.SocketFactory;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocketFactory;
 
 /**
  * How members that have no quorum see each other's disks, over HTTP: {@code /state} names a {@link
@@ -27,12 +36,19 @@ final class RecoveryPort implements AutoCloseable {
   private static final int COPY_TIMEOUT_MILLIS = 60_000;
 
   private final Ensemble ensemble;
+  private final Security security;
+
+  /** The JDK keeps a connection alive only for the very factory that made it. */
+  private final SocketFactory sockets;
+
   private final HttpServer server;
 
   RecoveryPort(MemberConfig config, Copy own, Activity activity) throws IOException {
     ensemble = config.ensemble();
+    security = config.security();
+    sockets = security.sockets();
     try {
-      server = HttpServer.create(ensemble.resolve(config.id(), Port.RECOVERY), 0);
+      server = listen(ensemble.resolve(config.id(), Port.RECOVERY), security);
     } catch (BindException e) {
       String address = ensemble.authority(config.id(), Port.RECOVERY);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
@@ -64,9 +80,35 @@ final class RecoveryPort implements AutoCloseable {
     server.stop(0);
   }
 
+  private static HttpServer listen(InetSocketAddress address, Security security)
+      throws IOException {
+    // The JDK's server takes its limits only as properties, and has none by default.
+    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("sun.net.httpserver.maxReqTime", "15");
+    if (!(security instanceof Security.On on)) {
+      return HttpServer.create(address, 0);
+    }
+    var server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(on.member()) {
+          @Override
+          public void configure(HttpsParameters parameters) {
+            SSLParameters mutual = on.member().getDefaultSSLParameters();
+            mutual.setProtocols(new String[] {Security.On.PROTOCOL});
+            mutual.setNeedClientAuth(true);
+            parameters.setSSLParameters(mutual);
+          }
+        });
+    return server;
+  }
+
   private byte[] get(int member, String path, int timeoutMillis) throws IOException {
-    URI uri = URI.create("http://" + ensemble.authority(member, Port.RECOVERY) + path);
+    String scheme = security instanceof Security.On ? "https://" : "http://";
+    URI uri = URI.create(scheme + ensemble.authority(member, Port.RECOVERY) + path);
     URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory((SSLSocketFactory) sockets);
+    }
     connection.setConnectTimeout(STATE_TIMEOUT_MILLIS);
     connection.setReadTimeout(timeoutMillis);
     try (InputStream in = connection.getInputStream()) {

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,9 @@ public final class TestEnsemble implements AutoCloseable {
   }
 
   void startPresumingLost(int id, Set<Integer> lost) {
-    var member = new EnsembleMember(new MemberConfig(ensemble, id, data(id), runFolder(id), lost));
+    var member =
+        new EnsembleMember(
+            new MemberConfig(ensemble, id, data(id), runFolder(id), lost, Security.OFF));
     var outcome =
         new FutureTask<Void>(() -> {
           member.run();

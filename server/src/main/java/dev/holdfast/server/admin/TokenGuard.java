@@ -1,0 +1,47 @@
+package dev.holdfast.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.http.Service;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.security.MessageDigest;
+import java.util.regex.Pattern;
+
+/** Stands before the whole admin port, so that a new route is shut unless it is listed here. */
+public final class TokenGuard implements Service {
+  /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
+  private static final Pattern OPEN = Pattern.compile("/health/ready|/|/console(/[\\w.-]*)?");
+
+  private static final String SCHEME = "Bearer ";
+  private static final Response NO_TOKEN =
+      Problems.of(401, "unauthorized", "Send the cluster's admin.token as Authorization: Bearer.");
+
+  private final byte[] token;
+  private final Service guarded;
+
+  public TokenGuard(String token, Service guarded) {
+    this.token = token.getBytes(UTF_8);
+    this.guarded = guarded;
+  }
+
+  @Override
+  public void serve(Exchange exchange) {
+    boolean open = exchange.method().equals("GET") && OPEN.matcher(exchange.target()).matches();
+    if (open || hasToken(exchange)) {
+      guarded.serve(exchange);
+    } else {
+      exchange.respond(NO_TOKEN);
+    }
+  }
+
+  /** The comparison takes as long for a near miss as for a wild one. */
+  private boolean hasToken(Exchange exchange) {
+    String given = exchange.header(HttpHeaderNames.AUTHORIZATION);
+    return given != null
+        && given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        && MessageDigest.isEqual(token, given.substring(SCHEME.length()).getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.server.security.Security;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** How a node, or a member of the coordinator, guards its ports. */
+final class SecurityOptions {
+  @Option(
+      names = "--tls",
+      paramLabel = "DIR",
+      showDefaultValue = Visibility.NEVER,
+      description = "This machine's folder from holdfast certs. It turns on TLS on every port.")
+  @Nullable Path folder;
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback without --tls. Whoever reaches a port is trusted.")
+  boolean insecure;
+
+  Security load() throws IOException {
+    if (folder != null && insecure) {
+      throw new IllegalArgumentException("--tls and --insecure are both given: leave one out");
+    }
+    return folder == null ? Security.OFF : Security.load(folder);
+  }
+
+  /**
+   * Checks that it is safe to listen on {@code local}, and to be known to others as {@code host}.
+   */
+  void check(Security security, InetAddress local, String host) {
+    if (security instanceof Security.On on) {
+      if (!on.names(host)) {
+        throw new IllegalArgumentException(
+            "%s is for %s, not for %s: go by one of those names, or run holdfast certs %s"
+                .formatted(on.credentials().identityFile(), on.hosts(), host, host));
+      }
+    } else if (!local.isLoopbackAddress()) {
+      LoggerFactory.getLogger(SecurityOptions.class)
+          .warn(
+              "Listening on {} without TLS: whoever reaches it is trusted", local.getHostAddress());
+    }
+  }
+}
