@@ -225,6 +225,18 @@ inline step() {
 #endif
      }
 
+  /* T3. A claimant fetches some of a log that goes on from where its own ends. */
+#ifdef WITHOUT_T3_FETCHING_ONLY_WHAT_FOLLOWS
+#define FOLLOWS true
+#else
+#define FOLLOWS (PREFIX(log[n], LENGTH(T.entries)) == T.entries)
+#endif
+  :: d_step { T.state == CLAIMING && p > LENGTH(T.entries) && p <= LENGTH(log[n]) && HEEDS(n) &&
+              FOLLOWS ->
+       learn();
+       T.entries = T.entries | (PREFIX(log[n], p) - PREFIX(log[n], LENGTH(T.entries)));
+       log[T.node] = T.entries }
+
   /* T3 and T4. */
   :: d_step { p == 0 && n == 0 && T.state == CLAIMING && MAY_CHOOSE ->
        T.state = OWNING; T.entries = EXTENDED(T.entries, e); T.barrier = LENGTH(T.entries);

@@ -27,6 +27,12 @@ public interface Tenure {
   /** True while something has long waited for a majority in vain. It may yet get one. */
   boolean isAtStandstill();
 
+  /**
+   * True while the shard is being handed over. New requests should wait elsewhere, and all that was
+   * taken on goes on as usual. The pause ends in a fence, or in {@link Tenant#resumed}.
+   */
+  boolean isPaused();
+
   /** G2: every entry up to this position is synced on a majority, in this epoch. */
   long durable();
 

@@ -13,6 +13,7 @@ import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.users.Account;
 import dev.holdfast.simulator.users.Answer;
 import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.users.Watcher;
@@ -48,6 +49,13 @@ final class Reckoning {
         PROGRESS,
         world.cluster::isAtFullStrength,
         () -> "the cluster is not back at full strength:" + world.cluster.describe());
+  }
+
+  void awaitServed(Crowd crowd) {
+    await(
+        PROGRESS,
+        () -> crowd.waiting().isEmpty(),
+        () -> "buyers are still waiting: " + crowd.waiting().stream().limit(3).toList());
   }
 
   /** A copy that never hears of it holds its tail in memory, at the cost of the node's shards. */

@@ -86,10 +86,10 @@ final class Simulation {
     crowd.leave();
     world.scheduler.runFor(STRAGGLERS);
     reckoning.awaitFullStrength();
+    reckoning.awaitServed(crowd);
     reckoning.await(
-        PROGRESS,
-        () -> crowd.waiting().isEmpty() && onSale.size() == world.offices.size(),
-        () -> "buyers are still waiting: " + crowd.waiting().stream().limit(3).toList());
+        PROGRESS, () -> onSale.size() == world.offices.size(), () -> "a show was never created");
+    new Trials(world, dice.fork()).run(crowd);
     // A new connection would hide an old one that has stopped following.
     world.watchers.forEach(watcher -> watcher.setRestlessness(0));
     reckoning.timeExpiry(world.offices.getFirst());

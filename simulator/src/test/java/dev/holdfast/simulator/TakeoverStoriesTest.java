@@ -129,8 +129,36 @@ class TakeoverStoriesTest extends Stories {
         .coordinator()
         .overrule(record().claimedBy(b.node().orElseThrow().replicator().self()));
 
+    // b may serve only once it has fetched what c has.
+    Withheld tail = withhold(any(Message.Tail.class));
+    pass(millis(100));
+    assertThat(status(b).serving()).isFalse();
+    tail.release();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** 7. */
+  @Test
+  void aClaimantWhoseLogHasPartedFromTheBestGivesWay() {
+    givenReplicas(3);
+    loseCoordinator(a, b);
+    partition(a);
+    ask(a, 15);
+    assertThat(awaitOwnerOtherThan(a)).isSameAs(c);
+    String hold = hold(c, 14);
+    b.kill();
+    withhold(from(c).and(entries()).and(_ -> record().epoch() <= 3));
+
+    world
+        .cluster
+        .coordinator()
+        .overrule(record().claimedBy(a.node().orElseThrow().replicator().self()));
+    heal();
+
     awaitNext(Moment.CLAIM_ABANDONED);
-    assertThat(awaitOwnerOtherThan(b)).isSameAs(c);
+    assertThat(awaitOwnerOtherThan(a)).isSameAs(c);
     assertThat(holder(c, 14)).isEqualTo(hold);
     itEndsWell();
   }

@@ -57,7 +57,7 @@ public sealed interface Message {
   /** The sender has lost the owner, and would report this in a takeover. */
   record Doubt(ShardRecord record, LogPoint end, Trust trust) implements WithRecord {}
 
-  /** The epoch's owner has stepped down, and asks the receiver to claim the next. */
+  /** Whoever holds the epoch asks the receiver to claim the next. */
   record Invite(ShardRecord record) implements WithRecord {}
 
   /** T2. An owner also sends it whenever it does not know where a follower's log stands. */
@@ -72,6 +72,13 @@ public sealed interface Message {
    */
   record Promise(
       int shard, long epoch, long version, long incarnation, List<LogPoint> history, Trust trust)
+      implements AboutShard {}
+
+  /** T3. A claimant whose log ends at {@code end} asks a voter with a better one for the rest. */
+  record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}
+
+  /** Answers a fetch. It has no entries if the sender has none in memory that follow that point. */
+  record Tail(int shard, long epoch, LogPoint previous, List<Entry> entries)
       implements AboutShard {}
 
   /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */

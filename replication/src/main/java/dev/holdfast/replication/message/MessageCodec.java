@@ -10,6 +10,7 @@ import dev.holdfast.replication.message.Message.Addressee;
 import dev.holdfast.replication.message.Message.Append;
 import dev.holdfast.replication.message.Message.Doubt;
 import dev.holdfast.replication.message.Message.Fence;
+import dev.holdfast.replication.message.Message.Fetch;
 import dev.holdfast.replication.message.Message.Gap;
 import dev.holdfast.replication.message.Message.HandOver;
 import dev.holdfast.replication.message.Message.Heartbeat;
@@ -22,6 +23,7 @@ import dev.holdfast.replication.message.Message.Serving;
 import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.message.Message.SnapshotPart;
 import dev.holdfast.replication.message.Message.SnapshotReceipt;
+import dev.holdfast.replication.message.Message.Tail;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -47,6 +49,8 @@ public final class MessageCodec {
   private static final int LOAD = 11;
   private static final int MOVE = 12;
   private static final int HAND_OVER = 13;
+  private static final int FETCH = 14;
+  private static final int TAIL = 15;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -82,6 +86,11 @@ public final class MessageCodec {
               .number(m.incarnation())
               .list(m.history(), LogPoint::write)
               .choice(m.trust());
+      case Fetch m -> m.end().write(writeSubject(m, out.tag(FETCH)));
+      case Tail m -> {
+        m.previous().write(writeSubject(m, out.tag(TAIL)));
+        out.list(m.entries(), Entry::write);
+      }
       case Append m -> {
         writeSubject(m, out.tag(APPEND)).number(m.to().run()).number(m.to().incarnation());
         m.previous().write(out);
@@ -140,6 +149,8 @@ public final class MessageCodec {
               in.number(),
               readHistory(in),
               in.choice(TRUSTS));
+      case FETCH -> new Fetch(in.count(), in.number(), LogPoint.read(in));
+      case TAIL -> new Tail(in.count(), in.number(), LogPoint.read(in), in.list(Entry::read));
       case APPEND ->
           new Append(
               in.count(),

@@ -12,9 +12,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). It only ever
- * takes its own. If another is better, it invites that voter to claim in its turn, which costs one
- * more compare-and-set and saves a second way of moving entries.
+ * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If a better
+ * log goes on from where its own ends, it fetches the rest, which needs no coordinator. If the two
+ * have parted, or the rest is no longer in memory, it invites that voter to claim in its turn.
  */
 final class Claimant implements Role {
   private final Replica replica;
@@ -25,6 +25,11 @@ final class Claimant implements Role {
   private long fencedAt;
   private boolean syncRequested;
   private boolean synced;
+
+  /** The voter whose entries are awaited, and since when. */
+  private @Nullable NodeId lender;
+
+  private long fetchedAt;
 
   private record Answer(Peer from, Message.Promise promise) {
     Report report() {
@@ -50,6 +55,8 @@ final class Claimant implements Role {
     if (message instanceof Message.Promise promise) {
       answers.put(from.node(), new Answer(from, promise));
       choose();
+    } else if (message instanceof Message.Tail tail && from.node().equals(lender)) {
+      onTail(from.node(), tail);
     }
   }
 
@@ -65,7 +72,12 @@ final class Claimant implements Role {
       return;
     }
     syncOwnLog();
-    if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
+    if (lender != null && host.hasPassed(host.settings.retryNanos(), fetchedAt)) {
+      // It may have died since it answered. If not, it will answer the next fence.
+      answers.remove(lender);
+      lender = null;
+      choose();
+    } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
       fence();
     }
   }
@@ -105,13 +117,35 @@ final class Claimant implements Role {
       var owner = new Owner(replica);
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
-    } else if (Takeover.allows(best.end(), record, reports, host.roster())) {
-      abandon(best.from().node());
+    } else if (lender == null && Takeover.allows(best.end(), record, reports, host.roster())) {
+      lender = best.from().node();
+      fetchedAt = host.now();
+      host.send(lender, new Message.Fetch(replica.shard(), replica.epoch(), end));
     }
   }
 
+  /** The log only grows, into a prefix of another voter's, and no earlier owner is told that. */
+  private void onTail(NodeId from, Message.Tail tail) {
+    if (!tail.previous().equals(replica.copy.log().endPoint())) {
+      return;
+    }
+    lender = null;
+    if (tail.entries().isEmpty()) {
+      abandon(from);
+      return;
+    }
+    tail.entries().forEach(replica.copy::append);
+    synced = false;
+    syncRequested = false;
+    syncOwnLog();
+  }
+
+  /** Gives up this epoch for good, and asks {@code better}, if any, to claim the next. */
   private void abandon(@Nullable NodeId better) {
     replica.report(Event.Kind.CLAIM_ABANDONED);
-    replica.stepDown(better);
+    replica.become(new Follower(replica));
+    if (better != null) {
+      host.send(better, new Message.Invite(replica.record()));
+    }
   }
 }

@@ -41,6 +41,7 @@ final class Follower implements Role {
     switch (message) {
       case Message.Append append -> onAppend(from.node(), append);
       case Message.Fence _ -> onFence(from.node());
+      case Message.Fetch fetch -> onFetch(from.node(), fetch.end());
       case Message.SnapshotPart part -> snapshots.onPart(from.node(), part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
       case Message.Invite _ -> watch.claim();
@@ -63,6 +64,15 @@ final class Follower implements Role {
             copy.trust());
     // Sync first: the claimant counts what is reported as a copy on this disk.
     copy.afterSync(() -> host.send(claimant, promise));
+  }
+
+  private void onFetch(NodeId claimant, LogPoint end) {
+    ShardLog log = copy.log();
+    List<Entry> entries =
+        copy.isInstalling() || !log.contains(end)
+            ? List.of()
+            : log.slice(end.position(), log.end(), host.settings.windowBytes());
+    host.send(claimant, new Message.Tail(replica.shard(), replica.epoch(), end, entries));
   }
 
   private void onAppend(NodeId from, Message.Append append) {

@@ -31,16 +31,13 @@ final class Owner implements Role, Tenure {
   private final long beganAt;
   private final Shippers shippers;
   private final ReplicaChange change;
+  private final Handover handover;
 
   private long round;
   private boolean roundWanted;
   private long confirmedRound;
   private long progressAt;
   private @Nullable Tenant tenant;
-  private boolean awaitingCoordinator;
-  private @Nullable Handover handover;
-
-  private record Handover(NodeId successor, long beganAt) {}
 
   Owner(Replica replica) {
     this.replica = replica;
@@ -52,6 +49,7 @@ final class Owner implements Role, Tenure {
     progressAt = beganAt;
     shippers = new Shippers(replica);
     change = new ReplicaChange(replica, shippers, barrier);
+    handover = new Handover(replica, this, shippers, change);
   }
 
   /** T4. */
@@ -74,7 +72,7 @@ final class Owner implements Role, Tenure {
 
   @Override
   public long append(byte[] changes) {
-    Invariant.check(replica.hasRole(this) && handover == null, "append by a fenced owner");
+    Invariant.check(replica.hasRole(this), "append by a fenced owner");
     Invariant.check(changes.length <= ENTRY_BYTES_MAX, "entry is too large");
     copy.append(new Entry(epoch, changes));
     replica.flushSoon();
@@ -89,6 +87,11 @@ final class Owner implements Role, Tenure {
   @Override
   public boolean isAtStandstill() {
     return host.hasPassed(STANDSTILL_SILENCES * host.settings.silenceNanos(), progressAt);
+  }
+
+  @Override
+  public boolean isPaused() {
+    return handover.isPausing();
   }
 
   @Override
@@ -134,7 +137,7 @@ final class Owner implements Role, Tenure {
       default -> shippers.onMessage(from, message);
     }
     count();
-    continueHandover();
+    handover.advance();
   }
 
   @Override
@@ -144,6 +147,7 @@ final class Owner implements Role, Tenure {
     if (tenant != null) {
       tenant.advanced();
     }
+    handover.advance();
   }
 
   @Override
@@ -164,13 +168,13 @@ final class Owner implements Role, Tenure {
     if (copy.durable() == copy.log().end() && confirmedRound == round) {
       progressAt = host.now();
     }
-    if (handover == null) {
+    if (!isPaused()) {
       change.advance(isEstablished());
       if (host.isLeaving() || change.awaitsAnotherOwner()) {
-        handOverToAnyone();
+        handover.beginWithAnyone();
       }
     }
-    continueHandover();
+    handover.advance();
   }
 
   /**
@@ -186,16 +190,27 @@ final class Owner implements Role, Tenure {
   @Override
   public void end() {
     shippers.stop();
-    fenceTenant();
+    Tenant fenced = tenant;
+    tenant = null;
+    if (fenced != null) {
+      replica.report(Event.Kind.FENCED);
+      fenced.fenced();
+    }
+    // The coordinator may have died before it told the claimant that it had won.
+    Peer claimant = replica.record().owner();
+    if (claimant != null) {
+      host.sendToOthers(List.of(claimant.node()), new Message.News(replica.record()));
+    }
   }
 
   boolean isServing() {
     return tenant != null;
   }
 
+  /** Empty until it is serving. */
   List<NodeId> inSync() {
     return replica.record().voters().stream()
-        .filter(shippers::isInSync)
+        .filter(voter -> isServing() && shippers.isInSync(voter))
         .map(ReplicaId::node)
         .toList();
   }
@@ -204,46 +219,18 @@ final class Owner implements Role, Tenure {
     return isServing() && change.plan(voters);
   }
 
-  /**
-   * A successor needs the coordinator to claim, and a fenced tenant never comes back. So the owner
-   * goes on serving until it has just had an answer from the coordinator.
-   */
   boolean handOver(NodeId successor) {
-    if (awaitingCoordinator || !mayHandOverTo(successor)) {
-      return false;
+    return handover.begin(successor);
+  }
+
+  boolean hasWorkInHand() {
+    return tenant != null && tenant.hasWorkInHand();
+  }
+
+  void resume() {
+    if (tenant != null) {
+      tenant.resumed();
     }
-    awaitingCoordinator = true;
-    long askedAt = host.now();
-    host.ports
-        .coordinator()
-        .readFresh(
-            shard(),
-            fresh -> {
-              awaitingCoordinator = false;
-              host.map.learn(fresh);
-              if (replica.hasRole(this)
-                  && !host.hasPassed(host.settings.silenceNanos(), askedAt)
-                  && mayHandOverTo(successor)) {
-                beginHandover(successor);
-              }
-            });
-    return true;
-  }
-
-  private boolean mayHandOverTo(NodeId successor) {
-    boolean fit =
-        change.electorates().stream()
-            .flatMap(List::stream)
-            .anyMatch(voter -> voter.node().equals(successor) && shippers.isInSync(voter));
-    return isServing() && change.isIdle() && fit && !host.isSelf(successor);
-  }
-
-  /** Stops writing, so that the successor can catch up to the very end and win its takeover. */
-  private void beginHandover(NodeId successor) {
-    handover = new Handover(successor, host.now());
-    replica.report(Event.Kind.HANDING_OVER);
-    fenceTenant();
-    continueHandover();
   }
 
   private void heed(Peer balancer, Message.WithRecord proposal, Runnable action) {
@@ -251,25 +238,6 @@ final class Owner implements Role, Tenure {
       action.run();
     } else {
       host.sendToOthers(List.of(balancer.node()), new Message.News(replica.record()));
-    }
-  }
-
-  private void handOverToAnyone() {
-    List<ReplicaId> heirs = change.electorates().getLast();
-    // Each shard starts with another voter, so that a leaving node's shards spread out.
-    for (int i = 0; i < heirs.size() && !awaitingCoordinator; i++) {
-      handOver(heirs.get((shard() + i) % heirs.size()).node());
-    }
-  }
-
-  private void continueHandover() {
-    if (handover == null) {
-      return;
-    }
-    if (shippers.hasWholeLog(handover.successor())) {
-      replica.stepDown(handover.successor());
-    } else if (host.hasPassed(host.settings.silenceNanos(), handover.beganAt())) {
-      replica.stepDown(null);
     }
   }
 
@@ -299,7 +267,7 @@ final class Owner implements Role, Tenure {
   }
 
   private void openWhenReady() {
-    if (!isEstablished() || handover != null || replica.record().lossAccepted()) {
+    if (!isEstablished() || replica.record().lossAccepted()) {
       return;
     }
     if (copy.folded() < barrier) {
@@ -308,14 +276,5 @@ final class Owner implements Role, Tenure {
     }
     replica.report(Event.Kind.SERVING);
     tenant = host.tenants.open(this);
-  }
-
-  private void fenceTenant() {
-    Tenant fenced = tenant;
-    tenant = null;
-    if (fenced != null) {
-      replica.report(Event.Kind.FENCED);
-      fenced.fenced();
-    }
   }
 }

@@ -10,7 +10,6 @@ import dev.holdfast.replication.copy.Copy;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Recovery;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in one shard. The newest record that it has seen is also its promise: it takes
@@ -48,10 +47,9 @@ public final class Replica {
   }
 
   public ShardStatus status() {
-    boolean serving = isServing();
-    List<NodeId> inSync = serving && role instanceof Owner owner ? owner.inSync() : List.of();
+    List<NodeId> inSync = role instanceof Owner owner ? owner.inSync() : List.of();
     return new ShardStatus(
-        record, copy.trust(), copy.log().endPoint(), copy.durable(), serving, inSync);
+        record, copy.trust(), copy.log().endPoint(), copy.durable(), isServing(), inSync);
   }
 
   /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */
@@ -84,17 +82,13 @@ public final class Replica {
   }
 
   public void onMessage(Peer from, Message.AboutShard message) {
-    if (message.epoch() < epoch()) {
-      host.send(from.node(), new Message.News(record));
-    } else if (message.epoch() == epoch()) {
+    if (admitEpoch(from, message.epoch())) {
       role.onMessage(from, message);
     }
   }
 
   public void onServing(Peer from, Message.Serving serving) {
-    if (serving.epoch() < epoch()) {
-      host.send(from.node(), new Message.News(record));
-    } else if (serving.epoch() == epoch()) {
+    if (admitEpoch(from, serving.epoch())) {
       role.onOwnerHeard();
     }
   }
@@ -143,14 +137,6 @@ public final class Replica {
     next.begin();
   }
 
-  /** Gives up this epoch for good, and asks {@code successor}, if any, to claim the next. */
-  void stepDown(@Nullable NodeId successor) {
-    become(new Follower(this));
-    if (successor != null) {
-      host.send(successor, new Message.Invite(record));
-    }
-  }
-
   /** Asks the coordinator for a change, and runs {@code settled} once the outcome is learned. */
   void propose(ShardRecord proposed, Runnable settled) {
     host.ports
@@ -187,6 +173,14 @@ public final class Replica {
 
   void report(Event.Kind kind) {
     host.report(new Event(kind, shard(), epoch()));
+  }
+
+  /** T2: only the promised epoch is heard, and whoever is behind it is told the news. */
+  private boolean admitEpoch(Peer from, long theirs) {
+    if (theirs < epoch()) {
+      host.send(from.node(), new Message.News(record));
+    }
+    return theirs == epoch();
   }
 
   private void onProgress() {

@@ -127,9 +127,4 @@ final class Shippers {
     Shipper shipper = byNode.get(member);
     return shipper == null || shipper.hasCaughtUp();
   }
-
-  boolean hasWholeLog(NodeId member) {
-    Shipper shipper = byNode.get(member);
-    return shipper != null && shipper.acknowledged() == replica.copy.log().end();
-  }
 }

@@ -12,11 +12,14 @@ import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +42,11 @@ public final class Forwarder {
   private final Map<NodeId, Channel> channels = new HashMap<>();
   private final Crowds crowds = new Crowds();
   private final List<Channel> unflushed = new ArrayList<>();
+  private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
+
+  /** By shard, the nodes that were told that this one does not serve it. */
+  private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
+
   private long attempts;
   private long pendingBytes;
   private int pendingCount;
@@ -110,8 +118,12 @@ public final class Forwarder {
     routes.values().forEach(route -> route.onLoss(node));
   }
 
-  /** This node has begun to serve a shard. */
+  /** This node has begun to serve a shard. Those who asked need not wait for their next probe. */
   public void onServing(int shard) {
+    Set<NodeId> waiting = askers.remove(shard);
+    if (waiting != null) {
+      waiting.forEach(node -> send(node, status(shard)));
+    }
     handle(self, status(shard));
   }
 
@@ -126,6 +138,9 @@ public final class Forwarder {
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
+    for (int left = newlyInDoubt.size(); left > 0; left--) {
+      newlyInDoubt.remove().probeIfInDoubt();
+    }
     while (!unflushed.isEmpty()) {
       unflushed.removeLast().flush();
     }
@@ -134,6 +149,10 @@ public final class Forwarder {
   /** Returns the number of errands that have no outcome yet. */
   public int pendingCount() {
     return pendingCount;
+  }
+
+  void probeSoon(Route route) {
+    newlyInDoubt.add(route);
   }
 
   void probe(int shard) {
@@ -184,7 +203,7 @@ public final class Forwarder {
       case Note.Run run -> run(from, run);
       case Note.Done done ->
           withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
-      case Note.Probe probe -> send(from.node(), status(probe.shard()));
+      case Note.Probe probe -> answer(from.node(), probe);
       case Note.Status status -> {
         if (status.record() != null) {
           map.learn(status.record());
@@ -192,6 +211,14 @@ public final class Forwarder {
         withRoute(status.shard(), route -> route.onStatus(from.node(), status.servedEpoch()));
       }
     }
+  }
+
+  private void answer(NodeId asker, Note.Probe probe) {
+    Note.Status status = status(probe.shard());
+    if (status.servedEpoch() == 0 && !asker.equals(self.node())) {
+      askers.computeIfAbsent(probe.shard(), _ -> new LinkedHashSet<>()).add(asker);
+    }
+    send(asker, status);
   }
 
   private void run(Peer from, Note.Run run) {

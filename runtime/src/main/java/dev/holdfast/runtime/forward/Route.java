@@ -140,6 +140,12 @@ final class Route {
     }
   }
 
+  void probeIfInDoubt() {
+    if (owner == null && !isEmpty()) {
+      forwarder.probe(shard);
+    }
+  }
+
   boolean isEmpty() {
     return oldest() == null;
   }
@@ -153,7 +159,10 @@ final class Route {
   }
 
   private void doubt() {
-    owner = null;
+    if (owner != null) {
+      owner = null;
+      forwarder.probeSoon(this);
+    }
   }
 
   private void send() {

@@ -33,6 +33,7 @@ public final class ShardTenant {
   private final ShardTimers timers;
   private final MessageOutbox messages;
   private final Map<String, CallOutbox> calls = new TreeMap<>();
+  private int errands;
 
   ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
@@ -52,7 +53,13 @@ public final class ShardTenant {
     return objects;
   }
 
-  void receive(Errand errand, Consumer<Outcome> done) {
+  void receive(Errand errand, Consumer<Outcome> answer) {
+    errands++;
+    Consumer<Outcome> done =
+        outcome -> {
+          errands--;
+          answer.accept(outcome);
+        };
     if (errand instanceof Errand.Request(var request) && request.isListing()) {
       clerk.ask(request, done);
       return;
@@ -75,6 +82,10 @@ public final class ShardTenant {
   void fence() {
     objects.fence();
     clerk.fence();
+  }
+
+  boolean hasErrands() {
+    return errands > 0;
   }
 
   void tick(long nowNanos) {

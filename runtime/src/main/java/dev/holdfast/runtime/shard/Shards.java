@@ -82,7 +82,7 @@ public final class Shards implements Tenant.Factory, Reception {
     // What waits at a gate never times out, and would fill the room that all shards share. So
     // errands are left with their forwarders, which have a deadline.
     Tenure tenure = tenant.objects().tenure();
-    return tenure.isAtStandstill() ? 0 : tenure.epoch();
+    return tenure.isAtStandstill() || tenure.isPaused() ? 0 : tenure.epoch();
   }
 
   @Override
@@ -204,6 +204,16 @@ public final class Shards implements Tenant.Factory, Reception {
       if (tenant != null) {
         tenant.advanced();
       }
+    }
+
+    @Override
+    public boolean hasWorkInHand() {
+      return tenant != null && tenant.hasErrands();
+    }
+
+    @Override
+    public void resumed() {
+      forwarder.onServing(shardStore.shard());
     }
 
     @Override

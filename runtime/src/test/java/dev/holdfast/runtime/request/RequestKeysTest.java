@@ -24,8 +24,6 @@ class RequestKeysTest {
     rig.a.send(increment);
     rig.takeOver(rig.b);
 
-    assertThat(rig.outsider.send(increment.withKey("k", false)).status).isZero();
-    rig.passMillis(20);
     assertThat(rig.outsider.send(increment.withKey("k", false)).body).isEqualTo("1");
     assertThat(rig.b.send(increment).body).isEqualTo("3");
   }

@@ -99,6 +99,11 @@ public final class HandLog implements Tenure {
   }
 
   @Override
+  public boolean isPaused() {
+    return false;
+  }
+
+  @Override
   public boolean isAtStandstill() {
     return false;
   }

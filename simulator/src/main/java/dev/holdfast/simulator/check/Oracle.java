@@ -61,10 +61,16 @@ public final class Oracle implements Insight {
 
   @Override
   public void sent(Frame frame) {
-    if (frame.bytes()[0] == Replicator.PROTOCOL
-        && MessageCodec.decode(frame.bytes()) instanceof Message.Append append) {
-      requireClaim(frame.from(), append.shard(), append.epoch());
-      logs.get(append.shard()).shipped(append.previous(), append.entries());
+    if (frame.bytes()[0] != Replicator.PROTOCOL) {
+      return;
+    }
+    switch (MessageCodec.decode(frame.bytes())) {
+      case Message.Append append -> {
+        requireClaim(frame.from(), append.shard(), append.epoch());
+        logs.get(append.shard()).shipped(append.previous(), append.entries());
+      }
+      case Message.Tail tail -> logs.get(tail.shard()).shipped(tail.previous(), tail.entries());
+      default -> {}
     }
   }
 

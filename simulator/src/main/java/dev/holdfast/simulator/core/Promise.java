@@ -36,6 +36,8 @@ public enum Promise {
 
   /** No node fails a check of its own, throws, or breaks the contract of a port. */
   NODES_STAY_SOUND,
+  /** Requests are answered during a fault that the promises say does not stop them. */
+  SERVICE_GOES_ON,
   /** Once the faults stop, requests are answered and every shard returns to full strength. */
   PROGRESS;
 

@@ -50,6 +50,11 @@ public final class Crowd {
     gone = true;
   }
 
+  public void comeBack() {
+    gone = false;
+    arrive();
+  }
+
   public List<Errand> waiting() {
     return persistent.stream().filter(errand -> errand.outcome().isEmpty()).toList();
   }

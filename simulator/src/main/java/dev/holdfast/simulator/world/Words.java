@@ -58,6 +58,9 @@ public final class Words {
                   of(m.previous()),
                   m.durable(),
                   m.round());
+      case Message.Tail m ->
+          "Tail[shard %d, epoch %d, %d after %s]"
+              .formatted(m.shard(), m.epoch(), m.entries().size(), of(m.previous()));
       case Message.SnapshotPart m ->
           "SnapshotPart[shard %d, epoch %d, transfer %d, part %d, last %s]"
               .formatted(m.shard(), m.epoch(), m.transfer(), m.sequence(), m.last());

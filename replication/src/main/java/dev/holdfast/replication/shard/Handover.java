@@ -1,0 +1,137 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's attempts to give its shard to another voter. It only makes a takeover smooth: the
+ * owner pauses, finishes what it has in hand, and invites its successor to claim.
+ *
+ * <p>Nothing here is final. The tenure ends as any does, when the owner sees a newer record. If
+ * none comes soon, it goes on, so a claim that cannot be written shuts nothing. One that is written
+ * late is a takeover of a live owner, whose last entries the {@link Claimant} can fetch.
+ */
+final class Handover {
+  /** What is still in hand after this long is left to be repeated under the successor. */
+  private static final long DRAIN_NANOS = 20_000_000;
+
+  /** A claim takes a few milliseconds. Requests do not wait for one that takes much longer. */
+  private static final long CLAIM_NANOS = 50_000_000;
+
+  private enum Step {
+    IDLE,
+    /** Serving, until the coordinator has shown that it is there. Otherwise a pause is in vain. */
+    SOUNDING,
+    DRAINING,
+    INVITED,
+    /** Serving for a while, so that a successor that cannot claim causes few pauses. */
+    RESTING
+  }
+
+  private final Replica replica;
+  private final Host host;
+  private final Owner owner;
+  private final Shippers shippers;
+  private final ReplicaChange change;
+  private Step step = Step.IDLE;
+  private long stepBeganAt;
+  private @Nullable NodeId successor;
+  private int lapses;
+
+  Handover(Replica replica, Owner owner, Shippers shippers, ReplicaChange change) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.owner = owner;
+    this.shippers = shippers;
+    this.change = change;
+  }
+
+  boolean isPausing() {
+    return step == Step.DRAINING || step == Step.INVITED;
+  }
+
+  /** False if the node is not fit to take over, or the time is not right. */
+  boolean begin(NodeId heir) {
+    if (step != Step.IDLE || !isFit(heir)) {
+      return false;
+    }
+    enter(Step.SOUNDING);
+    host.ports
+        .coordinator()
+        .readFresh(
+            replica.shard(),
+            fresh -> {
+              host.map.learn(fresh);
+              onCoordinatorHeard(heir);
+            });
+    return true;
+  }
+
+  void beginWithAnyone() {
+    List<ReplicaId> heirs = change.electorates().getLast();
+    // Each shard starts with another voter, so that a leaving node's shards spread out, and so does
+    // each attempt, in case that voter is the one that cannot claim.
+    for (int i = 0; i < heirs.size() && step == Step.IDLE; i++) {
+      begin(heirs.get((replica.shard() + lapses + i) % heirs.size()).node());
+    }
+  }
+
+  /** To be called whenever time has passed or gates have opened. */
+  void advance() {
+    switch (step) {
+      case IDLE, SOUNDING -> {}
+      case DRAINING -> {
+        if (successor != null && (!owner.hasWorkInHand() || hasLasted(DRAIN_NANOS))) {
+          // The last entries go ahead of the invitation, on the same link.
+          owner.flush();
+          host.send(successor, new Message.Invite(replica.record()));
+          enter(Step.INVITED);
+        }
+      }
+      case INVITED -> {
+        if (hasLasted(CLAIM_NANOS)) {
+          lapses++;
+          enter(Step.RESTING);
+          owner.resume();
+        }
+      }
+      case RESTING -> {
+        if (hasLasted(host.settings.silenceNanos())) {
+          enter(Step.IDLE);
+        }
+      }
+    }
+  }
+
+  private void onCoordinatorHeard(NodeId heir) {
+    if (replica.hasRole(owner) && !hasLasted(host.settings.silenceNanos()) && isFit(heir)) {
+      successor = heir;
+      enter(Step.DRAINING);
+      replica.report(Event.Kind.HANDING_OVER);
+      advance();
+    } else {
+      enter(Step.IDLE);
+    }
+  }
+
+  private boolean isFit(NodeId heir) {
+    boolean inSync =
+        change.electorates().stream()
+            .flatMap(List::stream)
+            .anyMatch(voter -> voter.node().equals(heir) && shippers.isInSync(voter));
+    return owner.isServing() && change.isIdle() && inSync && !host.isSelf(heir);
+  }
+
+  private void enter(Step next) {
+    step = next;
+    stepBeganAt = host.now();
+  }
+
+  private boolean hasLasted(long nanos) {
+    return host.hasPassed(nanos, stepBeganAt);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Promise.SERVICE_GOES_ON;
+import static dev.holdfast.simulator.core.Time.micros;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Crowd;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+
+/**
+ * Faults that are promised not to stop service. In a storm, any silence can be blamed on some other
+ * fault. So each of these strikes a sound cluster alone, and answers are demanded while it lasts.
+ */
+final class Trials {
+  private static final long PATIENCE = seconds(5);
+  private static final long RETRY = millis(250);
+
+  private final World world;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final Reckoning reckoning;
+
+  Trials(World world, Dice dice) {
+    this.world = world;
+    this.cluster = world.cluster;
+    this.dice = dice;
+    reckoning = new Reckoning(world);
+  }
+
+  void run(Crowd crowd) {
+    reckoning.awaitFullStrength();
+    crowd.comeBack();
+    world.scheduler.runFor(dice.between(0, millis(100)));
+    coordinatorDiesAmidHandovers();
+    crowd.leave();
+    reckoning.awaitServed(crowd);
+  }
+
+  /** Each node loses it at another moment, so that some hear of a claim and others do not. */
+  private void coordinatorDiesAmidHandovers() {
+    world.story.tell("trial", () -> "the coordinator dies amid handovers");
+    for (ShardRecord record : cluster.coordinator().records()) {
+      NodeId successor = dice.pick(record.electors());
+      cluster
+          .claimantOf(record.shard())
+          .flatMap(Machine::node)
+          .ifPresent(
+              owner -> owner.post(node -> node.replicator().handOver(record.shard(), successor)));
+    }
+    world.scheduler.runFor(dice.between(0, millis(6) + 4 * cluster.layout().latencyNanos()));
+    for (Machine machine : dice.shuffled(cluster.machines())) {
+      cluster.coordinator().cutOff(machine.id());
+      world.scheduler.runFor(dice.scaled(micros(1), millis(2)));
+    }
+    world.scheduler.runFor(dice.between(0, seconds(1)));
+    demandAnswers(dice.pick(running()), "with the coordinator down");
+    cluster.machines().forEach(machine -> cluster.coordinator().reconnect(machine.id()));
+  }
+
+  private void demandAnswers(Machine through, String when) {
+    for (BoxOffice office : world.offices) {
+      Errand read = office.readCounts();
+      long deadline = world.scheduler.now() + PATIENCE;
+      while (read.outcome().isEmpty()) {
+        SERVICE_GOES_ON.check(
+            world.scheduler.now() < deadline,
+            () -> through + " has no answer to " + read + ", " + when + cluster.describe());
+        read.sendTo(through);
+        world.scheduler.runUntil(() -> read.outcome().isPresent(), RETRY);
+      }
+    }
+  }
+
+  private List<Machine> running() {
+    return cluster.machines().stream().filter(machine -> machine.node().isPresent()).toList();
+  }
+}
