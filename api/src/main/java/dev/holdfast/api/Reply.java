@@ -68,6 +68,9 @@ public sealed interface Reply {
 
     /** Returns this problem with one more field in its JSON. */
     public Problem with(String name, Object value) {
+      if (fields.isEmpty()) {
+        return new Problem(status, code, detail, Collections.singletonMap(name, value));
+      }
       var more = new LinkedHashMap<>(fields);
       more.put(name, value);
       return new Problem(status, code, detail, Collections.unmodifiableMap(more));

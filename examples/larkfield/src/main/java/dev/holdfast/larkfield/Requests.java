@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
   static final String ID_RULE = "is 1 to 128 letters, digits, dots, dashes or underscores.";
 
-  private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,128}");
 
   private Requests() {}
@@ -41,7 +40,14 @@ final class Requests {
   }
 
   static boolean isId(String text) {
-    return ID.matcher(text).matches() && !text.equals(".") && !text.equals("..");
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (next > 'z'
+          || !(Character.isLetterOrDigit(next) || next == '.' || next == '_' || next == '-')) {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 128 && !text.equals(".") && !text.equals("..");
   }
 
   /** Reads a seat from a path. A number too long for an int is -1, since no show has either. */

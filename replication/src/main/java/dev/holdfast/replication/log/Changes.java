@@ -3,6 +3,9 @@ package dev.holdfast.replication.log;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds, and reads back, a list of changes to a shard's keys. They apply in order, and none
@@ -13,7 +16,7 @@ public final class Changes {
   private static final int DELETE = 1;
   private static final int DELETE_RANGE = 2;
 
-  private final Encoder out = new Encoder(640);
+  private final Encoder out;
 
   /** Receives each change in turn. */
   public interface Visitor {
@@ -23,6 +26,44 @@ public final class Changes {
 
     /** From {@code from}, inclusive, to {@code to}, exclusive. */
     void deleteRange(byte[] from, byte[] to);
+  }
+
+  public Changes() {
+    this(256);
+  }
+
+  public Changes(int expectedBytes) {
+    out = new Encoder(expectedBytes);
+  }
+
+  /** Returns how many bytes it takes to put a key, or to delete it if {@code value} is null. */
+  public static long sizeOf(byte[] key, byte @Nullable [] value) {
+    long keyBytes = 1L + Encoder.sizeOf(key.length) + key.length;
+    return value == null ? keyBytes : keyBytes + Encoder.sizeOf(value.length) + value.length;
+  }
+
+  /**
+   * Visits the puts, and with a null value the deletions, of keys from {@code from} to below {@code
+   * to}.
+   */
+  public static void readBetween(
+      byte[] changes, byte[] from, byte[] to, BiConsumer<byte[], byte @Nullable []> visitor) {
+    var in = new Decoder(changes);
+    while (in.hasMore()) {
+      int kind = in.tag();
+      int length = in.count();
+      int start = in.skip(length);
+      boolean wanted =
+          kind != DELETE_RANGE
+              && Arrays.compareUnsigned(changes, start, start + length, from, 0, from.length) >= 0
+              && Arrays.compareUnsigned(changes, start, start + length, to, 0, to.length) < 0;
+      if (wanted) {
+        visitor.accept(
+            Arrays.copyOfRange(changes, start, start + length), kind == PUT ? in.bytes() : null);
+      } else if (kind != DELETE) {
+        in.skip(in.count());
+      }
+    }
   }
 
   public Changes put(byte[] key, byte[] value) {

@@ -73,15 +73,22 @@ public final class Decoder {
   }
 
   public byte[] raw(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(buffer, start, offset);
+  }
+
+  /** Passes over some bytes, and returns where in the input they start. */
+  public int skip(int length) {
     if (length > remaining()) {
       throw new MalformedException("input ends early");
     }
     offset += length;
-    return Arrays.copyOfRange(buffer, offset - length, offset);
+    return offset - length;
   }
 
   public String text() {
-    return new String(bytes(), StandardCharsets.UTF_8);
+    int length = count();
+    return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
   public <T> List<T> list(Function<Decoder, T> reader) {

@@ -18,6 +18,11 @@ public final class Encoder {
     buffer = new byte[expectedBytes];
   }
 
+  /** Returns how many bytes {@link #number} takes for {@code value}. */
+  public static int sizeOf(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   /** One byte. */
   public Encoder tag(int value) {
     reserve(1);
@@ -37,7 +42,7 @@ public final class Encoder {
 
   /** An unsigned LEB128 varint: one byte below 128, ten for a negative number. */
   public Encoder number(long value) {
-    reserve(10);
+    reserve(sizeOf(value));
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       buffer[size++] = (byte) (rest | 0x80);
@@ -61,7 +66,17 @@ public final class Encoder {
   }
 
   public Encoder text(String value) {
-    return bytes(value.getBytes(StandardCharsets.UTF_8));
+    int start = size;
+    number(value.length()).reserve(value.length());
+    for (int i = 0; i < value.length(); i++) {
+      char next = value.charAt(i);
+      if (next >= 0x80) {
+        size = start;
+        return bytes(value.getBytes(StandardCharsets.UTF_8));
+      }
+      buffer[size++] = (byte) next;
+    }
+    return this;
   }
 
   public <T> Encoder list(Collection<T> values, BiConsumer<T, Encoder> writer) {
@@ -76,8 +91,9 @@ public final class Encoder {
     return size;
   }
 
+  /** A full buffer needs no copy, since a further write would move to a larger one. */
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer, size);
+    return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
   private void reserve(int bytes) {

@@ -1,12 +1,19 @@
 package dev.holdfast.runtime.app;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.MapperConfig;
@@ -14,12 +21,15 @@ import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
 
 /** JSON as the API describes it: unknown fields are ignored, and nothing is coerced. */
 public final class Json {
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(JsonFactory.builder().rootValueSeparator((String) null).build())
+          .addModule(new SimpleModule().setValueInstantiators(new DirectConstructors()))
+          .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .annotationIntrospector(new PrimitivesAreRequired())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
@@ -35,6 +45,22 @@ public final class Json {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .build();
 
+  private static final ThreadLocal<@Nullable JsonStreams[]> IDLE_STREAMS =
+      ThreadLocal.withInitial(() -> new JsonStreams[1]);
+
+  private static final ClassValue<Binding> BINDINGS =
+      new ClassValue<>() {
+        @Override
+        protected Binding computeValue(Class<?> type) {
+          return new Binding(
+              MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS),
+              MAPPER.writerFor(type));
+        }
+      };
+
+  /** What Jackson would otherwise look up for each value. */
+  private record Binding(ObjectReader reader, ObjectWriter writer) {}
+
   /** Otherwise a missing number would pass for 0. */
   private static final class PrimitivesAreRequired extends JacksonAnnotationIntrospector {
     @Override
@@ -49,7 +75,20 @@ public final class Json {
 
   /** Encodes a value. */
   public static byte[] write(Object value) {
-    return MAPPER.writeValueAsBytes(value);
+    return document(out -> writeValue(out, value));
+  }
+
+  /** Returns the one document that {@code writer} writes. */
+  static byte[] document(Consumer<JsonGenerator> writer) {
+    return withStreams(streams -> streams.write(writer));
+  }
+
+  static void writeValue(JsonGenerator out, @Nullable Object value) {
+    switch (value) {
+      case null -> out.writeNull();
+      case Long number -> out.writeNumber(number);
+      default -> BINDINGS.get(value.getClass()).writer.writeValue(out, value);
+    }
   }
 
   /**
@@ -60,7 +99,10 @@ public final class Json {
   public static <V> V read(byte[] json, Class<V> type) {
     V value;
     try {
-      value = MAPPER.readValue(json, type);
+      value =
+          type.isRecord() && JsonStreams.canRead(json)
+              ? type.cast(withStreams(streams -> streams.read(json, BINDINGS.get(type).reader)))
+              : MAPPER.readValue(json, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);
     }
@@ -68,6 +110,16 @@ public final class Json {
       throw new IllegalArgumentException("The body must not be null.");
     }
     return value;
+  }
+
+  /** The streams are out of reach while in use, and come back only if nothing was thrown. */
+  private static <R extends @Nullable Object> R withStreams(Function<JsonStreams, R> use) {
+    @Nullable JsonStreams[] idle = IDLE_STREAMS.get();
+    JsonStreams streams = idle[0] == null ? new JsonStreams(MAPPER) : idle[0];
+    idle[0] = null;
+    R result = use.apply(streams);
+    idle[0] = streams.isWornOut() ? null : streams;
+    return result;
   }
 
   private static String explain(JacksonException e) {

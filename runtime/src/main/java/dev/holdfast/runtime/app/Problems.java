@@ -1,11 +1,13 @@
 package dev.holdfast.runtime.app;
 
 import dev.holdfast.runtime.port.Response;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Error responses, in the form of RFC 9457 with a {@code code} field. */
 public final class Problems {
+  private static final List<String> OWN_FIELDS = List.of("status", "code", "detail");
+
   /** The request was not run. */
   public static final Response OVERLOADED =
       of(429, "overloaded", "The request was not run. Try again shortly.");
@@ -38,11 +40,17 @@ public final class Problems {
   }
 
   static Response of(int status, String code, String detail, Map<String, Object> fields) {
-    var body = new LinkedHashMap<String, Object>();
-    body.put("status", status);
-    body.put("code", code);
-    body.put("detail", detail);
-    fields.forEach(body::putIfAbsent);
-    return new Response(status, Json.write(body));
+    byte[] body =
+        Json.document(out -> {
+          out.writeStartObject().writeNumberProperty("status", status);
+          out.writeStringProperty("code", code).writeStringProperty("detail", detail);
+          for (Map.Entry<String, Object> field : fields.entrySet()) {
+            if (!OWN_FIELDS.contains(field.getKey())) {
+              Json.writeValue(out.writeName(field.getKey()), field.getValue());
+            }
+          }
+          out.writeEndObject();
+        });
+    return new Response(status, body);
   }
 }

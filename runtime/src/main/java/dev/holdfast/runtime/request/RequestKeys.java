@@ -4,6 +4,7 @@ import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Head;
@@ -13,6 +14,7 @@ import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32;
@@ -39,6 +41,9 @@ public final class RequestKeys {
   private int generationsUntilEmpty;
   private long savedAgeNanos;
   private long savedAtNanos;
+  private volatile @Nullable Prefixes lastPrefixes;
+
+  private record Prefixes(ObjectAddress object, long newest, List<Key> live) {}
 
   /** Opens the keys that the shard's earlier owners left. */
   public RequestKeys(ObjectHost host, Head head) {
@@ -69,7 +74,7 @@ public final class RequestKeys {
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */
   @Nullable Response find(Turn turn, ObjectRequest request, String key) {
     ObjectState state = turn.state();
-    List<Key> prefixes = livePrefixes(turn);
+    List<Key> prefixes = livePrefixes(turn.address());
     state.filterRequestKeysIfBusy(prefixes, host.ports().workers());
     for (Key prefix : prefixes) {
       byte[] stored = state.get(prefix.text(key));
@@ -87,7 +92,7 @@ public final class RequestKeys {
   void remember(Turn turn, ObjectRequest request, String key, Response response) {
     var out = new Encoder(32 + response.body().length);
     out.number(fingerprint(request)).number(response.status()).bytes(response.body());
-    turn.state().write(prefix(generation, turn).text(key), out.toBytes());
+    turn.state().write(livePrefixes(turn.address()).getFirst().text(key), out.toBytes());
     written = true;
   }
 
@@ -106,15 +111,19 @@ public final class RequestKeys {
     generation = saved;
   }
 
-  private List<Key> livePrefixes(Turn turn) {
+  /** Newest first. Most of a busy shard's requests are for the object that had the last one. */
+  private List<Key> livePrefixes(ObjectAddress object) {
     long newest = generation;
-    return newest == 0
-        ? List.of(prefix(newest, turn))
-        : List.of(prefix(newest, turn), prefix(newest - 1, turn));
-  }
-
-  private static Key prefix(long generation, Turn turn) {
-    return Layout.REQUEST_KEYS.number(generation).address(turn.address());
+    Prefixes last = lastPrefixes;
+    if (last == null || last.newest != newest || !last.object.equals(object)) {
+      var live = new ArrayList<Key>(GENERATIONS_KEPT);
+      for (long kept = newest; kept >= 0 && live.size() < GENERATIONS_KEPT; kept--) {
+        live.add(Layout.REQUEST_KEYS.number(kept).address(object));
+      }
+      last = new Prefixes(object, newest, live);
+      lastPrefixes = last;
+    }
+    return last.live;
   }
 
   /** Two checksums that processors compute directly. It guards against mistakes, not attacks. */

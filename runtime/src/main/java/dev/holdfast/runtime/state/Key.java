@@ -13,8 +13,10 @@ public final class Key implements Comparable<Key> {
   private static final int TEXT_BYTES_MAX = 1024;
   private static final int ZERO = 0x80;
 
+  /** Good enough for a {@code HashMap}, which turns to a tree if keys collide. */
+  private static final KeyHash UNSEEDED = new KeyHash(0);
+
   private final byte[] bytes;
-  private int hash;
 
   /** Wraps {@code bytes}, which no one may change afterwards. */
   public Key(byte[] bytes) {
@@ -140,15 +142,7 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int hashCode() {
-    if (hash == 0) {
-      // FNV-1a. Arrays.hashCode multiplies by 31, so keys that end in a counter would collide.
-      int mixed = 0x811c9dc5;
-      for (byte next : bytes) {
-        mixed = (mixed ^ next) * 0x01000193;
-      }
-      hash = mixed;
-    }
-    return hash;
+    return (int) UNSEEDED.of(this);
   }
 
   @Override

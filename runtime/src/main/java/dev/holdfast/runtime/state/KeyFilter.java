@@ -21,19 +21,19 @@ final class KeyFilter {
   private long room;
   private long weightBytes;
 
-  /** Notes a key. */
-  void add(Key key) {
+  /** Notes a key, by its hash. */
+  void add(long hash) {
     if (room-- == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
-    long hash = hash(key);
+
     long[] words = segments.getLast();
     words[wordOf(hash, words)] |= bitsOf(hash);
   }
 
   /** Returns false only if the key was never added. */
-  boolean mayHave(Key key) {
-    long hash = hash(key);
+  boolean mayHave(long hash) {
+
     long bits = bitsOf(hash);
     for (long[] words : segments) {
       if ((words[wordOf(hash, words)] & bits) == bits) {
@@ -66,14 +66,5 @@ final class KeyFilter {
       bits |= 1L << (hash >>> (6 * i));
     }
     return bits;
-  }
-
-  private static long hash(Key key) {
-    long hash = 0;
-    for (byte next : key.bytes()) {
-      hash = (hash ^ next) * 0x9E3779B97F4A7C15L;
-    }
-    hash = (hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L;
-    return hash ^ (hash >>> 29);
   }
 }

@@ -1,15 +1,12 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
-import dev.holdfast.replication.log.Changes;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +17,9 @@ public final class ObjectState {
   private static final int READS_UNTIL_BUSY = 16;
 
   private final ShardStore store;
-  private final Overlay overlay = new Overlay();
+  private final KeyHash hash;
+  private final Overlay overlay;
+  private final Writes written = new Writes();
 
   private long cacheBytesMax;
   private long storeBytesRead;
@@ -28,14 +27,14 @@ public final class ObjectState {
 
   private @Nullable RequestKeyFilter requestKeys;
 
-  private Map<Key, Version> written = new LinkedHashMap<>();
-  private @Nullable Changes changes;
   private @Nullable Thread worker;
   private @Nullable String writeBan;
 
   /** Makes the state of an object that has no entry left to fold. */
-  public ObjectState(ShardStore store) {
+  public ObjectState(ShardStore store, KeyHash hash) {
     this.store = store;
+    this.hash = hash;
+    overlay = new Overlay(hash);
   }
 
   /**
@@ -60,16 +59,16 @@ public final class ObjectState {
     if (known != null) {
       return known.value();
     }
-    var stored = new Version(key, store.get(key));
-    storeBytesRead += stored.value() == null ? 0 : stored.value().length;
+    byte[] stored = store.get(key);
+    storeBytesRead += stored == null ? 0 : stored.length;
     if (isRequestKey) {
       // Nearly every one is new, and is never asked for again, so it is not worth keeping.
       requestKeyReads++;
     } else {
-      overlay.cache(stored);
+      overlay.keep(key, stored);
       overlay.trimTo(cacheBytesMax);
     }
-    return stored.value();
+    return stored;
   }
 
   /** Returns the value of a key if that needs no read of the store, or else null. */
@@ -82,9 +81,12 @@ public final class ObjectState {
   public List<Map.Entry<Key, byte[]>> scan(Key from, Key to, int limit) {
     requireTurn();
     var newer = new TreeMap<Key, Version>();
-    Stream.concat(overlay.unfolded(), written.values().stream())
-        .filter(v -> v.key().isIn(from, to))
-        .forEachOrdered(v -> newer.put(v.key(), v));
+    overlay.unfolded(from, to, (key, value) -> newer.put(key, new Version(key, value)));
+    written.forEachReadable((key, value) -> {
+      if (key.isIn(from, to)) {
+        newer.put(key, new Version(key, value));
+      }
+    });
     var rows = new ArrayList<Map.Entry<Key, byte[]>>();
     store.scan(
         from,
@@ -105,15 +107,16 @@ public final class ObjectState {
    */
   public void filterRequestKeysIfBusy(List<Key> prefixes, Executor workers) {
     if (requestKeys == null && requestKeyReads >= READS_UNTIL_BUSY) {
-      requestKeys = new RequestKeyFilter(store, workers, prefixes);
-      overlay.unfolded().map(Version::key).filter(Layout::isRequestKey).forEach(requestKeys::add);
+      var filter = new RequestKeyFilter(store, workers, hash, prefixes);
+      overlay.unfolded(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS.end(), (key, _) -> filter.add(key));
+      requestKeys = filter;
     }
   }
 
   /** Sets a key, or deletes it if {@code value} is null. */
   public void write(Key key, byte @Nullable [] value) {
     requireWritable();
-    written.put(key, new Version(key, value));
+    written.put(key, value);
     if (requestKeys != null && Layout.isRequestKey(key)) {
       requestKeys.add(key);
     }
@@ -122,7 +125,7 @@ public final class ObjectState {
   /** Like {@link #write}, for a key that no turn ever reads. */
   public void writeUnread(Key key, byte @Nullable [] value) {
     requireWritable();
-    log(key, value);
+    written.putUnread(key, value);
   }
 
   /** Makes writes fail, for the given reason, or allows them if it is null. Returns the old ban. */
@@ -149,15 +152,12 @@ public final class ObjectState {
 
   /** Returns whether this turn has written. */
   public boolean hasWrites() {
-    return changes != null || !written.isEmpty();
+    return !written.isEmpty();
   }
 
   /** Forgets this turn's writes, and any ban on them. */
   public void rollBack() {
-    if (!written.isEmpty()) {
-      written = new LinkedHashMap<>();
-    }
-    changes = null;
+    written.clear();
     writeBan = null;
   }
 
@@ -167,17 +167,14 @@ public final class ObjectState {
    * @throws IllegalStateException if the entry is too large; the turn then goes on, to be undone
    */
   public byte @Nullable [] commit() {
-    Version[] versions = written.values().toArray(Version[]::new);
-    for (Version version : versions) {
-      log(version.key(), version.value());
-    }
-    byte[] entry = changes == null ? null : changes.toBytes();
-    if (entry != null) {
-      if (entry.length > Tenure.ENTRY_BYTES_MAX) {
+    byte[] entry = null;
+    if (hasWrites()) {
+      if (written.entryBytes() > Tenure.ENTRY_BYTES_MAX) {
         throw new IllegalStateException(
-            "a turn may write " + Tenure.ENTRY_BYTES_MAX + " bytes, not " + entry.length);
+            "a turn may write " + Tenure.ENTRY_BYTES_MAX + " bytes, not " + written.entryBytes());
       }
-      overlay.add(versions);
+      entry = written.toEntry();
+      overlay.add(entry, written);
     }
     rollBack();
     worker = null;
@@ -198,17 +195,6 @@ public final class ObjectState {
     requireTurn();
     Version version = written.get(key);
     return version != null ? version : overlay.get(key);
-  }
-
-  private void log(Key key, byte @Nullable [] value) {
-    if (changes == null) {
-      changes = new Changes();
-    }
-    if (value == null) {
-      changes.delete(key.bytes());
-    } else {
-      changes.put(key.bytes(), value);
-    }
   }
 
   private static void takeRows(

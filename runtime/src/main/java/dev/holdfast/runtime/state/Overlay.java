@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.log.Changes;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * third look at each, long after it had left the processor's cache.
  */
 final class Overlay {
-  private final ArrayDeque<Version[]> unfolded = new ArrayDeque<>(2);
+  private final KeyHash hash;
+
+  /** The very arrays that the log holds, so they are nothing more for the collector to trace. */
+  private final ArrayDeque<byte[]> unfolded = new ArrayDeque<>(2);
+
   private long foldedEntries;
 
   private VersionTable young = new VersionTable();
@@ -23,27 +27,33 @@ final class Overlay {
   /** Once the store has this many of the object's entries, it has all that is in the old table. */
   private long oldEntries;
 
+  Overlay(KeyHash hash) {
+    this.hash = hash;
+  }
+
   @Nullable Version get(Key key) {
-    Version version = young.get(key);
-    return version != null ? version : old.get(key);
+    int hashed = (int) hash.of(key);
+    Version version = young.get(key, hashed);
+    return version != null ? version : old.get(key, hashed);
   }
 
-  /** The writes that the store may lack, oldest first. */
-  Stream<Version> unfolded() {
-    return unfolded.stream().flatMap(Arrays::stream);
-  }
-
-  /** Adds the writes of the object's next log entry. */
-  void add(Version[] entry) {
-    unfolded.add(entry);
-    for (Version version : entry) {
-      young.put(version);
+  /** Visits the writes in a range that the store may lack, oldest first. */
+  void unfolded(Key from, Key to, BiConsumer<Key, byte @Nullable []> visitor) {
+    for (byte[] entry : unfolded) {
+      Changes.readBetween(
+          entry, from.bytes(), to.bytes(), (key, value) -> visitor.accept(new Key(key), value));
     }
   }
 
-  /** Keeps what the store has just said of a key that is not here. */
-  void cache(Version stored) {
-    young.put(stored);
+  /** Adds the object's next log entry, and the writes that it was made of. */
+  void add(byte[] entry, Writes writes) {
+    unfolded.add(entry);
+    writes.forEachReadable(this::keep);
+  }
+
+  /** Keeps a key's newest value. */
+  void keep(Key key, byte @Nullable [] value) {
+    young.put(key, (int) hash.of(key), value);
   }
 
   /** Notes that the store has the first {@code count} entries ever added. */

@@ -21,6 +21,7 @@ final class RequestKeyFilter {
 
   private final ShardStore store;
   private final Executor workers;
+  private final KeyHash hash;
   private final KeyFilter written = new KeyFilter();
 
   // One task at a time uses these, and the object only once the last has set the flag.
@@ -32,7 +33,8 @@ final class RequestKeyFilter {
   /**
    * @param prefixes under which lie all the keys that the object has, and may yet look for
    */
-  RequestKeyFilter(ShardStore store, Executor workers, List<Key> prefixes) {
+  RequestKeyFilter(ShardStore store, Executor workers, KeyHash hash, List<Key> prefixes) {
+    this.hash = hash;
     this.store = store;
     this.workers = workers;
     unreadPrefixes = new ArrayDeque<>(prefixes);
@@ -41,11 +43,12 @@ final class RequestKeyFilter {
 
   /** Notes a key that the store may not have had when this was made. */
   void add(Key key) {
-    written.add(key);
+    written.add(hash.of(key));
   }
 
   boolean rulesOut(Key key) {
-    return complete && !written.mayHave(key) && !stored.mayHave(key);
+    long hashed = hash.of(key);
+    return complete && !written.mayHave(hashed) && !stored.mayHave(hashed);
   }
 
   long weightBytes() {
@@ -62,7 +65,7 @@ final class RequestKeyFilter {
         from,
         unreadPrefixes.element().end(),
         (key, _) -> keys.add(key) && keys.size() < KEYS_PER_TASK);
-    keys.forEach(stored::add);
+    keys.forEach(key -> stored.add(hash.of(key)));
     storedKeys += keys.size();
     if (storedKeys > STORED_KEYS_MAX) {
       return;

@@ -25,8 +25,8 @@ final class VersionTable {
 
   private int count;
 
-  @Nullable Version get(Key key) {
-    long slot = slots[find(key)];
+  @Nullable Version get(Key key, int hash) {
+    long slot = slots[find(key, hash)];
     if (slot == 0) {
       return null;
     }
@@ -36,20 +36,19 @@ final class VersionTable {
         key, length == NO_VALUE ? null : Arrays.copyOfRange(records.array(), from, from + length));
   }
 
-  void put(Version version) {
+  void put(Key key, int hash, byte @Nullable [] value) {
     if (2 * (count + 1) > slots.length) {
       growSlots();
     }
-    Key key = version.key();
-    byte[] value = version.value();
+
     int length = value == null ? NO_VALUE : value.length;
-    int index = find(key);
+    int index = find(key, hash);
     int offset = offsetOf(slots[index]);
     if (slots[index] == 0 || valueLength(offset) < length) {
       count += slots[index] == 0 ? 1 : 0;
       offset = allocate(HEADER_BYTES + key.length() + Math.max(0, length));
       records.putInt(offset, key.length()).put(offset + HEADER_BYTES, key.bytes());
-      slots[index] = (long) key.hashCode() << Integer.SIZE | (offset + 1);
+      slots[index] = (long) hash << Integer.SIZE | (offset + 1);
     }
     records.putInt(offset + Integer.BYTES, length);
     if (value != null) {
@@ -74,8 +73,7 @@ final class VersionTable {
   }
 
   /** Returns the index of the key's slot, or else of the free one where it belongs. */
-  private int find(Key key) {
-    int hash = key.hashCode();
+  private int find(Key key, int hash) {
     int index = home(hash);
     while (slots[index] != 0 && !(hashOf(slots[index]) == hash && holds(slots[index], key))) {
       index = next(index);
@@ -113,7 +111,7 @@ final class VersionTable {
   }
 
   private int home(int hash) {
-    return (hash ^ hash >>> 16) & (slots.length - 1);
+    return hash & (slots.length - 1);
   }
 
   private int next(int index) {

@@ -33,11 +33,14 @@ record TimerId(ObjectAddress object, String family, String name) {
     return Key.readNumber(row.after(Layout.TIMERS));
   }
 
-  Key settingKey() {
-    return Layout.Part.TIMER.of(object).name(family).text(name);
+  /** Returns the part of a row's key that all timers of a family share. */
+  static byte[] ownerAndFamily(ObjectAddress object, String family) {
+    var out = new Encoder();
+    object.write(out);
+    return out.text(family).toBytes();
   }
 
-  Key rowKey(long dueMillis) {
-    return Layout.TIMERS.number(dueMillis).address(object).name(family).text(name);
+  static Key rowKey(long dueMillis, byte[] ownerAndFamily, String name) {
+    return Layout.TIMERS.number(dueMillis).raw(ownerAndFamily).text(name);
   }
 }

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.KeyHash;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 public final class ObjectHost {
   private final Tenure tenure;
   private final ShardStore store;
+  private final KeyHash hash;
   private final Residents residents;
   private final RuntimePorts ports;
   private final Function<Turn, Instance> loader;
@@ -39,6 +41,7 @@ public final class ObjectHost {
     this.residents = residents;
     this.ports = ports;
     this.loader = loader;
+    hash = new KeyHash(ports.random().nextLong());
   }
 
   /** Gives an object an event from outside, or refuses it at once if there is no room. */
@@ -136,7 +139,8 @@ public final class ObjectHost {
 
   private Resident load(ObjectAddress object) {
     Invariant.check(!fenced, "an event reached a fenced shard");
-    var resident = new Resident(this, residents, new Turn(object, new ObjectState(store), loader));
+    var resident =
+        new Resident(this, residents, new Turn(object, new ObjectState(store, hash), loader));
     residents.add(resident);
     ports.metrics().count(Count.LOADED_OBJECTS);
     return resident;

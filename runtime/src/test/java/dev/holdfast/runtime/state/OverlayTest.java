@@ -12,7 +12,7 @@ class OverlayTest {
   @Test
   void alwaysKnowsWhatTheStoreLacksAndNeverKnowsAnythingStale() {
     var random = new Random(1);
-    var overlay = new Overlay();
+    var overlay = new Overlay(new KeyHash(1));
     var newest = new HashMap<Key, Version>();
     var writtenBy = new HashMap<Key, Integer>();
     int folded = 0;
@@ -22,7 +22,9 @@ class OverlayTest {
       byte[] value = new byte[random.nextInt(40)];
       random.nextBytes(value);
       var version = new Version(key, random.nextInt(5) == 0 ? null : value);
-      overlay.add(new Version[] {version});
+      var writes = new Writes();
+      writes.put(key, version.value());
+      overlay.add(writes.toEntry(), writes);
       newest.put(key, version);
       writtenBy.put(key, entry);
       folded = random.nextInt(100) == 0 ? random.nextInt(folded, entry + 1) : folded;

@@ -1,0 +1,93 @@
+package dev.holdfast.runtime.app;
+
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * One thread's parser and generator, which take small documents as if they were parts of one long
+ * stream. Setting up a new pair cost more than a whole request body does to read. After any
+ * exception they are in an unknown state, and must not be used again.
+ */
+final class JsonStreams {
+  static final int DOCUMENT_BYTES_MAX = 4096;
+
+  /** A parser keeps each field name that it has met, and an output buffer never shrinks. */
+  private static final int LIFE_BYTES = 256 << 10;
+
+  private final Source source = new Source();
+  private final ByteArrayOutputStream sink = new ByteArrayOutputStream(256);
+  private final JsonParser parser;
+  private final JsonGenerator generator;
+  private long bytesWritten;
+
+  JsonStreams(ObjectMapper mapper) {
+    source.offer(new byte[] {' ', ' ', ' ', ' '}); // A new parser looks at four, for an encoding.
+    parser = mapper.createParser(source);
+    generator = mapper.createGenerator(sink);
+  }
+
+  /** Only an object shows where it ends without a look at what follows. */
+  static boolean canRead(byte[] json) {
+    return json.length >= 2
+        && json.length <= DOCUMENT_BYTES_MAX
+        && json[0] == '{'
+        && json[json.length - 1] == '}';
+  }
+
+  /** {@code reader} must not look for tokens after the value. */
+  @Nullable Object read(byte[] json, ObjectReader reader) {
+    source.offer(json);
+    parser.nextToken();
+    Object value = reader.readValue(parser);
+    // What is left over would otherwise be taken for the start of the next document.
+    if (!parser.streamReadContext().inRoot()
+        || parser.currentLocation().getByteOffset() != source.offered) {
+      throw new StreamReadException(parser, "more follows the value");
+    }
+    return value;
+  }
+
+  byte[] write(Consumer<JsonGenerator> document) {
+    sink.reset();
+    document.accept(generator);
+    generator.flush();
+    bytesWritten += sink.size();
+    return sink.toByteArray();
+  }
+
+  boolean isWornOut() {
+    return source.offered + bytesWritten > LIFE_BYTES;
+  }
+
+  private static final class Source extends InputStream {
+    private byte[] document = {};
+    private int position;
+    private long offered;
+
+    void offer(byte[] next) {
+      document = next;
+      position = 0;
+      offered += next.length;
+    }
+
+    @Override
+    public int read() {
+      return position == document.length ? -1 : document[position++] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+      int count = Math.min(length, document.length - position);
+      System.arraycopy(document, position, into, offset, count);
+      position += count;
+      return count == 0 && length > 0 ? -1 : count;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.holdfast.runtime.state;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Hashes keys eight bytes at a time. Clients choose some keys, so each tenure draws a seed that
+ * they cannot know: with a fixed function they could make all of theirs collide.
+ */
+public record KeyHash(long seed) {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  long of(Key key) {
+    byte[] bytes = key.bytes();
+    long hash = fold(seed ^ bytes.length);
+    int at = 0;
+    for (; at + Long.BYTES < bytes.length; at += Long.BYTES) {
+      hash = fold(hash ^ (long) WORDS.get(bytes, at));
+    }
+    return fold(fold(hash ^ lastWord(bytes)) ^ seed);
+  }
+
+  private static long lastWord(byte[] bytes) {
+    if (bytes.length >= Long.BYTES) {
+      return (long) WORDS.get(bytes, bytes.length - Long.BYTES);
+    }
+    long word = 0;
+    for (byte next : bytes) {
+      word = word << Byte.SIZE | (next & 0xFF);
+    }
+    return word;
+  }
+
+  /** Both halves of the product, so that every bit of the input reaches every bit of the result. */
+  private static long fold(long value) {
+    return value * ODD ^ Math.unsignedMultiplyHigh(value, ODD);
+  }
+}

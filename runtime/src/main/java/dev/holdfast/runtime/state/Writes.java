@@ -1,0 +1,121 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.replication.log.Changes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the present turn has written, in order. It is emptied for each turn. */
+final class Writes {
+  /** Few turns write more keys than this, and a look at each is cheaper than a table. */
+  private static final int UNINDEXED_MAX = 16;
+
+  private static final int ABSENT = -1;
+
+  private Key[] keys = new Key[0];
+  private byte[] @Nullable [] values = new byte[0][];
+  private boolean[] readable = new boolean[0];
+  private int count;
+  private @Nullable Map<Key, Integer> index;
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  @Nullable Version get(Key key) {
+    int at = indexOf(key);
+    return at == ABSENT ? null : new Version(key, values[at]);
+  }
+
+  /** Replaces any earlier write of the key. */
+  void put(Key key, byte @Nullable [] value) {
+    int at = indexOf(key);
+    if (at != ABSENT) {
+      values[at] = value;
+      return;
+    }
+    append(key, value, true);
+  }
+
+  /** Adds a write that only the log will see. */
+  void putUnread(Key key, byte @Nullable [] value) {
+    append(key, value, false);
+  }
+
+  /** Visits the writes that turns may read. */
+  void forEachReadable(BiConsumer<Key, byte @Nullable []> visitor) {
+    for (int i = 0; i < count; i++) {
+      if (readable[i]) {
+        visitor.accept(keys[i], values[i]);
+      }
+    }
+  }
+
+  /** Returns the size of {@link #toEntry}. */
+  long entryBytes() {
+    long bytes = 0;
+    for (int i = 0; i < count; i++) {
+      bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
+    }
+    return bytes;
+  }
+
+  byte[] toEntry() {
+    var entry = new Changes(Math.toIntExact(entryBytes()));
+    for (int i = 0; i < count; i++) {
+      byte[] value = values[i];
+      if (value == null) {
+        entry.delete(keys[i].bytes());
+      } else {
+        entry.put(keys[i].bytes(), value);
+      }
+    }
+    return entry.toBytes();
+  }
+
+  void clear() {
+    if (count > 0) {
+      // New arrays are cheaper to fill than old ones, whose stores the collector must remember.
+      resize(0);
+      count = 0;
+      index = null;
+    }
+  }
+
+  private void append(Key key, byte @Nullable [] value, boolean isReadable) {
+    if (count == keys.length) {
+      resize(Math.max(UNINDEXED_MAX, 2 * count));
+    }
+    keys[count] = key;
+    values[count] = value;
+    readable[count++] = isReadable;
+    if (index != null) {
+      index.put(key, count - 1);
+    } else if (count > UNINDEXED_MAX) {
+      index = new HashMap<>();
+      for (int i = 0; i < count; i++) {
+        index.put(keys[i], i);
+      }
+    }
+  }
+
+  private int indexOf(Key key) {
+    if (index != null) {
+      return index.getOrDefault(key, ABSENT);
+    }
+    for (int i = 0; i < count; i++) {
+      if (keys[i].equals(key)) {
+        return i;
+      }
+    }
+    return ABSENT;
+  }
+
+  private void resize(int capacity) {
+    keys = Arrays.copyOf(keys, capacity);
+    values = Arrays.copyOf(values, capacity);
+    readable = Arrays.copyOf(readable, capacity);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.holdfast.runtime.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class JsonTest {
+  record Order(String buyer, List<Integer> seats, long price) {}
+
+  record Unwritable(String first, String second) {
+    @Override
+    public String second() {
+      throw new IllegalStateException("no");
+    }
+  }
+
+  private static final String ORDER =
+      "{\"buyer\":\"é\",\"seats\":[1,20],\"price\":7,\"x\":{\"y\":[]}}";
+
+  /** A leading space sends a document to a parser of its own. */
+  @Test
+  void aDocumentReadsTheSameWhateverCameBeforeIt() {
+    var random = new Random(1);
+    String pieces = "{}[]\",: 0e-\\\0";
+    int accepted = 0;
+    for (int i = 0; i < 50_000; i++) {
+      var text = new StringBuilder(ORDER);
+      for (int edits = random.nextInt(3); edits > 0; edits--) {
+        int at = random.nextInt(1, text.length());
+        switch (random.nextInt(4)) {
+          case 0 -> text.deleteCharAt(at);
+          case 1 -> text.insert(at, ORDER, random.nextInt(ORDER.length()), ORDER.length());
+          default -> text.insert(at, pieces.charAt(random.nextInt(pieces.length())));
+        }
+      }
+      Optional<Order> read = read(text.toString());
+      assertThat(read).as("%s", text).isEqualTo(read("    " + text));
+      accepted += read.isPresent() ? 1 : 0;
+    }
+    assertThat(accepted).isBetween(15_000, 35_000);
+  }
+
+  @Test
+  void aSecondValueInOneBodyIsRefusedAndNotKeptForTheNextClient() {
+    assertThat(read(ORDER + ORDER.replace('7', '8'))).isEmpty();
+    assertThat(read(ORDER)).contains(new Order("é", List.of(1, 20), 7));
+  }
+
+  @Test
+  void aValueThatFailsHalfWayLeavesNothingInTheNextDocument() {
+    assertThatThrownBy(() -> Json.write(new Unwritable("secret", "")))
+        .hasRootCauseInstanceOf(IllegalStateException.class);
+    assertThat(new String(Json.write(List.of(1)), UTF_8)).isEqualTo("[1]");
+    assertThat(new String(Json.write(2), UTF_8)).isEqualTo("2");
+  }
+
+  private static Optional<Order> read(String text) {
+    try {
+      return Optional.of(Json.read(text.getBytes(UTF_8), Order.class));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+}
