@@ -134,6 +134,11 @@ public final class Node {
     return replicator;
   }
 
+  /** Returns the shards that it serves, for backing them up and restoring them. */
+  public Shards shards() {
+    return shards;
+  }
+
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();

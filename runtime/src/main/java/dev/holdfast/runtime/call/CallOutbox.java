@@ -6,6 +6,7 @@ import dev.holdfast.runtime.index.PagedIndex;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
@@ -41,7 +42,7 @@ public final class CallOutbox {
             prefix,
             host.limits().windowBytes(),
             (key, value) -> new PendingCall(this, key, value));
-    tenurePrefix = prefix.number(host.tenure().epoch());
+    tenurePrefix = prefix.number(Origin.of(head).ordinalOf(host.tenure()));
     series = host.ports().random().nextLong();
   }
 

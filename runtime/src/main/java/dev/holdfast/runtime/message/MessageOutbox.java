@@ -14,6 +14,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayDeque;
@@ -44,6 +45,8 @@ public final class MessageOutbox {
   private final ArrayDeque<Conversation> stirred = new ArrayDeque<>();
   private final List<Key> accepted = new ArrayList<>();
 
+  private int holds;
+
   private record Pair(ObjectAddress sender, ObjectAddress receiver) {}
 
   /** Opens the messages that the shard's earlier owners left. */
@@ -52,7 +55,7 @@ public final class MessageOutbox {
     this.forwarder = forwarder;
     long windowBytes = host.limits().windowBytes() / 4;
     index = new PagedIndex<>(host, head, Layout.MESSAGES, windowBytes, Outgoing::new);
-    tenurePrefix = Layout.MESSAGES.number(host.tenure().epoch());
+    tenurePrefix = Layout.MESSAGES.number(Origin.of(head).ordinalOf(host.tenure()));
   }
 
   /** Loads more messages, and resumes the conversations that have backed off. */
@@ -64,6 +67,10 @@ public final class MessageOutbox {
 
   /** Sends what may be sent, and forgets what has been accepted. */
   public void flush() {
+    if (holds > 0) {
+      stirred.clear(); // The next tick stirs them all again.
+      return;
+    }
     while (!stirred.isEmpty()) {
       stirred.remove().send();
     }
@@ -71,6 +78,16 @@ public final class MessageOutbox {
       index.delete(accepted);
       accepted.clear();
     }
+  }
+
+  /** For a backup: neither sends nor forgets a message until {@link #resume}. Turns go on. */
+  public void hold() {
+    holds++;
+  }
+
+  /** Ends one {@link #hold}. */
+  public void resume() {
+    holds--;
   }
 
   /** Any thread may ask. */

@@ -14,6 +14,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.request.RequestEvent;
 import dev.holdfast.runtime.request.RequestKeys;
 import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.turn.Instance;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 public final class ShardTenant {
   private final Blueprint application;
   private final Subscribers subscribers;
+  private final Origin origin;
   private final ObjectHost objects;
   private final RequestKeys keys;
   private final Clerk clerk;
@@ -38,6 +40,7 @@ public final class ShardTenant {
   ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
+    origin = Origin.of(head);
     objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
     keys = new RequestKeys(objects, head);
     clerk = new Clerk(objects);
@@ -101,6 +104,10 @@ public final class ShardTenant {
 
   long pendingCalls() {
     return calls.values().stream().mapToLong(CallOutbox::size).sum();
+  }
+
+  Origin origin() {
+    return origin;
   }
 
   Subscribers subscribers() {

@@ -21,12 +21,16 @@ import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Residents;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,8 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Forwarder forwarder;
   private final List<Dispatcher> dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
+  private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
+  private String backup = "";
   private long callsFlushedAtNanos;
 
   /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
@@ -136,6 +142,26 @@ public final class Shards implements Tenant.Factory, Reception {
     return tenant != null;
   }
 
+  /** Begins a backup of the shards that are being served now. */
+  public Cut cut() {
+    return new Cut(served.values());
+  }
+
+  /** Serves only shards that have been restored from a backup. Call it before the node starts. */
+  public void requireRestoreOf(String backupId) {
+    backup = backupId;
+  }
+
+  /** Returns the shards that this node owns, and that wait for that backup's data. */
+  public SortedMap<Integer, SealedShard> sealed() {
+    return Collections.unmodifiableSortedMap(sealed);
+  }
+
+  /** Returns the shards that this node is serving. */
+  public List<Integer> served() {
+    return List.copyOf(served.keySet());
+  }
+
   /** Returns how much is held now. */
   public RuntimeStats stats() {
     return new RuntimeStats(
@@ -178,6 +204,7 @@ public final class Shards implements Tenant.Factory, Reception {
     private final Tenure tenure;
     private final ShardStore shardStore;
     private @Nullable ShardTenant tenant;
+    private @Nullable SealedShard seal;
     private boolean fenced;
 
     Opening(Tenure tenure) {
@@ -191,7 +218,14 @@ public final class Shards implements Tenant.Factory, Reception {
     }
 
     private void serve(Head head) {
-      if (!fenced) {
+      if (fenced) {
+        return;
+      }
+      if (!Origin.of(head).backup().equals(backup)) {
+        seal = new SealedShard(tenure, () -> ports.workers().execute(this::readHead));
+        sealed.put(shardStore.shard(), seal);
+      } else {
+        sealed.remove(shardStore.shard());
         tenant = new ShardTenant(tenure, shardStore, head, Shards.this);
         served.put(shardStore.shard(), tenant);
         tenant.tick(ports.clock().nanos());
@@ -203,6 +237,8 @@ public final class Shards implements Tenant.Factory, Reception {
     public void advanced() {
       if (tenant != null) {
         tenant.advanced();
+      } else if (seal != null) {
+        seal.advanced();
       }
     }
 
@@ -219,6 +255,10 @@ public final class Shards implements Tenant.Factory, Reception {
     @Override
     public void fenced() {
       fenced = true;
+      if (seal != null) {
+        sealed.remove(shardStore.shard());
+        seal.fence();
+      }
       if (tenant != null) {
         served.remove(shardStore.shard());
         tenant.fence();

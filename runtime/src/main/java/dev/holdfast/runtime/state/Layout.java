@@ -6,7 +6,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * Where everything lies among a shard's keys. Stored data depends on these bytes.
  *
  * <pre>
- * 0 head           index prefix, or 2                  what a new owner reads before it serves
+ * 0 head           index prefix, 0 or 2                what a new owner reads before it serves
  * 1 objects        object, part, ...                   see {@link Part}
  * 2 request keys   generation, object, key             fingerprint, reply
  * 3 timers         due, object, family, name           nothing

@@ -2,8 +2,12 @@ package dev.holdfast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.backup.Exports;
+import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.NotNowException;
 import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
@@ -16,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -29,8 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class AdminService implements Service {
   private static final Logger log = LoggerFactory.getLogger(AdminService.class);
   private static final int PATIENCE_SECONDS = 10;
-  private static final String OBJECT = "/([^/]*)/([^/]*)";
-  private static final String NODE = "/nodes/([^/]*)";
+  private static final String NAME = "/([^/]*)";
+  private static final String SHARD = "/shards/([0-9]{1,5})";
   private static final Response READY = Inspector.ok(Map.of("ready", true));
   private static final Response NOT_READY =
       Problems.of(503, "unavailable", "The node is starting or stopping.");
@@ -39,15 +42,31 @@ public final class AdminService implements Service {
 
   private final Loop loop;
   private final Supplier<@Nullable Desk> desk;
-  private final List<Route> routes;
+  private final List<Route> routes = new ArrayList<>();
 
   /** Where a started node takes questions and orders. */
-  public record Desk(Inspector inspector, Orders orders) {}
+  public record Desk(Inspector inspector, Orders orders, Exports exports, Imports imports) {}
 
-  private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {
-    Route(String method, String path, BiConsumer<Exchange, MatchResult> handler) {
-      this(method, Pattern.compile(path), handler);
+  private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {}
+
+  /** The variable parts of a request. */
+  private record Asked(MatchResult path, byte[] body) {
+    String name(int group) {
+      return path.group(group);
     }
+
+    int shard() {
+      return Integer.parseInt(path.group(2));
+    }
+
+    String text() {
+      return new String(body, UTF_8).strip();
+    }
+  }
+
+  /** Completes with a whole response, with a value to be sent as JSON, or with null for "done". */
+  private interface Task {
+    CompletableFuture<?> begin(Desk desk, Asked asked);
   }
 
   /**
@@ -58,34 +77,38 @@ public final class AdminService implements Service {
       Loop loop, Metrics metrics, BooleanSupplier ready, Supplier<@Nullable Desk> desk) {
     this.loop = loop;
     this.desk = desk;
-    routes =
-        List.of(
-            new Route(
-                "GET",
-                "/health/ready",
-                (e, _) -> e.respond(ready.getAsBoolean() ? READY : NOT_READY)),
-            new Route(
-                "GET",
-                "/metrics",
-                (e, _) -> e.respond(new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()))),
-            new Route("GET", "/cluster", (e, _) -> inspect(e, Inspector::cluster)),
-            new Route(
-                "GET",
-                "/objects" + OBJECT,
-                (e, path) -> inspect(e, it -> it.object(path.group(1), path.group(2)))),
-            new Route("GET", "/parked", (e, _) -> inspect(e, Inspector::parked)),
-            new Route(
-                "POST",
-                "/parked" + OBJECT + "/retry",
-                (e, path) -> inspect(e, it -> it.retryParked(path.group(1), path.group(2)))),
-            new Route("PUT", NODE + "/drain", (e, path) -> order(e, it -> it.drain(path.group(1)))),
-            new Route(
-                "DELETE", NODE + "/drain", (e, path) -> order(e, it -> it.undrain(path.group(1)))),
-            new Route(
-                "PUT",
-                NODE + "/lost",
-                (e, path) -> order(e, it -> it.declareLost(path.group(1), text(e)))),
-            new Route("POST", "/accept-loss", (e, _) -> order(e, it -> it.acceptLoss(text(e)))));
+    always("/health/ready", () -> Answer.of(ready.getAsBoolean() ? READY : NOT_READY));
+    always("/metrics", () -> new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
+
+    route("GET", "/cluster", (at, _) -> at.inspector.cluster());
+    route("GET", "/nodes", (at, _) -> at.inspector.nodes());
+    route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
+    route("GET", "/parked", (at, _) -> at.inspector.parked());
+    route(
+        "POST",
+        "/parked" + NAME + NAME + "/retry",
+        (at, it) -> at.inspector.retryParked(it.name(1), it.name(2)));
+
+    String node = "/nodes" + NAME;
+    route("PUT", node + "/drain", (at, it) -> at.orders.drain(it.name(1)));
+    route("DELETE", node + "/drain", (at, it) -> at.orders.undrain(it.name(1)));
+    route("PUT", node + "/lost", (at, it) -> at.orders.declareLost(it.name(1), it.text()));
+    route("POST", "/accept-loss", (at, it) -> at.orders.acceptLoss(it.text()));
+
+    String backup = "/backups" + NAME;
+    route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));
+    route("POST", backup + "/pin", (at, it) -> at.exports.pin(it.name(1)));
+    route("POST", backup + "/confirm", (at, it) -> at.exports.confirm(it.name(1)));
+    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.shard(), it.body));
+    route("DELETE", backup, (at, it) -> at.exports.end(it.name(1)));
+
+    String restore = "/restore" + NAME + SHARD;
+    route("GET", "/restore", (at, _) -> at.imports.standing());
+    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.shard(), it.body));
+    route(
+        "POST",
+        restore + "/open/([0-9]{1,15})",
+        (at, it) -> at.imports.open(it.name(1), it.shard(), Long.parseLong(it.name(3))));
   }
 
   @Override
@@ -107,32 +130,46 @@ public final class AdminService implements Service {
         methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
   }
 
-  private void inspect(
-      Exchange exchange, Function<Inspector, CompletableFuture<Response>> question) {
-    answer(exchange, it -> question.apply(it.inspector()));
+  private void always(String path, Supplier<Answer> answer) {
+    routes.add(new Route("GET", Pattern.compile(path), (it, _) -> it.respond(answer.get())));
   }
 
-  private void order(Exchange exchange, Function<Orders, CompletableFuture<Response>> order) {
-    answer(exchange, it -> order.apply(it.orders()));
+  private void route(String method, String path, Task task) {
+    routes.add(new Route(method, Pattern.compile(path), (it, match) -> run(it, match, task)));
   }
 
-  private static String text(Exchange exchange) {
-    return new String(exchange.body(), UTF_8).strip();
-  }
-
-  private void answer(Exchange exchange, Function<Desk, CompletableFuture<Response>> question) {
+  private void run(Exchange exchange, MatchResult path, Task task) {
     Desk started = desk.get();
     if (started == null) {
       exchange.respond(NOT_READY);
       return;
     }
-    question
-        .apply(started)
+    CompletableFuture.completedFuture(new Asked(path, exchange.body()))
+        .thenCompose(asked -> task.begin(started, asked))
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-        .exceptionally(failure -> {
-          log.warn("Could not answer {}", exchange.target(), failure);
-          return NO_ANSWER;
-        })
+        .thenApplyAsync(AdminService::answerOf, loop)
+        .exceptionally(failure -> Answer.of(problemOf(exchange, failure)))
         .thenAcceptAsync(exchange::respond, loop);
+  }
+
+  private static Answer answerOf(@Nullable Object result) {
+    return switch (result) {
+      case null -> Answer.of(Orders.DONE);
+      case Response response -> Answer.of(response);
+      case Exports.Part part -> new Answer(200, "application/octet-stream", part.encode());
+      default -> Answer.of(Inspector.ok(result));
+    };
+  }
+
+  private static Response problemOf(Exchange exchange, Throwable failure) {
+    return switch (failure.getCause()) {
+      case NotNowException refusal -> Problems.of(503, "unavailable", refusal.why());
+      case MalformedException bad ->
+          Problems.badRequest("The body is malformed: " + bad.getMessage());
+      case null, default -> {
+        log.warn("Could not answer {}", exchange.target(), failure);
+        yield NO_ANSWER;
+      }
+    };
   }
 }

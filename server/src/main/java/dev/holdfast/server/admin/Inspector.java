@@ -63,6 +63,10 @@ public final class Inspector {
         .thenApply(survey -> ok(ClusterHealth.of(survey, coordinator.isConnected())));
   }
 
+  CompletableFuture<Roll> nodes() {
+    return CompletableFuture.completedFuture(Roll.of(coordinator));
+  }
+
   CompletableFuture<Response> object(String type, String id) {
     return withObject(type, id, object -> newestRecord(object).thenApply(Inspector::placement));
   }

@@ -26,7 +26,7 @@ public final class Orders {
   public static final String WRITES_MAY_BE_LOST = "confirmed writes may be lost";
 
   private static final Logger log = LoggerFactory.getLogger(Orders.class);
-  private static final Response DONE = Inspector.ok(Map.of("done", true));
+  static final Response DONE = Inspector.ok(Map.of("done", true));
 
   private final Census census;
   private final ZooKeeperCoordinator coordinator;

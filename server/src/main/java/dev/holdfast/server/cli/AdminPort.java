@@ -1,9 +1,11 @@
 package dev.holdfast.server.cli;
 
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.coordinator.Applicant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -36,7 +38,7 @@ final class AdminPort {
 
   private record Problem(String detail) {}
 
-  Http http() throws IOException {
+  synchronized Http http() throws IOException {
     if (http == null) {
       http = new Http(tls);
     }
@@ -47,6 +49,35 @@ final class AdminPort {
     return Json.read(ask("GET", "/cluster", ""), ClusterHealth.class);
   }
 
+  /** The cluster's nodes that are up now. */
+  Roll nodesUp() throws IOException, InterruptedException {
+    Roll all = Json.read(ask("GET", "/nodes", ""), Roll.class);
+    List<String> up =
+        health().nodes().stream()
+            .filter(ClusterHealth.Node::up)
+            .map(ClusterHealth.Node::name)
+            .toList();
+    return new Roll(
+        all.cluster(),
+        all.shards(),
+        all.nodes().stream().filter(it -> up.contains(it.name())).toList());
+  }
+
+  /** Asks one node, for what no other can answer. */
+  byte[] askAt(Roll.Entry node, String method, String path, byte[] body)
+      throws IOException, InterruptedException {
+    try {
+      return ask(List.of(node.admin()), method, path, body);
+    } catch (IOException e) {
+      throw new IOException(node.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  byte[] askAt(Roll.Entry node, String method, String path)
+      throws IOException, InterruptedException {
+    return askAt(node, method, path, new byte[0]);
+  }
+
   void order(String method, String node, String what, String body)
       throws IOException, InterruptedException {
     Applicant.checkName(node);
@@ -55,9 +86,14 @@ final class AdminPort {
 
   /** Every order is safe to repeat, so one that a node fails to answer goes to the next. */
   byte[] ask(String method, String path, String body) throws IOException, InterruptedException {
+    return ask(addresses, method, path, body.getBytes(UTF_8));
+  }
+
+  private byte[] ask(List<InetSocketAddress> nodes, String method, String path, byte[] body)
+      throws IOException, InterruptedException {
     String failure = "";
-    for (InetSocketAddress address : addresses) {
-      String origin = http().origin(address);
+    for (InetSocketAddress address : nodes) {
+ String origin = http().origin(address);
       HttpResponse<byte[]> response;
       try {
         response = http().send(method, origin + path, body);

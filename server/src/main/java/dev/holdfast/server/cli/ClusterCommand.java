@@ -1,7 +1,8 @@
 package dev.holdfast.server.cli;
 
-import dev.holdfast.server.coordinator.ClusterSettings;
+import dev.holdfast.server.backup.BackupFolder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,8 @@ final class ClusterCommand implements Callable<Integer> {
       names = "--tls",
       description = "TLS on every port, and an admin token. The files are made in DIR/tls.")
   boolean tls;
+  @Option(names = "--restore", paramLabel = "DIR", description = "Start from this backup.")
+  @Nullable Path restore;
 
   @Mixin ApplicationOptions application;
 
@@ -78,7 +81,7 @@ final class ClusterCommand implements Callable<Integer> {
     Map<String, String> settings = application.settings();
     boolean demo = application.isLarkfield() && !settings.containsKey(LarkfieldDemo.PAYMENTS);
     try (var folder = new ClusterFolder(dir)) {
-      Shape shape = shape(folder.savedShape());
+      Shape shape = shape(folder.savedShape(), Beginning.of(restore));
       shape.check();
       Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
       folder.save(shape);
@@ -91,6 +94,13 @@ final class ClusterCommand implements Callable<Integer> {
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start();
+        if (restore != null) {
+          var admin = new AdminPort();
+ admin.tls = credentials;
+          admin.addresses =
+              List.of(InetSocketAddress.createUnresolved(Ports.LOOPBACK, shape.portOf(1) + 1));
+          new Restore(admin, new BackupFolder(restore), new Report()).run();
+        }
         String invitation =
             demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http(), credentials) : "";
         folder.publish(running);
@@ -103,25 +113,30 @@ final class ClusterCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Shape shape(@Nullable Shape saved) {
+  private Shape shape(@Nullable Shape saved, Beginning beginning) {
     if (saved != null) {
+      if (restore != null && !beginning.backup().equals(saved.backup())) {
+        throw new IllegalArgumentException(dir + " already holds a cluster: choose another --dir");
+      }
       return new Shape(
           same("--nodes", nodes, saved.nodes()),
           same("--shards", shards, saved.shards()),
           same("--replicas", replicas, saved.replicas()),
           same("--coordinators", coordinators, saved.coordinators()),
           same("--zones", zones, saved.zones()),
-          Objects.requireNonNullElse(basePort, saved.basePort()));
+          Objects.requireNonNullElse(basePort, saved.basePort()),
+          saved.backup());
     }
     int replicaCount = Objects.requireNonNullElse(replicas, 3);
     int nodeCount = Objects.requireNonNullElse(nodes, replicaCount);
     return new Shape(
         nodeCount,
-        Objects.requireNonNullElse(shards, ClusterSettings.defaultShards(nodeCount)),
+        beginning.shards(shards, nodeCount),
         replicaCount,
         Objects.requireNonNullElse(coordinators, 1),
         Objects.requireNonNullElse(zones, 1),
-        Objects.requireNonNullElse(basePort, 7000));
+        Objects.requireNonNullElse(basePort, 7000),
+        beginning.backup());
   }
 
   private int same(String flag, @Nullable Integer asked, int saved) {

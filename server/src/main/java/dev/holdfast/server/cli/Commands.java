@@ -34,7 +34,9 @@ import picocli.CommandLine.TypeConversionException;
       StatusCommand.class,
       DrainCommand.class,
       DeclareLostCommand.class,
-      AcceptLossCommand.class
+      AcceptLossCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class
     })
 public final class Commands {
   @Option(

@@ -1,6 +1,7 @@
 package dev.holdfast.server.cli;
 
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.server.security.Credentials;
 import java.io.IOException;
@@ -58,9 +59,14 @@ final class Http {
 
   HttpResponse<byte[]> send(String method, String url, String body)
       throws IOException, InterruptedException {
+    return send(method, url, body.getBytes(UTF_8));
+  }
+
+  HttpResponse<byte[]> send(String method, String url, byte[] body)
+      throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create(url))
-            .method(method, BodyPublishers.ofString(body))
+            .method(method, BodyPublishers.ofByteArray(body))
             .header("Content-Type", "application/json")
             .timeout(TIMEOUT);
     if (token != null) {

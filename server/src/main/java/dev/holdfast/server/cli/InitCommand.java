@@ -42,15 +42,20 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
   @Nullable Path tls;
+  @Option(
+      names = "--restore",
+      paramLabel = "DIR",
+      description =
+          "A backup, which sets the number of shards. The cluster serves nobody until holdfast"
+              + " restore has loaded it.")
+  @Nullable Path restore;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int shardCount = shards != null ? shards : ClusterSettings.defaultShards(nodes);
+    var beginning = Beginning.of(restore);
+    var wanted = ClusterSettings.ofNewCluster(beginning.shards(shards, nodes), replicas, nodes);
     ClusterSettings made =
-        Founding.initialise(
-            coordinator.text(),
-            tls == null ? Security.OFF : Security.load(tls),
-            ClusterSettings.ofNewCluster(shardCount, replicas, nodes));
+Founding.initialise(coordinator.text(), tls == null ? Security.OFF : Security.load(tls), wanted.restoring(beginning.backup()));
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }

@@ -2,12 +2,20 @@ package dev.holdfast.server.cli;
 
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.ensemble.Ensemble;
+import java.util.Objects;
 
 /**
  * What a local cluster is made of. It is kept in the cluster's folder, so that a second run needs
  * no flags. Its ports, from the base up, go to the nodes, the coordinator and a stand-in provider.
+ *
+ * @param backup the id of the backup that it is restored from, or empty
  */
-record Shape(int nodes, int shards, int replicas, int coordinators, int zones, int basePort) {
+record Shape(
+    int nodes, int shards, int replicas, int coordinators, int zones, int basePort, String backup) {
+  Shape {
+    backup = Objects.requireNonNullElse(backup, "");
+  }
+
   /** Refuses a shape that no cluster can have. */
   void check() {
     ClusterSettings.checkShape(shards, replicas, nodes);
@@ -20,7 +28,7 @@ record Shape(int nodes, int shards, int replicas, int coordinators, int zones, i
   }
 
   ClusterSettings newSettings() {
-    return ClusterSettings.ofNewCluster(shards, replicas, nodes);
+    return ClusterSettings.ofNewCluster(shards, replicas, nodes).restoring(backup);
   }
 
   /** The first port of a node, counted from 1. */

@@ -10,8 +10,10 @@ import java.util.HexFormat;
  *
  * @param id keeps the data folders and the records of different clusters apart
  * @param firstNodes the shards are placed once this many nodes have registered
+ * @param backup the id of the backup that each shard must be restored from before it serves; empty
+ *     for a cluster that begins empty
  */
-public record ClusterSettings(String id, int shards, int replicas, int firstNodes) {
+public record ClusterSettings(String id, int shards, int replicas, int firstNodes, String backup) {
   private static final int SHARDS_PER_NODE = 16;
   private static final int DEFAULT_SHARDS_MIN = 64;
   private static final int SHARDS_MAX = 65_536;
@@ -42,24 +44,33 @@ public record ClusterSettings(String id, int shards, int replicas, int firstNode
   /** Settings with an id of their own. */
   public static ClusterSettings ofNewCluster(int shards, int replicas, int firstNodes) {
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    return new ClusterSettings(id, shards, replicas, firstNodes);
+    return new ClusterSettings(id, shards, replicas, firstNodes, "");
+  }
+
+  /** These settings, for a cluster that is to be restored from a backup. */
+  public ClusterSettings restoring(String backupId) {
+    return new ClusterSettings(id, shards, replicas, firstNodes, backupId);
   }
 
   /** Whether the two differ in nothing but their ids. */
   boolean hasShapeOf(ClusterSettings other) {
-    return shards == other.shards && replicas == other.replicas && firstNodes == other.firstNodes;
+    return shards == other.shards
+        && replicas == other.replicas
+        && firstNodes == other.firstNodes
+        && backup.equals(other.backup);
   }
 
   /** The settings in words, without the id. */
   public String shape() {
-    return "%d first nodes, %d shards and %d replicas".formatted(firstNodes, shards, replicas);
+    return "%d first nodes, %d shards and %d replicas".formatted(firstNodes, shards, replicas)
+        + (backup.isEmpty() ? "" : ", from backup " + backup);
   }
 
   static ClusterSettings read(Decoder in) {
-    return new ClusterSettings(in.text(), in.count(), in.count(), in.count());
+    return new ClusterSettings(in.text(), in.count(), in.count(), in.count(), in.text());
   }
 
   void write(Encoder out) {
-    out.text(id).number(shards).number(replicas).number(firstNodes);
+    out.text(id).number(shards).number(replicas).number(firstNodes).text(backup);
   }
 }

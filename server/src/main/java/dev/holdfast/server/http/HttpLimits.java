@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.server.loop.SocketBudget;
 import java.time.Duration;
 
@@ -39,7 +40,7 @@ public record HttpLimits(
     return new HttpLimits(
         new SocketBudget(256),
         16 << 10,
-        64 << 10,
+        Tenure.ENTRY_BYTES_MAX, // A restore sends whole entries.
         8,
         32 << 20,
         Duration.ofSeconds(15),

@@ -27,6 +27,7 @@ import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.store.RocksStore;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGeneratorFactory;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,11 @@ final class Assembly {
 
   Loop loop() {
     return loop;
+  }
+
+  /** It exists once the node has joined. */
+  RocksStore store() {
+    return Objects.requireNonNull(data).store();
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */

@@ -9,6 +9,8 @@ import dev.holdfast.server.admin.AdminService.Desk;
 import dev.holdfast.server.admin.Inspector;
 import dev.holdfast.server.admin.Orders;
 import dev.holdfast.server.admin.TokenGuard;
+import dev.holdfast.server.backup.Exports;
+import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.RoomProbe;
 import dev.holdfast.server.http.HttpLimits;
@@ -118,15 +120,18 @@ public final class NodeServer implements AutoCloseable {
     Engine engine = assembly.join(coordinator);
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
+    String backup = coordinator.settings().backup();
+    loop.execute(() -> node.shards().requireRestoreOf(backup));
+    var exports = keep(new Exports(loop, node.shards(), assembly.store()::pin));
     assembly.servePeers(engine, new ShardMonitor(metrics));
     // The node is a replica again by now, so only its own clients wait for this.
     new Director(config).rehearse(blueprint);
     HttpServer http = assembly.serveClients(engine, config.security().clients());
 
     var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);
-    running =
-        new Running(
-            node.replicator(), http, new Desk(inspector, new Orders(engine.census(), coordinator)));
+    var orders = new Orders(engine.census(), coordinator);
+    var desk = new Desk(inspector, orders, exports, new Imports(loop, node.shards(), backup));
+    running = new Running(node.replicator(), http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }
 

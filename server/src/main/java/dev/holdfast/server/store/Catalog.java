@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 
 /**
  * What the store says about itself, as read at the start: whose disk it is, its checkpoint, and for
@@ -70,6 +71,13 @@ public final class Catalog {
       catalog.database.close();
       throw catalog.database.wasFoundCorrupt() ? new DamagedStoreException(e) : e.getCause();
     }
+  }
+
+  /** The catalog as it was at a pin. */
+  static Catalog at(Database database, Snapshot pin) {
+    var catalog = new Catalog(database);
+    database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, pin, catalog::read);
+    return catalog;
   }
 
   public long disk() {

@@ -17,6 +17,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -111,12 +112,18 @@ public final class Database implements AutoCloseable {
    * @param bulk it is read once, so it should not push anything out of the cache
    */
   boolean scan(byte[] from, byte[] to, boolean bulk, Cursor cursor) {
+    return scan(from, to, bulk, null, cursor);
+  }
+
+  /** As the other {@code scan}, but as of a pin, if one is given. */
+  boolean scan(byte[] from, byte[] to, boolean bulk, @Nullable Snapshot pin, Cursor cursor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
       return false;
     }
     return use(() -> {
       try (var bound = new Slice(to);
-          var options = new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk);
+          var options =
+              new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk).setSnapshot(pin);
           var keys = rocks.newIterator(options)) {
         for (keys.seek(from); keys.isValid(); keys.next()) {
           if (!cursor.visit(keys.key(), keys.value())) {
@@ -126,6 +133,18 @@ public final class Database implements AutoCloseable {
         keys.status();
         return false;
       }
+    });
+  }
+
+  /** Keeps the present contents readable, and on disk, until {@link #unpin}. */
+  Snapshot pin() {
+    return use(rocks::getSnapshot);
+  }
+
+  void unpin(Snapshot pin) {
+    use(() -> {
+      rocks.releaseSnapshot(pin);
+      return pin;
     });
   }
 

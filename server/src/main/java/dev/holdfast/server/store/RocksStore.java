@@ -3,6 +3,10 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.replication.port.Store.Chunk;
+import dev.holdfast.replication.port.Store.Fold;
+import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.loop.Niceness;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +99,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void drop(int shard) {
     submit(() -> shards.drop(shard));
+  }
+
+  /** Any thread but the loop may call it. It shows every fold that has called back. */
+  public PinnedStore pin() {
+    return new PinnedStore(database);
   }
 
   /** Any thread may ask. */

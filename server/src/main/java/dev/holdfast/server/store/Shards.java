@@ -1,10 +1,10 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -84,7 +84,7 @@ final class Shards implements StoreReader {
     if (space != null) {
       database.scan(space.qualify(from), space.end(), true, chunk);
     }
-    return new Chunk(chunk.puts.toBytes(), chunk.next);
+    return chunk.build();
   }
 
   void clearStaging(int shard) {
@@ -132,25 +132,5 @@ final class Shards implements StoreReader {
 
   private static int sizeBytes(List<byte[]> encoded) {
     return encoded.stream().mapToInt(bytes -> bytes.length).sum();
-  }
-
-  private static final class ChunkBuilder implements Cursor {
-    private final int bytesMax;
-    private final Changes puts = new Changes();
-    private byte @Nullable [] next;
-
-    ChunkBuilder(int bytesMax) {
-      this.bytesMax = bytesMax;
-    }
-
-    @Override
-    public boolean visit(byte[] key, byte[] value) {
-      if (puts.sizeBytes() > 0 && (long) puts.sizeBytes() + key.length + value.length > bytesMax) {
-        next = Space.unqualify(key);
-        return false;
-      }
-      puts.put(Space.unqualify(key), value);
-      return true;
-    }
   }
 }

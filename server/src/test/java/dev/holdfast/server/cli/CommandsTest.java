@@ -72,7 +72,7 @@ class CommandsTest {
   @Test
   void aClusterCannotBeGivenAnotherShape() throws IOException {
     try (var made = new ClusterFolder(folder)) {
-      made.save(new Shape(5, 80, 3, 1, 1, 7000));
+      made.save(new Shape(5, 80, 3, 1, 1, 7000, ""));
     }
 
     assertThat(run("cluster --dir @ --app @/app.jar --nodes 4")).isEqualTo(2);

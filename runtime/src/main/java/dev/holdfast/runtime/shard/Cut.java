@@ -1,0 +1,83 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.replication.Tenure;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One node's part in choosing the moment of a backup, for the shards that it served when this was
+ * made. For the loop only.
+ *
+ * <p>Every node first holds its outboxes. Then every node pins its store, once that {@linkplain
+ * #isSettled has all that was durable}. Then every node resumes. A message that a pinned receiver
+ * has accepted was sent before its sender's hold, so the pinned sender knows of sending it. One
+ * that a pinned sender has forgotten was accepted before that hold, so the pinned receiver has it.
+ * The argument needs each shard to have had one owner throughout, which {@link #isConfirmed}
+ * proves.
+ */
+public final class Cut {
+  private final List<ShardTenant> tenants;
+  private final Map<ShardTenant, Long> positions = new LinkedHashMap<>();
+  private final Map<ShardTenant, Long> rounds = new LinkedHashMap<>();
+  private boolean holding = true;
+
+  Cut(Collection<ShardTenant> served) {
+    tenants = List.copyOf(served);
+    tenants.forEach(tenant -> tenant.messages().hold());
+  }
+
+  /** Returns its shards, each with the {@linkplain Origin#ordinalOf ordinal} of its tenure. */
+  public SortedMap<Integer, Long> shards() {
+    var shards = new TreeMap<Integer, Long>();
+    tenants.forEach(it -> shards.put(tenure(it).shard(), it.origin().ordinalOf(tenure(it))));
+    return shards;
+  }
+
+  /** Returns whether a shard has changed hands. If so, nothing but {@link #resume} may be used. */
+  public boolean isBroken() {
+    return tenants.stream().anyMatch(tenant -> tenant.objects().isFenced());
+  }
+
+  /** Returns whether the outboxes have been held without a break. */
+  public boolean isHolding() {
+    return holding;
+  }
+
+  /** Notes how far each shard is durable. Call it only once every node holds. */
+  public void settle() {
+    tenants.forEach(tenant -> positions.put(tenant, tenure(tenant).durable()));
+  }
+
+  /** Returns whether the store has all that was durable at {@link #settle}. */
+  public boolean isSettled() {
+    return positions.entrySet().stream()
+        .allMatch(it -> tenure(it.getKey()).folded() >= it.getValue());
+  }
+
+  /** Lets messages flow again. It may be repeated. */
+  public void resume() {
+    if (holding) {
+      holding = false;
+      tenants.forEach(tenant -> tenant.messages().resume());
+    }
+  }
+
+  /** G3: asks each shard's voters to confirm its epoch. Call it only once every node has pinned. */
+  public void confirm() {
+    tenants.forEach(tenant -> rounds.put(tenant, tenure(tenant).nextRound()));
+  }
+
+  /** Returns whether no other owner can have served any of the shards before {@link #confirm}. */
+  public boolean isConfirmed() {
+    return rounds.entrySet().stream()
+        .allMatch(it -> tenure(it.getKey()).confirmedRound() >= it.getValue());
+  }
+
+  private static Tenure tenure(ShardTenant tenant) {
+    return tenant.objects().tenure();
+  }
+}

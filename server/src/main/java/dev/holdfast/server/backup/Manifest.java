@@ -1,0 +1,28 @@
+package dev.holdfast.server.backup;
+
+import java.util.List;
+
+/**
+ * What a backup holds. It is written last, so a folder without one is no backup.
+ *
+ * @param format of the folder and of the keys in it
+ * @param cluster the id of the cluster that it was taken from
+ * @param began every write that was saved before this moment is in it
+ * @param pinned no write that was made after this moment is
+ * @param shards all of the cluster's, in order
+ */
+public record Manifest(
+    int format, String id, String cluster, String began, String pinned, List<Shard> shards) {
+  public static final int FORMAT = 1;
+
+  /**
+   * One shard's file.
+   *
+   * @param epochs how many the shard had been through, in that cluster and any before it
+   */
+  public record Shard(int shard, long epochs, long bytes, String sha256) {}
+
+  public long totalBytes() {
+    return shards.stream().mapToLong(Shard::bytes).sum();
+  }
+}

@@ -1,0 +1,14 @@
+package dev.holdfast.server.backup;
+
+/** A step of a backup or a restore cannot be done, or not any more. Starting over may succeed. */
+public final class NotNowException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  NotNowException(String why) {
+    super(why);
+  }
+
+  public String why() {
+    return String.valueOf(getMessage());
+  }
+}

@@ -1,0 +1,21 @@
+package dev.holdfast.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.app.Json;
+import picocli.CommandLine.Option;
+
+/** What a command prints: text for people, or one JSON value for scripts. */
+final class Report {
+  @Option(names = "--json", description = "Print the result as JSON, and all else on stderr.")
+  boolean json;
+
+  void result(Object value, String text) {
+    System.out.println(json ? new String(Json.write(value), UTF_8) : text.stripTrailing());
+  }
+
+  /** A line on the way to the result. */
+  void progress(String line) {
+    (json ? System.err : System.out).println(line);
+  }
+}

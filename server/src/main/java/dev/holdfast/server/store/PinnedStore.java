@@ -1,0 +1,38 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.port.Store.Chunk;
+import java.util.Objects;
+import org.rocksdb.Snapshot;
+
+/**
+ * The whole store as it was at one moment, whatever is folded, installed or dropped afterwards. It
+ * blocks, and is for one thread at a time.
+ */
+public final class PinnedStore implements AutoCloseable {
+  private final Database database;
+  private final Snapshot pin;
+  private final Catalog catalog;
+
+  PinnedStore(Database database) {
+    this.database = database;
+    pin = database.pin();
+    catalog = Catalog.at(database, pin);
+  }
+
+  public boolean holds(int shard) {
+    return catalog.spaces().containsKey(shard);
+  }
+
+  /** Reads a shard's keys from {@code from} on: at least one, and then up to {@code bytesMax}. */
+  public Chunk readChunk(int shard, byte[] from, int bytesMax) {
+    Space space = Objects.requireNonNull(catalog.spaces().get(shard));
+    var chunk = new ChunkBuilder(bytesMax);
+    database.scan(space.qualify(from), space.end(), true, pin, chunk);
+    return chunk.build();
+  }
+
+  @Override
+  public void close() {
+    database.unpin(pin);
+  }
+}
