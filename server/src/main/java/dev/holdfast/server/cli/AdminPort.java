@@ -93,7 +93,7 @@ final class AdminPort {
       throws IOException, InterruptedException {
     String failure = "";
     for (InetSocketAddress address : nodes) {
- String origin = http().origin(address);
+      String origin = http().origin(address);
       HttpResponse<byte[]> response;
       try {
         response = http().send(method, origin + path, body);

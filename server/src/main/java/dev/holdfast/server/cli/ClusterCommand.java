@@ -48,6 +48,7 @@ final class ClusterCommand implements Callable<Integer> {
       names = "--tls",
       description = "TLS on every port, and an admin token. The files are made in DIR/tls.")
   boolean tls;
+
   @Option(names = "--restore", paramLabel = "DIR", description = "Start from this backup.")
   @Nullable Path restore;
 
@@ -96,7 +97,7 @@ final class ClusterCommand implements Callable<Integer> {
         ClusterFile running = cluster.start();
         if (restore != null) {
           var admin = new AdminPort();
- admin.tls = credentials;
+          admin.tls = credentials;
           admin.addresses =
               List.of(InetSocketAddress.createUnresolved(Ports.LOOPBACK, shape.portOf(1) + 1));
           new Restore(admin, new BackupFolder(restore), new Report()).run();

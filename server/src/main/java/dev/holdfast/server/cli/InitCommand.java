@@ -42,6 +42,7 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
   @Nullable Path tls;
+
   @Option(
       names = "--restore",
       paramLabel = "DIR",
@@ -55,7 +56,10 @@ final class InitCommand implements Callable<Integer> {
     var beginning = Beginning.of(restore);
     var wanted = ClusterSettings.ofNewCluster(beginning.shards(shards, nodes), replicas, nodes);
     ClusterSettings made =
-Founding.initialise(coordinator.text(), tls == null ? Security.OFF : Security.load(tls), wanted.restoring(beginning.backup()));
+        Founding.initialise(
+            coordinator.text(),
+            tls == null ? Security.OFF : Security.load(tls),
+            wanted.restoring(beginning.backup()));
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }

@@ -1,0 +1,89 @@
+package dev.holdfast.server.node;
+
+import static dev.holdfast.server.node.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.app.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup is of one moment for all objects, however many messages are in flight between them. */
+@Timeout(300)
+class BackupIT {
+  private static final int COINS = 10 * Ring.PURSES;
+
+  private @TempDir Path folder;
+
+  @Test
+  void noCoinIsLostOrDoubledThroughTwoBackupsAndTwoRestores() throws Exception {
+    String first = folder.resolve("first").toString();
+    String second = folder.resolve("second").toString();
+    Ring.passing = true;
+    try (var cluster = new TestCluster(folder.resolve("a"), Ring.class, "--shards=8")) {
+      for (int coin = 0; coin < COINS; coin++) {
+        assertThat(cluster.call("POST", "/purses/" + coin % Ring.PURSES + "/coins").statusCode())
+            .isEqualTo(204);
+      }
+      assertThat(cluster.command("backup", first)).isEmpty();
+
+      long afterwards = count(cluster, 0).sent();
+      await(() -> count(cluster, 0).sent() > afterwards + COINS);
+      assertThat(cluster.command("backup", first)).contains("is not empty");
+      assertThat(cluster.command("restore", first)).contains("was not made for this backup");
+    }
+
+    try (var cluster = new TestCluster(folder.resolve("b"), Ring.class, "--restore", first)) {
+      refusesWhatIsDamaged(cluster, Path.of(first));
+      assertThat(cluster.command("restore", first)).isEmpty();
+      assertThat(cluster.command("restore", first))
+          .as("a repeat, which must overwrite nothing")
+          .isEmpty();
+      assertThat(cluster.command("backup", second)).isEmpty();
+    }
+
+    try (var cluster = new TestCluster(folder.resolve("c"), Ring.class, "--restore", second)) {
+      cluster.nodes.getLast().close();
+      assertThat(cluster.command("restore", second)).isEmpty();
+
+      Ring.passing = false;
+      await(() -> counts(cluster).stream().mapToLong(Ring.Count::kept).sum() >= COINS);
+      List<Ring.Count> counts = counts(cluster);
+      assertThat(counts.stream().mapToLong(Ring.Count::kept).sum()).isEqualTo(COINS);
+      for (int purse = 0; purse < Ring.PURSES; purse++) {
+        assertThat(counts.get((purse + 1) % Ring.PURSES).received())
+            .isEqualTo(counts.get(purse).sent());
+      }
+    }
+  }
+
+  private static void refusesWhatIsDamaged(TestCluster cluster, Path backup) throws IOException {
+    Path file = backup.resolve("shards/7");
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(whole, whole.length - 1));
+    assertThat(cluster.command("restore", backup.toString())).contains(file + " is damaged");
+    Files.write(file, whole);
+
+    assertThat(cluster.admin(0, "POST", "/restore/any/shards/0", "junk").statusCode())
+        .isEqualTo(400);
+    for (int node = 0; node < TestCluster.NODES; node++) {
+      assertThat(cluster.admin(node, "GET", "/restore", "").body()).contains("\"open\":[]");
+    }
+  }
+
+  private static List<Ring.Count> counts(TestCluster cluster) {
+    return IntStream.range(0, Ring.PURSES).mapToObj(purse -> count(cluster, purse)).toList();
+  }
+
+  private static Ring.Count count(TestCluster cluster, int purse) {
+    return Json.read(
+        cluster.call("GET", "/purses/" + purse).body().getBytes(UTF_8), Ring.Count.class);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.holdfast.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.FreePorts;
+import dev.holdfast.server.cli.Commands;
+import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import dev.holdfast.server.security.Security;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+
+/** Three whole nodes and a coordinator in this process, seen through their ports. */
+final class TestCluster implements AutoCloseable {
+  static final int NODES = 3;
+
+  final List<NodeServer> nodes = new ArrayList<>();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Path folder;
+  private final TestEnsemble ensemble;
+  private final int basePort;
+
+  /** Makes the cluster with {@code holdfast init} and these further flags. */
+  TestCluster(Path folder, Class<? extends Application> application, String... flags)
+      throws Exception {
+    this.folder = folder;
+    Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), application.getName());
+    ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
+    ensemble.start(1);
+    var init =
+        new ArrayList<>(
+            List.of("init", "--nodes=" + NODES, "--coordinator=" + ensemble.connectString()));
+    init.addAll(List.of(flags));
+    assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
+    basePort = FreePorts.run(3 * NODES);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var starts =
+          IntStream.range(0, NODES)
+              .mapToObj(node -> threads.submit(() -> NodeServer.start(config(node))))
+              .toList();
+      for (Future<NodeServer> start : starts) {
+        nodes.add(start.get());
+      }
+    }
+  }
+
+  /** Runs an operator's command against the first node, and returns its complaint, if any. */
+  String command(String... arguments) {
+    var all = new ArrayList<>(List.of(arguments));
+    all.add("--admin=127.0.0.1:" + (basePort + 1));
+    var complaint = new StringWriter();
+    int exit =
+        Commands.commandLine()
+            .setErr(new PrintWriter(complaint, true))
+            .execute(all.toArray(String[]::new));
+    return exit == 0 ? "" : exit + " " + complaint;
+  }
+
+  HttpResponse<String> call(String method, String path, String... headers) {
+    return send(basePort, method, path, "", headers);
+  }
+
+  HttpResponse<String> admin(int node, String method, String path, String body) {
+    return send(basePort + 3 * node + 1, method, path, body);
+  }
+
+  static void await(Callable<Boolean> condition) {
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(60))
+        .pollInterval(Duration.ofMillis(20))
+        .until(condition);
+  }
+
+  @Override
+  public void close() throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes.forEach(node -> threads.execute(node::close));
+    }
+    client.shutdownNow();
+    ensemble.close();
+  }
+
+  private HttpResponse<String> send(
+      int port, String method, String path, String body, String... headers) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    for (int i = 0; i < headers.length; i += 2) {
+      request.header(headers[i], headers[i + 1]);
+    }
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private NodeConfig config(int node) {
+    int port = basePort + 3 * node;
+    return new NodeConfig(
+        new NodeId("n" + node),
+        "zone",
+        folder.resolve("data" + node),
+        folder.resolve("run" + node),
+        ensemble.connectString(),
+        new InetSocketAddress("127.0.0.1", port),
+        new InetSocketAddress("127.0.0.1", port + 1),
+        new InetSocketAddress("127.0.0.1", port + 2),
+        InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
+        Security.OFF,
+        folder.resolve("app"),
+        Map.of(),
+        Settings.DEFAULTS,
+        Limits.DEFAULTS,
+        Duration.ZERO);
+  }
+}
