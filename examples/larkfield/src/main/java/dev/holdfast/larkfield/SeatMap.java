@@ -1,5 +1,7 @@
 package dev.holdfast.larkfield;
 
+import java.util.Arrays;
+
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
   static final int SEATS_PER_BYTE = 4;
@@ -11,10 +13,13 @@ final class SeatMap {
   /** Takes over {@code packed}. */
   SeatMap(byte[] packed) {
     this.packed = packed;
-    for (byte four : packed) {
-      held += Integer.bitCount(four & 0b01010101);
-      sold += Integer.bitCount(four & 0b10101010);
-    }
+    count(packed);
+  }
+
+  /** Copies in a run of seats, at an offset in bytes where all were free. */
+  void fill(int offset, byte[] run) {
+    System.arraycopy(run, 0, packed, offset, run.length);
+    count(run);
   }
 
   SeatState get(int seat) {
@@ -62,6 +67,17 @@ final class SeatMap {
 
   byte[] bytes() {
     return packed.clone();
+  }
+
+  byte[] bytes(int offset, int length) {
+    return Arrays.copyOfRange(packed, offset, offset + length);
+  }
+
+  private void count(byte[] run) {
+    for (byte four : run) {
+      held += Integer.bitCount(four & 0b01010101);
+      sold += Integer.bitCount(four & 0b10101010);
+    }
   }
 
   private void tally(SeatState state, int difference) {

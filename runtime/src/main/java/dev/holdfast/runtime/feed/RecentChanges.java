@@ -38,6 +38,13 @@ public final class RecentChanges {
   private final OrderedMap<Integer, Run> runs;
   private long keepUntil = UNKNOWN;
 
+  /**
+   * The changes of this round of the slots, through {@code gatheredThrough}, if none is missing.
+   */
+  private Encoder gathered = new Encoder(0);
+
+  private long gatheredThrough = UNKNOWN;
+
   RecentChanges(OrderedMap<Integer, Run> runs) {
     this.runs = runs;
   }
@@ -55,11 +62,24 @@ public final class RecentChanges {
     }
     byte[] framed = new Encoder(change.length + 10).bytes(change).toBytes();
     runs.put(slotOf(version), new Run(version, keepUntil, framed));
+    if (version % SLOTS == 1) {
+      gathered = new Encoder(SLOTS * framed.length);
+      gatheredThrough = version - 1;
+    }
+    if (gatheredThrough == version - 1) {
+      gathered.raw(framed);
+      gatheredThrough = version;
+    }
     if (version % SLOTS == 0) {
-      var chunk = new Encoder(SLOTS * framed.length);
-      if (readSlots(version - SLOTS, version, chunk)) {
-        runs.put(chunkOf(version), new Run(version, keepUntil, chunk.toBytes()));
-      }
+      pack(version);
+    }
+  }
+
+  private void pack(long version) {
+    boolean whole = gatheredThrough == version;
+    Encoder chunk = whole ? gathered : new Encoder();
+    if (whole || readSlots(version - SLOTS, version, chunk)) {
+      runs.put(chunkOf(version), new Run(version, keepUntil, chunk.toBytes()));
     }
   }
 

@@ -9,29 +9,41 @@ import org.jspecify.annotations.Nullable;
  * thousand for a fraction of a second each. As objects they would be just old enough for the
  * collector to trace and move, which took half a core and slowed every turn.
  *
- * <p>A record is the key's length, the value's length (or -1 for none), the key and the value.
+ * <p>A slot stands for a hash, and leads to a chain of the records that have it, newest first. So a
+ * write need not look at the record that it replaces, which has usually left the processor's cache.
+ * A record is the offset of the next in its chain, the key's length, the value's length, the key
+ * and the value.
  */
 final class VersionTable {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int KEY_LENGTH_AT = Integer.BYTES;
+  private static final int VALUE_LENGTH_AT = 2 * Integer.BYTES;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final int NO_RECORD = -1;
   private static final int NO_VALUE = -1;
   private static final int SLOTS_MIN = 8;
   private static final ByteBuffer NO_RECORDS = ByteBuffer.allocate(0);
 
+  /** A record this near the end is cheap to look at, so a counter is overwritten where it lies. */
+  private static final int WARM_BYTES = 64 << 10;
+
   private ByteBuffer records = NO_RECORDS;
   private int end;
 
-  /** Open addressing. Each is 0, or a key's hash above one more than its record's offset. */
+  /** Open addressing. Each is 0, or a hash above one more than its newest record's offset. */
   private long[] slots = new long[1];
 
   private int count;
 
   @Nullable Version get(Key key, int hash) {
-    long slot = slots[find(key, hash)];
-    if (slot == 0) {
+    int offset = offsetOf(slots[find(hash)]);
+    while (offset != NO_RECORD && !holds(offset, key)) {
+      offset = records.getInt(offset);
+    }
+    if (offset == NO_RECORD) {
       return null;
     }
-    int length = valueLength(offsetOf(slot));
-    int from = offsetOf(slot) + HEADER_BYTES + key.length();
+    int length = valueLength(offset);
+    int from = offset + HEADER_BYTES + key.length();
     return new Version(
         key, length == NO_VALUE ? null : Arrays.copyOfRange(records.array(), from, from + length));
   }
@@ -40,19 +52,21 @@ final class VersionTable {
     if (2 * (count + 1) > slots.length) {
       growSlots();
     }
-
     int length = value == null ? NO_VALUE : value.length;
-    int index = find(key, hash);
+    int index = find(hash);
     int offset = offsetOf(slots[index]);
-    if (slots[index] == 0 || valueLength(offset) < length) {
-      count += slots[index] == 0 ? 1 : 0;
+    boolean warm = offset != NO_RECORD && end - offset <= WARM_BYTES;
+    if (!warm || valueLength(offset) < length || !holds(offset, key)) {
+      int next = offset;
+      count += next == NO_RECORD ? 1 : 0;
       offset = allocate(HEADER_BYTES + key.length() + Math.max(0, length));
-      records.putInt(offset, key.length()).put(offset + HEADER_BYTES, key.bytes());
+      records.putInt(offset, next).putInt(offset + KEY_LENGTH_AT, key.length());
+      System.arraycopy(key.bytes(), 0, records.array(), offset + HEADER_BYTES, key.length());
       slots[index] = (long) hash << Integer.SIZE | (offset + 1);
     }
-    records.putInt(offset + Integer.BYTES, length);
+    records.putInt(offset + VALUE_LENGTH_AT, length);
     if (value != null) {
-      records.put(offset + HEADER_BYTES + key.length(), value);
+      System.arraycopy(value, 0, records.array(), offset + HEADER_BYTES + key.length(), length);
     }
   }
 
@@ -72,18 +86,18 @@ final class VersionTable {
     return records.capacity() + (long) slots.length * Long.BYTES;
   }
 
-  /** Returns the index of the key's slot, or else of the free one where it belongs. */
-  private int find(Key key, int hash) {
+  /** Returns the index of the hash's slot, or else of the free one where it belongs. */
+  private int find(int hash) {
     int index = home(hash);
-    while (slots[index] != 0 && !(hashOf(slots[index]) == hash && holds(slots[index], key))) {
+    while (slots[index] != 0 && hashOf(slots[index]) != hash) {
       index = next(index);
     }
     return index;
   }
 
-  private boolean holds(long slot, Key key) {
-    int from = offsetOf(slot) + HEADER_BYTES;
-    int to = from + records.getInt(offsetOf(slot));
+  private boolean holds(int offset, Key key) {
+    int from = offset + HEADER_BYTES;
+    int to = from + records.getInt(offset + KEY_LENGTH_AT);
     return Arrays.equals(records.array(), from, to, key.bytes(), 0, key.length());
   }
 
@@ -119,7 +133,7 @@ final class VersionTable {
   }
 
   private int valueLength(int offset) {
-    return records.getInt(offset + Integer.BYTES);
+    return records.getInt(offset + VALUE_LENGTH_AT);
   }
 
   private static int hashOf(long slot) {
