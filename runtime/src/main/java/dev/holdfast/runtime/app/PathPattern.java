@@ -30,8 +30,7 @@ public final class PathPattern {
     }
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
-      String actual = target.rawSegment(i);
-      if (segment.parameter ? actual.isEmpty() : !segment.text.equals(actual)) {
+      if (segment.parameter ? target.segmentIs(i, "") : !target.segmentIs(i, segment.text)) {
         return false;
       }
     }

@@ -7,33 +7,47 @@ import java.util.Optional;
 
 /** The path and query of a request. Parts are percent-decoded only when they are asked for. */
 public final class Target {
-  private final String[] segments;
-  private final String query;
+  private final String target;
+  private final int pathEnd;
+
+  /** Where each segment's slash is, and then where the path ends. */
+  private final int[] slashes;
 
   /** Splits {@code /path?query}. */
   public Target(String target) {
     if (!target.startsWith("/")) {
       throw new BadRequest("The path must start with a slash.");
     }
+    this.target = target;
     int mark = target.indexOf('?');
-    segments = target.substring(1, mark < 0 ? target.length() : mark).split("/", -1);
-    query = mark < 0 ? "" : target.substring(mark + 1);
+    pathEnd = mark < 0 ? target.length() : mark;
+    int segments = 0;
+    for (int at = 0; at < pathEnd; at = endOfSegment(at)) {
+      segments++;
+    }
+    slashes = new int[segments + 1];
+    for (int i = 1; i <= segments; i++) {
+      slashes[i] = endOfSegment(slashes[i - 1]);
+    }
   }
 
   int segmentCount() {
-    return segments.length;
+    return slashes.length - 1;
   }
 
-  String rawSegment(int index) {
-    return segments[index];
+  /** Returns whether a segment is {@code text}, as the client sent it. */
+  boolean segmentIs(int index, String text) {
+    int start = slashes[index] + 1;
+    return slashes[index + 1] - start == text.length() && target.startsWith(text, start);
   }
 
   String segment(int index) {
     // Only in a query does a plus stand for a space.
-    return decode(segments[index].replace("+", "%2B"));
+    return decode(target.substring(slashes[index] + 1, slashes[index + 1]).replace("+", "%2B"));
   }
 
   Optional<String> query(String name) {
+    String query = target.substring(Math.min(pathEnd + 1, target.length()));
     for (String pair : query.split("&")) {
       int equals = pair.indexOf('=');
       if (decode(equals < 0 ? pair : pair.substring(0, equals)).equals(name)) {
@@ -41,6 +55,11 @@ public final class Target {
       }
     }
     return Optional.empty();
+  }
+
+  private int endOfSegment(int slash) {
+    int next = target.indexOf('/', slash + 1, pathEnd);
+    return next < 0 ? pathEnd : next;
   }
 
   private static String decode(String text) {

@@ -76,12 +76,13 @@ final class Writes {
   }
 
   void clear() {
-    if (count > 0) {
-      // New arrays are cheaper to fill than old ones, whose stores the collector must remember.
-      resize(0);
-      count = 0;
+    Arrays.fill(keys, 0, count, null);
+    Arrays.fill(values, 0, count, null);
+    if (index != null) {
+      resize(UNINDEXED_MAX);
       index = null;
     }
+    count = 0;
   }
 
   private void append(Key key, byte @Nullable [] value, boolean isReadable) {
