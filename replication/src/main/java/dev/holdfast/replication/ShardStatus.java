@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param serving this node owns the shard, and its barrier is durable
  * @param inSync if serving, the voters that are up, trusted and close behind; otherwise empty
+ * @param hearsOwner this node follows, and the owner's heartbeats say that it is in charge
  */
 public record ShardStatus(
     ShardRecord record,
@@ -18,7 +19,8 @@ public record ShardStatus(
     LogPoint end,
     long durable,
     boolean serving,
-    List<NodeId> inSync) {
+    List<NodeId> inSync,
+    boolean hearsOwner) {
 
   public boolean isAtFullStrength() {
     return serving && !record.isChanging() && inSync.size() == record.voters().size();

@@ -16,6 +16,7 @@ import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Joiner;
+import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.listing.Lister;
 import dev.holdfast.runtime.port.Limits;
@@ -39,6 +40,7 @@ import java.util.function.Consumer;
  */
 public final class Node {
   private final Replicator replicator;
+  private final Detours detours;
   private final Shards shards;
   private final FrontDesk desk;
   private final Feeds feeds;
@@ -55,18 +57,21 @@ public final class Node {
     replicator =
         new Replicator(
             registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
+    detours =
+        new Detours(
+            replicator.self().node(), ports.network(), runtimePorts.clock(), this::onRuntimeFrame);
     feeds =
         new Feeds(
             replicator.self().node(),
             replicator.map(),
-            ports.network(),
+            detours,
             runtimePorts.clock(),
             this::submit);
     shards =
         new Shards(
             replicator.self(),
             replicator.map(),
-            ports.network(),
+            detours,
             ports.store(),
             application,
             feeds.subscribers(),
@@ -102,22 +107,24 @@ public final class Node {
   public void onFrame(Peer from, byte[] frame) {
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
-      case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
-      case Feeds.PROTOCOL -> feeds.onFrame(frame);
-      default -> throw new MalformedException("unknown protocol");
+      case Detours.PROTOCOL -> detours.onFrame(from, frame);
+      default -> onRuntimeFrame(from, frame);
     }
   }
 
   /** The live link to a node has closed, or could not be opened. */
   public void onLinkClosed(NodeId node) {
     replicator.onLinkClosed(node);
-    shards.forwarder().onLoss(node);
+    if (detours.isDirect(node)) {
+      shards.forwarder().onLoss(node);
+    }
   }
 
   /** Call this every {@link Settings#TICK_NANOS}. */
   public void tick() {
     replicator.tick();
     shards.tick();
+    detours.tick();
     feeds.tick();
   }
 
@@ -157,6 +164,15 @@ public final class Node {
   public void retryParked(
       ObjectAddress receiver, ObjectAddress sender, Consumer<Boolean> accepted) {
     accepted.accept(shards.retryParked(receiver, sender));
+  }
+
+  /** These alone may come by a detour. */
+  private void onRuntimeFrame(Peer from, byte[] frame) {
+    switch (frame[0]) {
+      case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
+      case Feeds.PROTOCOL -> feeds.onFrame(frame);
+      default -> throw new MalformedException("unknown protocol");
+    }
   }
 
   private Tenant open(Tenure tenure) {

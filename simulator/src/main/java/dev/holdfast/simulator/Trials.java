@@ -11,13 +11,15 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 
 /**
  * Faults that are promised not to stop service. In a storm, any silence can be blamed on some other
- * fault. So each of these strikes a sound cluster alone, and answers are demanded while it lasts.
+ * fault. So one of these strikes a sound cluster alone, and answers are demanded while it lasts.
  */
 final class Trials {
   private static final long PATIENCE = seconds(5);
@@ -39,7 +41,8 @@ final class Trials {
     reckoning.awaitFullStrength();
     crowd.comeBack();
     world.scheduler.runFor(dice.between(0, millis(100)));
-    coordinatorDiesAmidHandovers();
+    dice.<Runnable>pick(List.of(this::coordinatorDiesAmidHandovers, this::oneNodeLosesAnOwner))
+        .run();
     crowd.leave();
     reckoning.awaitServed(crowd);
   }
@@ -63,6 +66,29 @@ final class Trials {
     world.scheduler.runFor(dice.between(0, seconds(1)));
     demandAnswers(dice.pick(running()), "with the coordinator down");
     cluster.machines().forEach(machine -> cluster.coordinator().reconnect(machine.id()));
+  }
+
+  /** All other links are sound, so the owner's voters have no reason to replace it. */
+  private void oneNodeLosesAnOwner() {
+    BoxOffice office = world.offices.getFirst();
+    Machine owner = cluster.claimantOf(cluster.shardOf(office.show().address())).orElseThrow();
+    Machine stranger = dice.pick(running().stream().filter(other -> other != owner).toList());
+    world.story.tell("trial", () -> "the link between " + stranger + " and " + owner + " fails");
+    Cut how = dice.pick(List.of(Cut.values()));
+    int directions = dice.between(1, 3);
+    if ((directions & 1) != 0) {
+      cluster.network().cut(stranger.id(), owner.id(), how);
+    }
+    if ((directions & 2) != 0) {
+      cluster.network().cut(owner.id(), stranger.id(), how);
+    }
+    Watcher watcher = world.addWatcher(office, stranger);
+    demandAnswers(stranger, "without its link to " + owner);
+    long newest = office.show().newest();
+    SERVICE_GOES_ON.check(
+        world.scheduler.runUntil(() -> watcher.version() >= newest, PATIENCE),
+        () -> "a watcher on " + stranger + " is stuck, without its link to " + owner);
+    cluster.network().healAll();
   }
 
   private void demandAnswers(Machine through, String when) {

@@ -2,6 +2,7 @@ package dev.holdfast.faults.it;
 
 import static dev.holdfast.faults.it.Site.await;
 import static dev.holdfast.faults.it.Site.expectHolder;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.cluster.Member;
@@ -83,6 +84,16 @@ class GreyFailureIT {
   void oneBadLinkStartsNoTugOfWar() {
     cut((from, to) -> List.of(from, to).containsAll(List.of(owner, first)));
     expectOneSteadyOwner(second);
+  }
+
+  @Test
+  void aNodeThatCannotReachTheOwnerServesThroughAVoterThatCan() {
+    cut((from, to) -> List.of(from, to).containsAll(List.of(owner, first)));
+
+    String hold = site.hold(first, show, "ann", 0);
+
+    expectHolder(first, show, 0, hold);
+    assertThat(first.askAdmin("/cluster").integer("unservedShards")).isZero();
   }
 
   @Test

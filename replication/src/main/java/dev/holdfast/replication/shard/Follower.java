@@ -49,6 +49,10 @@ final class Follower implements Role {
     }
   }
 
+  boolean hearsOwner() {
+    return watch.hearsOwner();
+  }
+
   /** T2. The promise was made on learning the record; what is left is to report the log. */
   private void onFence(NodeId claimant) {
     if (copy.isInstalling()) {

@@ -28,6 +28,7 @@ final class OwnerWatch {
   private final SortedMap<NodeId, HeardDoubt> doubts = new TreeMap<>();
 
   private long heardAt;
+  private boolean heard;
   private boolean doubting;
   private long doubtSentAt;
   private long eligibleSince = NEVER;
@@ -41,7 +42,12 @@ final class OwnerWatch {
     heardAt = host.now();
   }
 
+  boolean hearsOwner() {
+    return heard && !doubting;
+  }
+
   void onOwnerHeard() {
+    heard = true;
     heardAt = host.now();
     doubting = false;
     eligibleSince = NEVER;

@@ -48,8 +48,15 @@ public final class Replica {
 
   public ShardStatus status() {
     List<NodeId> inSync = role instanceof Owner owner ? owner.inSync() : List.of();
+    boolean hearsOwner = role instanceof Follower follower && follower.hearsOwner();
     return new ShardStatus(
-        record, copy.trust(), copy.log().endPoint(), copy.durable(), isServing(), inSync);
+        record,
+        copy.trust(),
+        copy.log().endPoint(),
+        copy.durable(),
+        isServing(),
+        inSync,
+        hearsOwner);
   }
 
   /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */

@@ -4,7 +4,6 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
-import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.forward.Channel.Reading;
@@ -33,7 +32,7 @@ public final class Forwarder {
 
   private final Peer self;
   private final ShardMap map;
-  private final Network network;
+  private final Detours network;
   private final Reception reception;
   private final RuntimePorts ports;
   private final Limits limits;
@@ -55,7 +54,7 @@ public final class Forwarder {
   public Forwarder(
       Peer self,
       ShardMap map,
-      Network network,
+      Detours network,
       Reception reception,
       RuntimePorts ports,
       Limits limits) {
@@ -159,6 +158,14 @@ public final class Forwarder {
     ShardRecord record = map.record(shard);
     if (record != null) {
       record.members().forEach(member -> send(member, new Note.Probe(shard)));
+    }
+  }
+
+  /** Errands have waited long, which may be the fault of this node's link to the owner. */
+  void suspectLink(int shard) {
+    ShardRecord record = map.record(shard);
+    if (record != null && record.owner() != null) {
+      network.suspect(record.owner().node(), record.electors());
     }
   }
 

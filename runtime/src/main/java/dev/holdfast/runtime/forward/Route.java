@@ -135,6 +135,9 @@ final class Route {
           && nowNanos - probedAtNanos >= waitedNanos / PROBES_PER_WAIT) {
         probedAtNanos = nowNanos;
         forwarder.probe(shard);
+        if (waitedNanos >= SILENCE_NANOS) {
+          forwarder.suspectLink(shard);
+        }
       }
       send();
     }

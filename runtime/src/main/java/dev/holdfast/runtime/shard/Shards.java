@@ -4,11 +4,11 @@ import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.feed.Subscribers;
+import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Outcome;
@@ -55,7 +55,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public Shards(
       Peer self,
       ShardMap map,
-      Network network,
+      Detours network,
       StoreReader store,
       Blueprint application,
       Subscribers subscribers,

@@ -15,6 +15,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.feed.Feeds;
+import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
@@ -270,7 +271,16 @@ public final class Rig implements Clock {
       var ports =
           new RuntimePorts(tasks::add, work::add, Rig.this, random, transport, RuntimeMetrics.NONE);
       var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {});
-      shards = new Shards(self, map, this, store, application, feeds.subscribers(), ports, limits);
+      shards =
+          new Shards(
+              self,
+              map,
+              new Detours(self.node(), this, Rig.this, (_, _) -> {}),
+              store,
+              application,
+              feeds.subscribers(),
+              ports,
+              limits);
       desk = new FrontDesk(shards.forwarder(), ports);
       sites.add(this);
     }

@@ -15,6 +15,11 @@ enum Condition {
       true,
       "They have no owner at this moment.",
       "Wait. If it lasts, look at the coordinator and at the links between nodes."),
+  OWNER_OUT_OF_REACH(
+      false,
+      "Their owner, %s, does not answer the node that was asked. Its voters hear it, and pass"
+          + " requests on.",
+      "Look at the links to %s, or drain it."),
   NO_SPARE_NODE(
       false,
       "They lack their copy on %s, and no other node is free to take it.",

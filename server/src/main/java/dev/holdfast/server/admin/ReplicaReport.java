@@ -9,21 +9,36 @@ import dev.holdfast.replication.wire.Encoder;
 
 /** What one node tells a {@link Census} about one of its replicas. */
 record ReplicaReport(
-    ShardRecord record, Trust trust, LogPoint end, boolean serving, boolean atFullStrength) {
+    ShardRecord record,
+    Trust trust,
+    LogPoint end,
+    boolean serving,
+    boolean atFullStrength,
+    boolean hearsOwner) {
   static ReplicaReport of(ShardStatus status) {
     return new ReplicaReport(
-        status.record(), status.trust(), status.end(), status.serving(), status.isAtFullStrength());
+        status.record(),
+        status.trust(),
+        status.end(),
+        status.serving(),
+        status.isAtFullStrength(),
+        status.hearsOwner());
   }
 
   static ReplicaReport read(Decoder in) {
     return new ReplicaReport(
-        ShardRecord.read(in), in.choice(Trust.values()), LogPoint.read(in), in.flag(), in.flag());
+        ShardRecord.read(in),
+        in.choice(Trust.values()),
+        LogPoint.read(in),
+        in.flag(),
+        in.flag(),
+        in.flag());
   }
 
   void write(Encoder out) {
     record.write(out);
     out.tag(trust.ordinal());
     end.write(out);
-    out.flag(serving).flag(atFullStrength);
+    out.flag(serving).flag(atFullStrength).flag(hearsOwner);
   }
 }

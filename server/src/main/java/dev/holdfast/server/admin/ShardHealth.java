@@ -2,6 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
@@ -38,6 +39,10 @@ record ShardHealth(
 
   /** Empty if the shard has all its replicas up and caught up. */
   Optional<Diagnosis> diagnose() {
+    Peer owner = record.owner();
+    if (owner != null && !up.contains(owner.node()) && isOwnerHeardByEnough()) {
+      return Optional.of(new Diagnosis(Condition.OWNER_OUT_OF_REACH, List.of(owner.node())));
+    }
     if (!hasOwner() || !isMajority(Seat.TRUSTED)) {
       return Optional.of(whyShut());
     }
@@ -79,6 +84,22 @@ record ShardHealth(
             .map(Member::node)
             .anyMatch(node -> up.contains(node) && !record.members().contains(node));
     return new Diagnosis(spare ? Condition.NODE_DOWN : Condition.NO_SPARE_NODE, missing);
+  }
+
+  /** Whether the owner and the trusted voters that hear it are a majority. */
+  private boolean isOwnerHeardByEnough() {
+    return record.electorates().stream()
+        .allMatch(set -> set.stream().filter(this::sidesWithOwner).count() > set.size() / 2);
+  }
+
+  private boolean sidesWithOwner(ReplicaId voter) {
+    ReplicaReport report = reports.get(voter.node());
+    Peer owner = record.owner();
+    return report == null
+        ? owner != null && owner.replica().equals(voter) && anyCurrent(ReplicaReport::hearsOwner)
+        : seat(voter) == Seat.TRUSTED
+            && report.record().epoch() == record.epoch()
+            && report.hearsOwner();
   }
 
   private boolean hasOwner() {

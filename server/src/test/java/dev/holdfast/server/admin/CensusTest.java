@@ -113,7 +113,8 @@ class CensusTest {
         };
     var member = new Member(OWNER.replica(), "zone", Member.State.ACTIVE);
     var status =
-        new ShardStatus(RECORD, Trust.TRUSTED, LogPoint.ORIGIN, 0, true, List.of(OWNER.node()));
+        new ShardStatus(
+            RECORD, Trust.TRUSTED, LogPoint.ORIGIN, 0, true, List.of(OWNER.node()), false);
     return new Census(
         loop, network, self, new ShardMap(1), () -> List.of(member), () -> List.of(status));
   }

@@ -1,0 +1,213 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.port.Clock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runtime's way to other nodes: direct while that works, and otherwise through one node that
+ * reaches both ends. An owner that its voters hear is not replaced, so without this, a node with
+ * one bad link would be shut out of that owner's shards.
+ *
+ * <p>Ways are found by pings, which only the far end answers. A change of way may lose or reorder
+ * frames, as any link may. The protocol's own frames never come here, so a detour has no say in who
+ * owns a shard. For the loop only.
+ */
+public final class Detours implements Network {
+  /** The first byte of its frames. */
+  public static final int PROTOCOL = 3;
+
+  private static final long PING_NANOS = 200_000_000;
+
+  /** A way that has brought no answer for this long is given up for one that does. */
+  private static final long PATIENCE_NANOS = 2 * PING_NANOS;
+
+  /** How long the direct way is watched after the last suspicion. */
+  private static final long WATCH_NANOS = 5 * PING_NANOS;
+
+  /** How long a detour is kept after the last frame that took it. */
+  private static final long KEEP_NANOS = 60_000_000_000L;
+
+  private final NodeId self;
+  private final Network network;
+  private final Clock clock;
+  private final long startNanos;
+  private final BiConsumer<Peer, byte[]> receiver;
+  private final Map<NodeId, Way> ways = new LinkedHashMap<>();
+
+  /** What is known of a node that has been slow to answer, or has used a detour itself. */
+  private static final class Way {
+    List<NodeId> helpers = List.of();
+
+    /** Null if frames go directly. */
+    @Nullable NodeId via;
+
+    long provenAtNanos;
+    long pingedAtNanos;
+    long wantedAtNanos;
+
+    Way(long nowNanos) {
+      provenAtNanos = nowNanos;
+      pingedAtNanos = nowNanos - PING_NANOS;
+      wantedAtNanos = nowNanos;
+    }
+
+    boolean hasFailed(long nowNanos) {
+      return nowNanos - provenAtNanos >= PATIENCE_NANOS;
+    }
+
+    void take(@Nullable NodeId helper, long nowNanos) {
+      via = helper;
+      provenAtNanos = nowNanos;
+    }
+  }
+
+  /**
+   * {@code receiver} is given the frames that arrive by a detour, as if from their first sender.
+   */
+  public Detours(NodeId self, Network network, Clock clock, BiConsumer<Peer, byte[]> receiver) {
+    this.self = self;
+    this.network = network;
+    this.clock = clock;
+    this.receiver = receiver;
+    startNanos = clock.nanos();
+  }
+
+  @Override
+  public void send(NodeId to, Lane lane, byte[] frame) {
+    Way way = ways.get(to);
+    if (way == null || way.via == null || frame.length > Parcel.CONTENT_BYTES_MAX) {
+      network.send(to, lane, frame);
+    } else {
+      way.wantedAtNanos = now();
+      sendBy(way.via, to, frame);
+    }
+  }
+
+  @Override
+  public boolean hasRoom(NodeId to) {
+    Way way = ways.get(to);
+    return network.hasRoom(way == null || way.via == null ? to : way.via);
+  }
+
+  /** Returns whether frames to a node depend on the link to it. */
+  public boolean isDirect(NodeId node) {
+    Way way = ways.get(node);
+    return way == null || way.via == null;
+  }
+
+  /** Takes a frame whose first byte is {@link #PROTOCOL}. */
+  public void onFrame(Peer from, byte[] frame) {
+    switch (Parcel.read(frame)) {
+      case Parcel.Ping ping -> onPing(from.node(), null, ping);
+      case Parcel.Onward onward -> passOn(from, onward);
+      case Parcel.Passed passed -> unwrap(from.node(), passed);
+    }
+  }
+
+  /** Tries the ways that are in question, and forgets those that nobody needs. */
+  public void tick() {
+    long now = now();
+    ways.values()
+        .removeIf(way -> now - way.wantedAtNanos > (way.via == null ? WATCH_NANOS : KEEP_NANOS));
+    ways.forEach((node, way) -> {
+      if (now - way.pingedAtNanos >= PING_NANOS) {
+        ping(node, way, now);
+      }
+    });
+  }
+
+  /** A node has been slow to answer. If that is the link's fault, one of these may reach it. */
+  void suspect(NodeId node, List<NodeId> helpers) {
+    if (!node.equals(self)) {
+      long now = now();
+      Way way = ways.computeIfAbsent(node, _ -> new Way(now));
+      way.helpers = helpers;
+      way.wantedAtNanos = now;
+    }
+  }
+
+  private void ping(NodeId node, Way way, long now) {
+    way.pingedAtNanos = now;
+    byte[] ping = new Parcel.Ping(now, false).toFrame();
+    sendBy(null, node, ping);
+    if (way.via != null) {
+      sendBy(way.via, node, ping);
+    }
+    if (way.hasFailed(now)) {
+      way.helpers.stream()
+          .filter(helper -> !helper.equals(self) && !helper.equals(node) && !helper.equals(way.via))
+          .forEach(helper -> sendBy(helper, node, ping));
+    }
+  }
+
+  /** The answer goes back the way that the ping came, so it proves both directions. */
+  private void onPing(NodeId from, @Nullable NodeId via, Parcel.Ping ping) {
+    if (!ping.answer()) {
+      sendBy(via, from, new Parcel.Ping(ping.sentAtNanos(), true).toFrame());
+      return;
+    }
+    Way way = ways.get(from);
+    long now = now();
+    if (way != null
+        && now - ping.sentAtNanos() < PATIENCE_NANOS
+        && (via == null || via.equals(way.via) || way.hasFailed(now))) {
+      way.take(via, now);
+    }
+  }
+
+  /**
+   * Always directly, so no frame makes more than two hops; and never at the cost of a full link.
+   */
+  private void passOn(Peer from, Parcel.Onward onward) {
+    requireOther(onward.to());
+    if (network.hasRoom(onward.to())) {
+      network.send(onward.to(), Lane.LIVE, new Parcel.Passed(from, onward.content()).toFrame());
+    }
+  }
+
+  private void unwrap(NodeId via, Parcel.Passed passed) {
+    NodeId origin = passed.origin().node();
+    requireOther(origin);
+    if (passed.content()[0] == PROTOCOL) {
+      if (!(Parcel.read(passed.content()) instanceof Parcel.Ping ping)) {
+        throw new MalformedException("a detour within a detour");
+      }
+      onPing(origin, via, ping);
+      return;
+    }
+    // Answers and pushes go back the same way, until this node's own pings find a better one.
+    long now = now();
+    Way way = ways.get(origin);
+    if (way == null || way.hasFailed(now)) {
+      ways.computeIfAbsent(origin, _ -> new Way(now)).take(via, now);
+    }
+    receiver.accept(passed.origin(), passed.content());
+  }
+
+  private void sendBy(@Nullable NodeId via, NodeId to, byte[] frame) {
+    if (via == null) {
+      network.send(to, Lane.LIVE, frame);
+    } else {
+      network.send(via, Lane.LIVE, new Parcel.Onward(to, frame).toFrame());
+    }
+  }
+
+  /** Never negative, so that a ping can carry it. */
+  private long now() {
+    return clock.nanos() - startNanos;
+  }
+
+  private void requireOther(NodeId node) {
+    if (node.equals(self)) {
+      throw new MalformedException("a detour that passes through one of its ends");
+    }
+  }
+}
