@@ -1,9 +1,9 @@
-<!-- Replace this with -Dlogback.configurationFile=FILE, or set -Dholdfast.log.level=DEBUG. -->
+<!-- The flags log-format and log-level adjust this. -Dlogback.configurationFile=FILE replaces it. -->
 <configuration>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level %logger{0}: %msg %kvp%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level %logger{0}: %msg %kvp %X%n</pattern>
     </encoder>
   </appender>
 

@@ -141,7 +141,7 @@ public final class Node {
     return replicator;
   }
 
-  /** Returns the shards that it serves, for backing them up and restoring them. */
+  /** Returns the shards that it serves, for an operator to watch, back up and restore. */
   public Shards shards() {
     return shards;
   }

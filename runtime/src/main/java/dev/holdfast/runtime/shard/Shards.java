@@ -191,7 +191,8 @@ public final class Shards implements Tenant.Factory, Reception {
     return ports;
   }
 
-  Residents residents() {
+  /** Returns the objects that are in memory. */
+  public Residents residents() {
     return residents;
   }
 

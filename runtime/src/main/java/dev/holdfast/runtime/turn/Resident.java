@@ -28,6 +28,7 @@ final class Resident {
   private long gateBytes;
   private long objectBytes;
   private long usedAtNanos;
+  private long events;
   private volatile long foldedEntries;
   private volatile boolean gateFull;
 
@@ -65,6 +66,7 @@ final class Resident {
 
   void post(Event event, long nowNanos) {
     usedAtNanos = nowNanos;
+    events++;
     unfinishedEvents++;
     account(weightOf(event), 0);
     if (event instanceof Arrival) {
@@ -147,6 +149,10 @@ final class Resident {
 
   long lastWrite() {
     return gate.lastWrite();
+  }
+
+  long events() {
+    return events;
   }
 
   long usedAtNanos() {

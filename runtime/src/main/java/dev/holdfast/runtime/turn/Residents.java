@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,22 @@ public final class Residents {
     busy.forEach(address -> leastUsedFirst.putLast(address, leastUsedFirst.get(address)));
     // Busy objects cannot be evicted, so they give up their caches instead.
     objectCacheBytesMax = limits.objectCacheBytes() / (isOverBudget() ? MODEST_SHARE : 1);
+  }
+
+  /**
+   * Starts to count the events of the {@code most} objects that were used last, among which any hot
+   * one is. The result gives each one's events since now.
+   */
+  public Supplier<Map<ObjectAddress, Long>> watchLatest(int most) {
+    var before = new LinkedHashMap<Resident, Long>();
+    leastUsedFirst.sequencedValues().reversed().stream()
+        .limit(most)
+        .forEach(it -> before.put(it, it.events()));
+    return () -> {
+      var since = new LinkedHashMap<ObjectAddress, Long>();
+      before.forEach((it, events) -> since.put(it.address(), it.events() - events));
+      return since;
+    };
   }
 
   /** Returns how many objects are in memory. */

@@ -55,8 +55,8 @@ public final class AdminService implements Service {
       return path.group(group);
     }
 
-    int shard() {
-      return Integer.parseInt(path.group(2));
+    int shard(int group) {
+      return Integer.parseInt(path.group(group));
     }
 
     String text() {
@@ -79,10 +79,13 @@ public final class AdminService implements Service {
     this.desk = desk;
     always("/health/ready", () -> Answer.of(ready.getAsBoolean() ? READY : NOT_READY));
     always("/metrics", () -> new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
+    Console.files().forEach((path, file) -> always(Pattern.quote(path), () -> file));
 
     route("GET", "/cluster", (at, _) -> at.inspector.cluster());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
+    route("GET", SHARD, (at, it) -> at.inspector.shard(it.shard(1)));
+    route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
     route(
         "POST",
@@ -99,16 +102,16 @@ public final class AdminService implements Service {
     route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));
     route("POST", backup + "/pin", (at, it) -> at.exports.pin(it.name(1)));
     route("POST", backup + "/confirm", (at, it) -> at.exports.confirm(it.name(1)));
-    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.shard(), it.body));
+    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.shard(2), it.body));
     route("DELETE", backup, (at, it) -> at.exports.end(it.name(1)));
 
     String restore = "/restore" + NAME + SHARD;
     route("GET", "/restore", (at, _) -> at.imports.standing());
-    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.shard(), it.body));
+    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.shard(2), it.body));
     route(
         "POST",
         restore + "/open/([0-9]{1,15})",
-        (at, it) -> at.imports.open(it.name(1), it.shard(), Long.parseLong(it.name(3))));
+        (at, it) -> at.imports.open(it.name(1), it.shard(2), Long.parseLong(it.name(3))));
   }
 
   @Override

@@ -89,7 +89,7 @@ public record ClusterHealth(
     return nodes;
   }
 
-  private static Trouble describe(Diagnosis diagnosis, List<Integer> shards) {
+  static Trouble describe(Diagnosis diagnosis, List<Integer> shards) {
     Condition condition = diagnosis.condition();
     List<String> nodes = diagnosis.nodes().stream().map(NodeId::name).toList();
     String names = String.join(", ", nodes);
@@ -102,7 +102,7 @@ public record ClusterHealth(
         condition.remedy(names));
   }
 
-  private static String word(Enum<?> constant) {
+  static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

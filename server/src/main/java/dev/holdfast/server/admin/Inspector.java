@@ -4,15 +4,12 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
-import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
-import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,35 +23,26 @@ public final class Inspector {
   private static final Response NO_OWNER =
       Problems.of(503, "unavailable", "The object's shard has no known owner yet.");
 
-  private final Loop loop;
-  private final Node node;
   private final Blueprint blueprint;
   private final Census census;
+  private final Lookout lookout;
   private final ZooKeeperCoordinator coordinator;
   private final ShardMap map;
 
-  private record Placement(String owner, List<String> replicas, long epoch, int shard) {}
-
-  private record Parked(
-      String receiver, String sender, String message, long waiting, String failure) {
-    static Parked of(ParkedMessage it) {
-      return new Parked(
-          it.receiver().toString(),
-          it.sender().toString(),
-          it.message(),
-          it.waiting(),
-          it.failure());
-    }
-  }
+  /** Where an object is. */
+  public record Placement(String owner, List<String> replicas, long epoch, int shard) {}
 
   public Inspector(
-      Loop loop, Node node, Blueprint blueprint, Census census, ZooKeeperCoordinator coordinator) {
-    this.loop = loop;
-    this.node = node;
+      Blueprint blueprint,
+      ShardMap map,
+      Census census,
+      Lookout lookout,
+      ZooKeeperCoordinator coordinator) {
+    this.lookout = lookout;
     this.blueprint = blueprint;
     this.census = census;
     this.coordinator = coordinator;
-    this.map = node.replicator().map();
+    this.map = map;
   }
 
   CompletableFuture<Response> cluster() {
@@ -71,50 +59,39 @@ public final class Inspector {
     return withObject(type, id, object -> newestRecord(object).thenApply(Inspector::placement));
   }
 
-  /** Lists the parked messages of the shards that this node owns. */
-  CompletableFuture<Response> parked() {
-    return parkedHere()
-        .thenApply(all -> ok(Map.of("parked", all.stream().map(Parked::of).toList())));
+  CompletableFuture<Response> shard(int number) {
+    return census
+        .take()
+        .thenApply(survey ->
+            survey.shards().stream()
+                .filter(it -> it.record().shard() == number)
+                .findAny()
+                .map(it -> ok(ShardDetail.of(it)))
+                .orElse(Problems.of(404, "not_found", "No shard of that number is known.")));
   }
 
-  /** Tries one object's parked messages again, if this node owns it. */
+  CompletableFuture<Activity> activity() {
+    return lookout.activity();
+  }
+
+  CompletableFuture<Parked> parked() {
+    return lookout.parked();
+  }
+
   CompletableFuture<Response> retryParked(String type, String id) {
-    return withObject(type, id, this::retryIfOwner);
-  }
-
-  private CompletableFuture<Response> retryIfOwner(ObjectAddress receiver) {
-    return newestRecord(receiver)
-        .thenCompose(record -> {
-          Peer owner = record == null ? null : record.owner();
-          if (owner == null) {
-            return CompletableFuture.completedFuture(NO_OWNER);
-          }
-          if (!owner.equals(node.replicator().self())) {
-            return CompletableFuture.completedFuture(
-                Problems.of(421, "not_owner", "Ask the object's owner, " + owner.node() + "."));
-          }
-          return parkedHere()
-              .thenCompose(parked -> retryAll(receiver, parked))
-              .thenApply(count -> ok(Map.of("retried", count)));
-        });
-  }
-
-  private CompletableFuture<Integer> retryAll(ObjectAddress receiver, List<ParkedMessage> parked) {
-    var count = CompletableFuture.completedFuture(0);
-    for (ParkedMessage message : parked) {
-      if (message.receiver().equals(receiver)) {
-        var accepted = new CompletableFuture<Boolean>();
-        loop.execute(() -> node.retryParked(receiver, message.sender(), accepted::complete));
-        count = count.thenCombine(accepted, (sum, yes) -> yes ? sum + 1 : sum);
-      }
-    }
-    return count;
-  }
-
-  private CompletableFuture<List<ParkedMessage>> parkedHere() {
-    var parked = new CompletableFuture<List<ParkedMessage>>();
-    loop.execute(() -> node.parked(found -> parked.completeAsync(() -> found)));
-    return parked;
+    return withObject(
+        type,
+        id,
+        receiver ->
+            newestRecord(receiver)
+                .thenApply(record -> {
+                  Peer owner = record == null ? null : record.owner();
+                  if (owner == null) {
+                    return NO_OWNER;
+                  }
+                  lookout.retry(owner.node(), receiver);
+                  return ok(Map.of("asked", owner.node().name()));
+                }));
   }
 
   /** The node's map may lag a takeover, so it stands in only for a coordinator that is away. */

@@ -36,6 +36,10 @@ final class AcceptLossCommand implements Callable<Integer> {
   @Option(names = CONFIRMATION, description = "Confirms the loss. Without it, nothing is changed.")
   boolean accepted;
 
+  @Mixin Report report;
+
+  private record Outcome(List<String> barred, List<Integer> shards) {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!accepted) {
@@ -45,7 +49,7 @@ final class AcceptLossCommand implements Callable<Integer> {
               + " back, say so with "
               + CONFIRMATION);
     }
-    DeclareLostCommand.declare(admin, names, switchedOff);
+    DeclareLostCommand.declare(admin, names, switchedOff, report);
     while (admin.health().nodes().stream().anyMatch(this::isYetToBeBarred)) {
       Thread.sleep(POLL);
     }
@@ -54,11 +58,13 @@ final class AcceptLossCommand implements Callable<Integer> {
                 admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class)
             .shards();
     if (shards.isEmpty()) {
-      System.out.println("No shard is shut for a lost majority, so no loss was accepted.");
       showShut();
-    } else {
-      System.out.println("The loss is accepted for " + StatusText.shards(shards));
     }
+    report.result(
+        new Outcome(names, shards),
+        shards.isEmpty()
+            ? "No shard is shut for a lost majority, so no loss was accepted."
+            : "The loss is accepted for " + StatusText.shards(shards));
     return 0;
   }
 
@@ -69,6 +75,6 @@ final class AcceptLossCommand implements Callable<Integer> {
   private void showShut() throws IOException, InterruptedException {
     admin.health().troubles().stream()
         .filter(ClusterHealth.Trouble::shut)
-        .forEach(trouble -> System.out.println(StatusText.of(trouble)));
+        .forEach(trouble -> report.progress(StatusText.of(trouble)));
   }
 }

@@ -45,13 +45,17 @@ final class AdminPort {
     return http;
   }
 
+  <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
+    return Json.read(ask("GET", path, ""), type);
+  }
+
   ClusterHealth health() throws IOException, InterruptedException {
-    return Json.read(ask("GET", "/cluster", ""), ClusterHealth.class);
+    return get("/cluster", ClusterHealth.class);
   }
 
   /** The cluster's nodes that are up now. */
   Roll nodesUp() throws IOException, InterruptedException {
-    Roll all = Json.read(ask("GET", "/nodes", ""), Roll.class);
+    Roll all = get("/nodes", Roll.class);
     List<String> up =
         health().nodes().stream()
             .filter(ClusterHealth.Node::up)

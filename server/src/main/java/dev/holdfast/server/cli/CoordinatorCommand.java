@@ -58,8 +58,11 @@ final class CoordinatorCommand implements Callable<Integer> {
 
   @Mixin SecurityOptions guard;
 
+  @Mixin LogOptions logs;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    logs.apply("coordinator-" + id);
     Security security = guard.load();
     var config =
         new MemberConfig(new Ensemble(members), id, data, runFolder, presumedLost, security);

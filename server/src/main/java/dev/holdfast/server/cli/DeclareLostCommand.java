@@ -3,6 +3,7 @@ package dev.holdfast.server.cli;
 import dev.holdfast.server.admin.Orders;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,13 +28,16 @@ final class DeclareLostCommand implements Callable<Integer> {
   @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
   boolean switchedOff;
 
+  @Mixin Report report;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    declare(admin, names, switchedOff);
+    declare(admin, names, switchedOff, report);
+    report.result(Map.of("barred", names), "Run holdfast status to follow the repair.");
     return 0;
   }
 
-  static void declare(AdminPort admin, List<String> names, boolean switchedOff)
+  static void declare(AdminPort admin, List<String> names, boolean switchedOff, Report report)
       throws IOException, InterruptedException {
     for (String name : names) {
       if (!switchedOff) {
@@ -43,7 +47,7 @@ final class DeclareLostCommand implements Callable<Integer> {
                     .formatted(String.join(" and ", names), CONFIRMATION));
       }
       admin.order("PUT", name, "lost", Orders.SWITCHED_OFF);
-      System.out.println(name + " is declared lost, and barred from the cluster.");
+      report.progress(name + " is declared lost, and barred from the cluster.");
     }
   }
 }

@@ -29,13 +29,21 @@ final class DrainCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "Return at once; holdfast status shows the progress.")
   boolean noWait;
 
+  @Mixin Report report;
+
+  private record Outcome(String node, String state) {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     admin.order(undo ? "DELETE" : "PUT", name, "drain", "");
-    System.out.println(name + (undo ? " may hold replicas again." : " is draining."));
-    if (!undo && !noWait) {
+    if (undo) {
+      report.result(new Outcome(name, "active"), name + " may hold replicas again.");
+    } else if (noWait) {
+      report.result(new Outcome(name, "draining"), name + " is draining.");
+    } else {
+      report.progress(name + " is draining.");
       awaitEmpty();
-      System.out.println(name + " holds nothing, and can be switched off.");
+      report.result(new Outcome(name, "empty"), name + " holds nothing, and can be switched off.");
     }
     return 0;
   }
@@ -59,7 +67,7 @@ final class DrainCommand implements Callable<Integer> {
       String progress = progress(node, health);
       if (!progress.equals(shown)) {
         shown = progress;
-        System.out.println(progress);
+        report.progress(progress);
       }
       Thread.sleep(POLL);
     }

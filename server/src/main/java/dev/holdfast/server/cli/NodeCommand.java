@@ -116,6 +116,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin SecurityOptions guard;
 
+  @Mixin LogOptions logs;
+
   @Mixin ApplicationOptions application;
 
   @Override
@@ -135,6 +137,7 @@ final class NodeCommand implements Callable<Integer> {
     String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
     Applicant.checkName(nodeName);
     Applicant.checkName(zone);
+    logs.apply(nodeName);
     Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
     Boot.checkRunFolder(runFolder, dataFolder);
     Ports.checkRange(port, PORTS);

@@ -43,7 +43,7 @@ final class Restore {
   void run() throws IOException, InterruptedException {
     Roll nodes = admin.nodesUp();
     int shards = manifest.shards().size();
-    String awaited = Json.read(admin.ask("GET", "/restore", ""), Imports.Standing.class).backup();
+    String awaited = admin.get("/restore", Imports.Standing.class).backup();
     if (!awaited.equals(manifest.id()) || nodes.shards() != shards) {
       throw new IOException(
           "cluster %s was not made for this backup, and nothing was changed. Make a new one with holdfast init --restore %s"

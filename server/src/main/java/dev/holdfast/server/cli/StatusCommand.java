@@ -1,14 +1,10 @@
 package dev.holdfast.server.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
@@ -23,13 +19,12 @@ final class StatusCommand implements Callable<Integer> {
 
   @Mixin AdminPort admin;
 
-  @Option(names = "--json", description = "Print it all as JSON, with every shard's number.")
-  boolean json;
+  @Mixin Report report;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterHealth health = admin.health();
-    System.out.print(json ? new String(Json.write(health), UTF_8) + "\n" : StatusText.of(health));
+    report.result(health, StatusText.of(health));
     if (health.unservedShards() > 0) {
       return SHUT;
     }

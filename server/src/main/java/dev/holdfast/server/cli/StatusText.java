@@ -48,21 +48,15 @@ final class StatusText {
   }
 
   private static String table(List<Node> nodes) {
-    int name = nodes.stream().mapToInt(node -> node.name().length()).reduce(4, Math::max);
-    int zone = nodes.stream().mapToInt(node -> node.zone().length()).reduce(4, Math::max);
-    String row = "%-" + name + "s  %-" + zone + "s  %-4s  %-8s  %8s  %5s\n";
-    var table =
-        new StringBuilder(row.formatted("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED"));
-    for (Node it : nodes) {
-      table.append(
-          row.formatted(
-              it.name(),
-              it.zone(),
-              it.up() ? "up" : "DOWN",
-              it.state(),
-              it.replicas(),
-              it.owned()));
-    }
+    var table = new Table("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED");
+    nodes.forEach(it ->
+        table.row(
+            it.name(), it.zone(), it.up() ? "up" : "DOWN", it.state(), it.replicas(), it.owned()));
     return table.toString();
+  }
+
+  /** A line about the nodes that did not answer, if there are any. */
+  static String silent(List<String> nodes) {
+    return nodes.isEmpty() ? "" : "\nNo answer came from " + String.join(", ", nodes) + ".\n";
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.server.metrics;
 
 import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -9,10 +10,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 
 /**
  * A node's metrics. Each part keeps its own numbers, and a scrape reads them from its own thread,
@@ -68,6 +71,16 @@ public final class Metrics implements RuntimeMetrics {
         .help(help)
         .callback(sink -> sink.call(value.getAsDouble()))
         .register(registry);
+  }
+
+  /** The sum of some of the runtime's counts, so far. */
+  public long total(Count... what) {
+    return Stream.of(what).mapToLong(count -> counts.get(count.ordinal())).sum();
+  }
+
+  /** The waits at output gates, so far. */
+  public Waits gateWaits() {
+    return new Waits(Arrays.stream(gateWait.counts()).boxed().toList());
   }
 
   /** Everything, in Prometheus's text format. */

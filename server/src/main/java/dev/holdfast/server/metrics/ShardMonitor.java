@@ -75,7 +75,11 @@ public final class ShardMonitor {
 
   /** Logs the events since the last call. Call it on the loop, often. */
   public void logEvents() {
-    unlogged.forEach((kind, shards) -> log.info("{} (shard@epoch): {}", tell(kind), shards));
+    unlogged.forEach((kind, shards) ->
+        log.atInfo()
+            .addKeyValue("event", kind.name().toLowerCase(Locale.ROOT))
+            .addKeyValue("shards", shards.size())
+            .log("{} (shard@epoch): {}", tell(kind), shards));
     unlogged.clear();
   }
 

@@ -68,13 +68,22 @@ final class WaitHistogram implements Collector {
     cells.setOpaque(SUM, cells.getPlain(SUM) + Math.max(0, nanos + 500) / 1000);
   }
 
-  @Override
-  public HistogramSnapshot collect() {
+  long[] counts() {
     long[] counts = new long[SUM];
     Arrays.setAll(counts, cells::get);
+    return counts;
+  }
+
+  /** The last bucket has no upper bound, so its lower one stands in. */
+  static double upperBoundSeconds(int bucket) {
+    return BOUNDS_SECONDS[Math.min(bucket, SUM - 2)];
+  }
+
+  @Override
+  public HistogramSnapshot collect() {
     var point =
         HistogramDataPointSnapshot.builder()
-            .classicHistogramBuckets(ClassicHistogramBuckets.of(BOUNDS_SECONDS, counts))
+            .classicHistogramBuckets(ClassicHistogramBuckets.of(BOUNDS_SECONDS, counts()))
             .sum(cells.get(SUM) / 1e6);
     return HistogramSnapshot.builder().name(name).help(help).dataPoint(point.build()).build();
   }

@@ -98,6 +98,7 @@ final class Assembly {
                 membership,
                 registration,
                 config.security(),
+                metrics,
                 network ->
                     new Node(
                         registration,

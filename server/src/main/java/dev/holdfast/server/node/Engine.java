@@ -9,11 +9,13 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.server.admin.Census;
+import dev.holdfast.server.admin.Lookout;
 import dev.holdfast.server.coordinator.Membership;
 import dev.holdfast.server.link.LinkTimings;
 import dev.holdfast.server.link.Links;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.security.Security;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +28,14 @@ final class Engine implements Links.Receiver {
   private final Links links;
   private final Node node;
   private final Census census;
+  private final Lookout lookout;
 
   Engine(
       Loop loop,
       Membership coordinator,
       Registration registration,
       Security security,
+      Metrics metrics,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
     this.coordinator = coordinator;
@@ -45,6 +49,7 @@ final class Engine implements Links.Receiver {
             LinkTimings.DEFAULTS,
             security);
     node = nodeOn.apply(links);
+    lookout = new Lookout(loop, links, node, coordinator::members, metrics);
     census =
         new Census(
             loop,
@@ -94,6 +99,10 @@ final class Engine implements Links.Receiver {
     return node;
   }
 
+  Lookout lookout() {
+    return lookout;
+  }
+
   Census census() {
     return census;
   }
@@ -102,6 +111,8 @@ final class Engine implements Links.Receiver {
   public void onFrame(Peer from, byte[] frame) {
     if (frame[0] == Census.PROTOCOL) {
       census.onFrame(from, frame);
+    } else if (Lookout.speaks(frame[0])) {
+      lookout.onFrame(from, frame);
     } else {
       node.onFrame(from, frame);
     }
@@ -111,5 +122,6 @@ final class Engine implements Links.Receiver {
   public void onLinkClosed(NodeId peer) {
     node.onLinkClosed(peer);
     census.onLinkClosed(peer);
+    lookout.onLinkClosed(peer);
   }
 }

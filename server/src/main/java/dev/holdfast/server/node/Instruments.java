@@ -1,7 +1,9 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.Watchers;
 import dev.holdfast.server.http.HttpServer;
@@ -11,6 +13,7 @@ import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.store.RocksStore;
 import dev.holdfast.server.turn.Workers;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** Says which of each part's numbers become metrics, and under what names. */
@@ -21,6 +24,8 @@ final class Instruments {
   private final Metrics metrics;
   private volatile RuntimeStats stats = new RuntimeStats(0, 0, 0, 0, 0, 0, 0);
   private volatile long entriesWritten;
+  private volatile long parked;
+  private volatile long sealed;
 
   Instruments(Metrics metrics) {
     this.metrics = metrics;
@@ -32,16 +37,35 @@ final class Instruments {
         SAMPLE_NANOS,
         () -> {
           stats = node.stats();
+          sealed = node.shards().sealed().size();
           entriesWritten = node.replicator().entriesWritten();
           shards.onStatus(node.replicator().status());
         });
     metrics.counter("log_entries", "Entries written to the log.", () -> entriesWritten);
+    metrics.gauge("sealed_shards", "Owned, and waiting to be restored.", () -> sealed);
+    metrics.gauge(
+        "parked_messages",
+        "Held up by a handler that throws, as of the scrape before.",
+        () -> {
+          // Counting them reads the store, which a scrape must not wait for.
+          loop.execute(() ->
+              node.parked(all -> parked = all.stream().mapToLong(ParkedMessage::waiting).sum()));
+          return parked;
+        });
     metrics.gauge("objects", "Objects in memory.", () -> stats.objects());
     metrics.gauge("object_bytes", "Estimated size of those objects.", () -> stats.cachedBytes());
     metrics.gauge("waiting_bytes", "In mailboxes and behind gates.", () -> stats.waitingBytes());
     metrics.gauge("open_requests", "Taken and not yet answered.", () -> stats.forwarding());
     metrics.gauge("pending_calls", "Outside calls not yet answered.", () -> stats.pendingCalls());
     metrics.gauge("calls_in_flight", "Attempts at outside calls.", () -> stats.callsInFlight());
+  }
+
+  void watch(ZooKeeperCoordinator coordinator, Path data) {
+    metrics.gauge("shards", "In the whole cluster.", () -> coordinator.settings().shards());
+    metrics.gauge("coordinator_connected", "1 or 0.", () -> coordinator.isConnected() ? 1 : 0);
+    metrics.gauge(
+        "disk_bytes", "The size of the data folder's disk.", data.toFile()::getTotalSpace);
+    metrics.gauge("disk_free_bytes", "The room that is left on it.", data.toFile()::getUsableSpace);
   }
 
   void watch(SegmentedLog log) {

@@ -120,6 +120,7 @@ public final class NodeServer implements AutoCloseable {
     Engine engine = assembly.join(coordinator);
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
+    new Instruments(metrics).watch(coordinator, config.data());
     String backup = coordinator.settings().backup();
     loop.execute(() -> node.shards().requireRestoreOf(backup));
     var exports = keep(new Exports(loop, node.shards(), assembly.store()::pin));
@@ -128,7 +129,9 @@ public final class NodeServer implements AutoCloseable {
     new Director(config).rehearse(blueprint);
     HttpServer http = assembly.serveClients(engine, config.security().clients());
 
-    var inspector = new Inspector(loop, node, blueprint, engine.census(), coordinator);
+    var inspector =
+        new Inspector(
+            blueprint, node.replicator().map(), engine.census(), engine.lookout(), coordinator);
     var orders = new Orders(engine.census(), coordinator);
     var desk = new Desk(inspector, orders, exports, new Imports(loop, node.shards(), backup));
     running = new Running(node.replicator(), http, desk);

@@ -186,20 +186,19 @@ class NodeServerIT {
   }
 
   @Test
-  void aParkedMessageIsListedAndRetriedAtItsReceiversOwner() throws Exception {
+  void aParkedMessageIsListedAndRetriedThroughAnyNode() throws Exception {
     int owner = ownerOf("to", 0);
+    int other = (owner + 1) % NODES;
     Tallies.rejectsGifts = true;
     call("POST", http(0, "/tallies/from/gifts/to"));
-    await(() -> !json(admin(owner, "/parked")).get("parked").isEmpty());
-    assertThat(call("GET", admin(owner, "/parked")).body())
+    await(() -> !json(admin(other, "/parked")).get("parked").isEmpty());
+    assertThat(call("GET", admin(other, "/parked")).body())
         .contains("\"receiver\":\"tally/to\"", "\"sender\":\"tally/from\"", "no gifts today");
-    Tallies.rejectsGifts = false;
+    await(
+        () -> call("GET", admin(owner, "/metrics")).body().contains("holdfast_parked_messages 1"));
 
-    var misdirected = call("POST", admin((owner + 1) % NODES, "/parked/tally/to/retry"));
-    assertThat(misdirected.statusCode()).isEqualTo(421);
-    assertThat(misdirected.body()).contains("n" + owner);
-    assertThat(call("POST", admin(owner, "/parked/tally/to/retry")).body())
-        .isEqualTo("{\"retried\":1}");
+    Tallies.rejectsGifts = false;
+    assertThat(call("POST", admin(other, "/parked/tally/to/retry")).body()).contains("n" + owner);
 
     await(() -> json(http(0, "/tallies/to")).asInt() == 5);
     await(() -> json(admin(owner, "/parked")).get("parked").isEmpty());

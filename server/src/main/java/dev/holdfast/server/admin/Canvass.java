@@ -1,0 +1,167 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.server.loop.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts one fixed question to every node, over the links. Nothing is cached, so every answer was
+ * given after the question was asked; and nothing is sent until someone asks.
+ */
+final class Canvass<A> {
+  private static final long ASK_AGAIN_NANOS = Duration.ofMillis(250).toNanos();
+
+  private enum Kind {
+    QUESTION,
+    ANSWER
+  }
+
+  /** A node's way to the others. Its members are asked for on the loop. */
+  record Reach(Loop loop, Network network, Peer self, Supplier<List<Member>> members) {}
+
+  /**
+   * @param protocol the first byte of its frames
+   * @param askingsMax how often a silent node is asked, four times a second
+   * @param answerer gives this node's answer, on the loop, now or later
+   */
+  record Question<A>(
+      byte protocol,
+      int askingsMax,
+      Consumer<Consumer<A>> answerer,
+      BiConsumer<A, Encoder> writer,
+      Function<Decoder, A> reader) {}
+
+  record Heard<A>(List<Member> members, SortedMap<NodeId, A> answers) {
+    /** The nodes that might have had something to say. */
+    List<String> silent() {
+      return askable(members).filter(node -> !answers.containsKey(node)).map(NodeId::name).toList();
+    }
+  }
+
+  private final Reach reach;
+  private final Question<A> question;
+  private long rounds;
+  private @Nullable Round current;
+
+  /** Those who ask during a round share the next one. */
+  private @Nullable CompletableFuture<Heard<A>> next;
+
+  Canvass(Reach reach, Question<A> question) {
+    this.reach = reach;
+    this.question = question;
+  }
+
+  /** Call it on the loop. */
+  void onFrame(Peer from, byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    Kind kind = in.choice(Kind.values());
+    long run = in.number();
+    long number = in.number();
+    if (kind == Kind.QUESTION) {
+      question.answerer.accept(answer -> {
+        Encoder out = start(Kind.ANSWER, run, number);
+        question.writer.accept(answer, out);
+        send(from.node(), out);
+      });
+    } else if (current != null && run == reach.self.run() && number == current.number) {
+      current.heard.put(from.node(), question.reader.apply(in));
+      current.stopAwaiting(from.node());
+    }
+  }
+
+  /** Call it on the loop. A node that is plainly down is not waited for. */
+  void onLinkClosed(NodeId node) {
+    if (current != null) {
+      current.stopAwaiting(node);
+    }
+  }
+
+  /** Any thread may call it. It completes off the loop, which has appends to carry. */
+  CompletableFuture<Heard<A>> take() {
+    return reach.loop.ask(this::enqueue).thenCompose(heard -> heard);
+  }
+
+  private CompletableFuture<Heard<A>> enqueue() {
+    CompletableFuture<Heard<A>> heard = next == null ? new CompletableFuture<>() : next;
+    next = heard;
+    startNext();
+    return heard;
+  }
+
+  private void startNext() {
+    if (current == null && next != null) {
+      var round = new Round(next);
+      next = null;
+      current = round;
+      round.ask();
+    }
+  }
+
+  private Encoder start(Kind kind, long run, long number) {
+    return new Encoder().tag(question.protocol).choice(kind).number(run).number(number);
+  }
+
+  private void send(NodeId to, Encoder frame) {
+    reach.network.send(to, Network.Lane.LIVE, frame.toBytes());
+  }
+
+  private static Stream<NodeId> askable(List<Member> members) {
+    return members.stream().filter(it -> it.state() != Member.State.BARRED).map(Member::node);
+  }
+
+  private final class Round {
+    private final long number = ++rounds;
+    private final List<Member> asked = reach.members.get();
+    private final Set<NodeId> awaited = new HashSet<>(askable(asked).toList());
+    private final SortedMap<NodeId, A> heard = new TreeMap<>();
+    private final CompletableFuture<Heard<A>> result;
+    private int askings;
+
+    Round(CompletableFuture<Heard<A>> result) {
+      this.result = result;
+    }
+
+    void ask() {
+      if (current != this) {
+        return;
+      }
+      if (askings++ == question.askingsMax) {
+        finish();
+        return;
+      }
+      awaited.forEach(node -> send(node, start(Kind.QUESTION, reach.self.run(), number)));
+      reach.loop.after(ASK_AGAIN_NANOS, this::ask);
+    }
+
+    void stopAwaiting(NodeId node) {
+      awaited.remove(node);
+      if (awaited.isEmpty()) {
+        finish();
+      }
+    }
+
+    private void finish() {
+      current = null;
+      result.completeAsync(() -> new Heard<>(asked, heard));
+      startNext();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Lets any node tell an operator what the objects of all nodes are doing. */
+public final class Lookout {
+  private static final byte PULSE = (byte) 254;
+  private static final byte PARKED = (byte) 253;
+  private static final byte RETRY = (byte) 252;
+  private static final int ASKINGS_MAX = 6;
+
+  private final Canvass.Reach reach;
+  private final Node node;
+  private final Canvass<Pulse> pulses;
+  private final Canvass<Parked> parked;
+
+  public Lookout(
+      Loop loop, Network network, Node node, Supplier<List<Member>> members, Metrics metrics) {
+    this.node = node;
+    reach = new Canvass.Reach(loop, network, node.replicator().self(), members);
+    var taker = new PulseTaker(loop, node, metrics);
+    pulses =
+        new Canvass<>(
+            reach,
+            new Canvass.Question<>(PULSE, ASKINGS_MAX, taker::take, Pulse::write, Pulse::read));
+    parked =
+        new Canvass<>(
+            reach,
+            new Canvass.Question<>(
+                PARKED, ASKINGS_MAX, this::listParked, Parked::write, Parked::read));
+  }
+
+  /** Whether frames that begin with this byte are for {@link #onFrame}. */
+  public static boolean speaks(byte protocol) {
+    return protocol >= RETRY && protocol <= PULSE;
+  }
+
+  /** Call it on the loop. */
+  public void onFrame(Peer from, byte[] frame) {
+    switch (frame[0]) {
+      case PULSE -> pulses.onFrame(from, frame);
+      case PARKED -> parked.onFrame(from, frame);
+      default -> {
+        var in = new Decoder(frame);
+        in.tag();
+        retryHere(ObjectAddress.read(in));
+      }
+    }
+  }
+
+  /** Call it on the loop. */
+  public void onLinkClosed(NodeId peer) {
+    pulses.onLinkClosed(peer);
+    parked.onLinkClosed(peer);
+  }
+
+  CompletableFuture<Activity> activity() {
+    return pulses.take().thenApply(Activity::of);
+  }
+
+  CompletableFuture<Parked> parked() {
+    return parked.take().thenApply(Parked::ofAll);
+  }
+
+  /** Asks an owner to try an object's parked messages again. {@link #parked} shows the outcome. */
+  void retry(NodeId owner, ObjectAddress receiver) {
+    var frame = new Encoder().tag(RETRY);
+    receiver.write(frame);
+    reach.loop().execute(() -> reach.network().send(owner, Network.Lane.LIVE, frame.toBytes()));
+  }
+
+  private void listParked(Consumer<Parked> done) {
+    node.parked(all -> done.accept(Parked.ofOneNode(all)));
+  }
+
+  private void retryHere(ObjectAddress receiver) {
+    node.parked(all ->
+        all.stream()
+            .filter(it -> it.receiver().equals(receiver))
+            .forEach(it -> node.retryParked(receiver, it.sender(), _ -> {})));
+  }
+}

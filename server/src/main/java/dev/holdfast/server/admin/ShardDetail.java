@@ -1,0 +1,58 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /shards/N}.
+ *
+ * @param owner of the newest epoch, whether or not it is serving
+ * @param trouble null at full strength
+ */
+public record ShardDetail(
+    int shard,
+    long epoch,
+    @Nullable String owner,
+    List<Replica> replicas,
+    ClusterHealth.@Nullable Trouble trouble) {
+  /**
+   * One node's copy. The nodes answer at slightly different moments, so a busy log's ends differ.
+   *
+   * @param role owner, follower or learner
+   * @param trust trusted, unproven or lost (D2, D3); or silent, and then the rest is 0
+   */
+  public record Replica(
+      String node, String role, String trust, long lastEpoch, long lastPosition) {}
+
+  static ShardDetail of(ShardHealth shard) {
+    ShardRecord record = shard.record();
+    Peer owner = record.owner();
+    var replicas = new ArrayList<Replica>();
+    for (NodeId node : record.members()) {
+      String role = record.electors().contains(node) ? "follower" : "learner";
+      ReplicaReport report = shard.reports().get(node);
+      LogPoint end = report == null ? LogPoint.ORIGIN : report.end();
+      replicas.add(
+          new Replica(
+              node.name(),
+              owner != null && owner.node().equals(node) ? "owner" : role,
+              report == null ? "silent" : ClusterHealth.word(report.trust()),
+              end.epoch(),
+              end.position()));
+    }
+    return new ShardDetail(
+        record.shard(),
+        record.epoch(),
+        owner == null ? null : owner.node().name(),
+        replicas,
+        shard
+            .diagnose()
+            .map(it -> ClusterHealth.describe(it, List.of(record.shard())))
+            .orElse(null));
+  }
+}
