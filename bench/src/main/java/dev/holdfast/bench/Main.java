@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
       Workloads.Onsale.class,
       Workloads.Rush.class,
       Workloads.Fleet.class,
-      Workloads.Holds.class
+      Workloads.Holds.class,
+      Floor.class
     },
     scope = CommandLine.ScopeType.INHERIT,
     sortOptions = false,
