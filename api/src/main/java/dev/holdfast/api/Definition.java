@@ -36,6 +36,9 @@ public interface Definition {
    */
   void asset(String path, String resource);
 
+  /** Declares who may call. An application that declares no authenticator is open to anybody. */
+  void authenticator(Authenticator authenticator);
+
   /** Declares the sample traffic with which a starting node gets its code compiled. */
   void rehearsal(Rehearsal rehearsal);
 }

@@ -32,7 +32,7 @@ public record Destination(
     if (!List.of("http", "https", "h2c").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null) {
       throw new IllegalArgumentException(
-          "the URL of " + name + " must be http://, https:// or h2c:// and a host, not " + url);
+          "the URL of " + name + " must be http://, https:// or h2c:// and a host");
     }
     if (url.getRawUserInfo() != null || url.getRawQuery() != null || url.getRawFragment() != null) {
       throw new IllegalArgumentException(

@@ -10,6 +10,9 @@ import java.util.Optional;
  * if there were none: read the request before touching the object's own fields.
  */
 public interface Request {
+  /** Returns whom the {@link Authenticator} took the client for, if the application has one. */
+  Optional<String> caller();
+
   /** Returns a parameter of the route's path, percent-decoded. */
   String path(String name);
 

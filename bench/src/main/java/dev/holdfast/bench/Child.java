@@ -11,6 +11,7 @@ import dev.holdfast.bench.team.Team;
 import dev.holdfast.bench.watch.Watchers;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Trust;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -64,6 +65,7 @@ public final class Child {
                   Integer.toString(i - roles.indexOf(role)),
                   hub.getHostString(),
                   Integer.toString(hub.getPort())));
+      Trust.bequest().ifPresent(option -> command.add(1, option));
       command.addAll(flags);
       children.add(new ProcessBuilder(command).inheritIO().start());
     }
@@ -76,6 +78,7 @@ public final class Child {
     var workload = Main.parse(Arrays.copyOfRange(args, OWN_ARGUMENTS, args.length));
     int auditorOf = role == Role.BUYERS ? workload.run.worker : -1;
     try (var team = new Team(hub, auditorOf, () -> Runtime.getRuntime().halt(Fatal.EXIT_CODE))) {
+      Trust.inherit();
       var setup = workload.setup(team);
       part(role, Integer.parseInt(args[1]), workload.run, setup, team).play(team, setup.plan());
     } catch (IOException | IllegalStateException e) {

@@ -4,6 +4,7 @@ import dev.holdfast.bench.cluster.Event;
 import dev.holdfast.bench.cluster.OwnCluster;
 import dev.holdfast.bench.cluster.RunningCluster;
 import dev.holdfast.bench.cluster.Target;
+import dev.holdfast.bench.wire.Trust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -52,6 +53,16 @@ final class TargetOptions {
   @Nullable List<Long> pids;
 
   @Option(
+      names = "--tls",
+      arity = "0..1",
+      fallbackValue = "",
+      paramLabel = "DIR",
+      description =
+          "Turn on all TLS in a cluster of its own. For a running cluster, give every worker a"
+              + " folder with its ca.pem and admin.token.")
+  @Nullable String tls;
+
+  @Option(
       names = "--nodes",
       paramLabel = "N",
       description = "The size of a cluster of its own. Default: 5, or 3 for holds.")
@@ -93,6 +104,10 @@ final class TargetOptions {
     return clusterFile == null && urls == null;
   }
 
+  void adoptTrust() throws IOException {
+    if (tls != null && !tls.isEmpty()) Trust.adopt(Path.of(tls));
+  }
+
   List<Event> events() {
     return orNone(events).stream().sorted(Comparator.comparing(Event::at)).toList();
   }
@@ -116,6 +131,7 @@ final class TargetOptions {
     options.addAll(List.of("--nodes", Integer.toString(nodesExpected(defaultNodes))));
     options.addAll(List.of("--base-port", Integer.toString(run.clusterBasePort())));
     options.addAll(List.of("--payments", payments ? providerUrl : "off"));
+    if (tls != null) options.add("--tls");
     options.addAll(orNone(clusterOptions));
     return OwnCluster.start(
         dir == null ? Path.of(System.getProperty("java.io.tmpdir")) : dir, options, out);

@@ -31,6 +31,7 @@ final class Worker {
   }
 
   int run() throws IOException, InterruptedException {
+    workload.target.adoptTrust();
     return options.worker == 0 ? runFirst() : runOther();
   }
 

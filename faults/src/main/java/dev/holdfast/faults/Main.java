@@ -4,6 +4,7 @@ import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Plant;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.history.History;
+import dev.holdfast.faults.http.Trust;
 import dev.holdfast.faults.load.Workload;
 import dev.holdfast.faults.nemesis.Episode;
 import dev.holdfast.faults.nemesis.Harm;
@@ -110,6 +111,15 @@ public final class Main implements Callable<Integer> {
   private @Nullable String plant;
 
   @Option(
+      names = "--tls",
+      arity = "0..1",
+      fallbackValue = "",
+      paramLabel = "DIR",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Turn on all TLS. To observe, give a folder with the cluster's ca.pem.")
+  private @Nullable String tls;
+
+  @Option(
       names = "--cluster-option",
       paramLabel = "OPTION",
       description = "For holdfast cluster, as in --cluster-option=--shards=16.")
@@ -148,6 +158,9 @@ public final class Main implements Callable<Integer> {
     // A rehearsing node says "ready" long after it has rejoined, and faults would miss their cue.
     options.add("--node-option=--rehearsal=0s");
     options.add("--jvm-option=-XX:-AlwaysPreTouch");
+    if (tls != null) {
+      options.add("--tls");
+    }
     options.addAll(clusterOptions);
     Path checkout = plant == null ? Cluster.checkout() : root.resolve("planted");
     if (plant != null) {
@@ -191,7 +204,11 @@ public final class Main implements Callable<Integer> {
               description = "Each node's HTTP address.")
           List<URI> urls)
       throws IOException {
-    var observation = new Observation(urls, address, size(), Duration.ofSeconds(seconds));
+    Trust trust = tls == null || tls.isEmpty() ? Trust.NONE : Trust.in(Path.of(tls));
+    if (urls.stream().anyMatch(url -> "https".equals(url.getScheme()) == (trust.tls() == null))) {
+      throw refusal("addresses with https:// and --tls=DIR go together");
+    }
+    var observation = new Observation(urls, trust, address, size(), Duration.ofSeconds(seconds));
     return conclude(List.of(observation.run(new History(newFolder().resolve("record")), out())));
   }
 

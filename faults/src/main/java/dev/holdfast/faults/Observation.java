@@ -5,6 +5,7 @@ import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.History;
 import dev.holdfast.faults.history.Recorder;
 import dev.holdfast.faults.http.Provider;
+import dev.holdfast.faults.http.Trust;
 import dev.holdfast.faults.load.Door;
 import dev.holdfast.faults.load.Workload;
 import dev.holdfast.faults.report.Report;
@@ -14,11 +15,12 @@ import java.time.Duration;
 import java.util.List;
 
 /** A recorded run against somebody else's cluster, whose faults come from outside. */
-record Observation(List<URI> nodes, URI providerAddress, Workload.Size size, Duration length) {
+record Observation(
+    List<URI> nodes, Trust trust, URI providerAddress, Workload.Size size, Duration length) {
   private static final Duration PROBE_GAP = Duration.ofMillis(100);
 
   Report run(History history, PrintWriter out) {
-    List<Door> doors = nodes.stream().map(url -> new Door(url.getAuthority(), url)).toList();
+    List<Door> doors = nodes.stream().map(url -> new Door(url.getAuthority(), url, trust)).toList();
     List<String> names = doors.stream().map(Door::name).toList();
     try (var recorder = new Recorder(history);
         var provider = new Provider(providerAddress);

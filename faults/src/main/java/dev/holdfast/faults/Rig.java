@@ -49,7 +49,7 @@ public final class Rig implements AutoCloseable {
           plan.harms().stream().anyMatch(it -> it.needsShim()) ? cluster.installShim() : null;
       List<Door> doors =
           cluster.nodes().stream()
-              .map(node -> new Door(node.name(), node.http().address()))
+              .map(node -> new Door(node.name(), node.http().address(), node.http().trust()))
               .toList();
       var workload = new Workload(size, doors, provider, recorder);
       closers.push(workload::close);

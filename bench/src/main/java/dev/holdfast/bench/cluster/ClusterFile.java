@@ -1,5 +1,6 @@
 package dev.holdfast.bench.cluster;
 
+import dev.holdfast.bench.wire.Trust;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -21,6 +22,7 @@ record ClusterFile(List<Node> nodes, Map<String, Long> coordinators, List<Path> 
           URI.create(json.required("nodes").required(0).required("http").asString()).getHost();
       boolean local = InetAddress.getByName(firstHost).isLoopbackAddress();
       var nodes = json.path("nodes").valueStream().map(node -> node(node, local)).toList();
+      if (local && json.has("tls")) Trust.adopt(Path.of(json.required("tls").asString()));
       var coordinators = new TreeMap<String, Long>();
       for (var member : json.path("coordinators")) {
         if (local)

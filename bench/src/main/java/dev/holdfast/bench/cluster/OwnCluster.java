@@ -96,7 +96,7 @@ public final class OwnCluster implements Target {
       command.addAll(List.of("--name", name, "--port", Integer.toString(port)));
       command.addAll(
           List.of("--data", folder.resolve(name).toString(), "--run-dir", runFolder.toString()));
-      var host = "http://" + first.getHost() + ":";
+      var host = first.getScheme() + "://" + first.getHost() + ":";
       made.add(new Node(name, 0, URI.create(host + port), URI.create(host + (port + 1)), command));
     }
     return made;

@@ -2,6 +2,7 @@ package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Trust;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -78,7 +79,8 @@ final class Pool {
 
   private ChannelFuture connect(URI node, boolean suspect) {
     var decoder = new HttpResponseDecoder(new HttpDecoderConfig().setValidateHeaders(false));
-    var connecting = loop.client().handler(decoder).connect(node.getHost(), node.getPort());
+    var connecting =
+        loop.client().handler(Trust.protect(node, decoder)).connect(node.getHost(), node.getPort());
     return connecting.addListener(_ -> {
       if (!connecting.isSuccess()) {
         reconnectSoon(node);

@@ -4,6 +4,7 @@ import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
 import dev.holdfast.bench.wire.SeatMap;
+import dev.holdfast.bench.wire.Trust;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -70,7 +71,7 @@ final class Gallery {
   /** On Linux each process has a loopback address of its own, and so its own range of ports. */
   ChannelFuture connect(URI node, ChannelHandler handler) {
     var remote = new InetSocketAddress(node.getHost(), node.getPort());
-    var client = bootstrap.clone().handler(handler);
+    var client = bootstrap.clone().handler(Trust.protect(node, handler));
     if (!Epoll.isAvailable() || !node.getHost().startsWith("127.")) return client.connect(remote);
     return client
         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)

@@ -12,11 +12,8 @@ import java.util.Optional;
 
 /** Plain blocking reads, for all that is not load. */
 public final class Web {
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
+  /** Made at the first read, by when the cluster and its credentials are known. */
+  private static final HttpClient CLIENT = newClient();
 
   private Web() {}
 
@@ -30,9 +27,10 @@ public final class Web {
   /** Empty if the server could not be reached, or did not answer in time. */
   public static Optional<Page> get(URI base, String path, Duration timeout)
       throws InterruptedException {
-    var request = HttpRequest.newBuilder(base.resolve(path)).timeout(timeout).build();
+    var request = HttpRequest.newBuilder(base.resolve(path)).timeout(timeout);
+    Trust.current().ifPresent(trust -> request.header("Authorization", "Bearer " + trust.token()));
     try {
-      var response = CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      var response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
       return Optional.of(new Page(response.statusCode(), response.body()));
     } catch (IOException e) {
       return Optional.empty();
@@ -44,5 +42,11 @@ public final class Web {
     return get(base, path, Duration.ofSeconds(1))
         .filter(page -> page.status() == 200)
         .map(Page::text);
+  }
+
+  private static HttpClient newClient() {
+    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    Trust.current().map(Trust::forReads).ifPresent(client::sslContext);
+    return client.connectTimeout(Duration.ofSeconds(2)).build();
   }
 }

@@ -3,9 +3,11 @@ package dev.holdfast.faults.cluster;
 import dev.holdfast.faults.Json;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.http.Answer;
+import dev.holdfast.faults.http.Trust;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,7 @@ public final class Cluster implements AutoCloseable {
   private final Process launcher;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final JsonNode model;
+  private final Trust operator;
   private final List<Member> coordinators;
   private final Thread reaper = new Thread(this::killForGood);
   private @Nullable Shim shim;
@@ -34,7 +37,11 @@ public final class Cluster implements AutoCloseable {
   private Cluster(Path folder, Process launcher, JsonNode description) {
     this.folder = folder;
     this.launcher = launcher;
-    description.required("nodes").forEach(it -> nodes.add(new Node(it, folder)));
+    operator =
+        description.has("tls")
+            ? Trust.ofOperatorIn(Path.of(Json.text(description, "tls")))
+            : Trust.NONE;
+    description.required("nodes").forEach(it -> nodes.add(new Node(it, folder, operator)));
     model = description.required("nodes").required(0);
     coordinators =
         description
@@ -93,13 +100,12 @@ public final class Cluster implements AutoCloseable {
     String run = Path.of(Json.text(model, "run")).resolveSibling(name).toString();
     ObjectNode description = ((ObjectNode) model).deepCopy();
     description.put("name", name).put("data", data).put("run", run).remove("pid");
-    description
-        .put("http", "http://127.0.0.1:" + port)
-        .put("admin", "http://127.0.0.1:" + (port + 1));
+    String host = URI.create(Json.text(model, "http")).getScheme() + "://127.0.0.1:";
+    description.put("http", host + port).put("admin", host + (port + 1));
     // A repeated option overrides the earlier one.
     List.of("--name", name, "--data", data, "--run-dir", run, "--port", Integer.toString(port))
         .forEach(description.withArrayProperty("command")::add);
-    var node = new Node(description, folder);
+    var node = new Node(description, folder, operator);
     nodes.add(node);
     node.start();
     return node;

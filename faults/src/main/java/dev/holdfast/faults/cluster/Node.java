@@ -4,6 +4,7 @@ import dev.holdfast.faults.Json;
 import dev.holdfast.faults.http.Answer;
 import dev.holdfast.faults.http.Call;
 import dev.holdfast.faults.http.Client;
+import dev.holdfast.faults.http.Trust;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,10 +17,10 @@ public final class Node extends Member {
   private final Client http;
   private final Client admin;
 
-  Node(JsonNode description, Path logs) {
+  Node(JsonNode description, Path logs, Trust operator) {
     super(description, logs);
-    http = new Client(URI.create(Json.text(description, "http")));
-    admin = new Client(URI.create(Json.text(description, "admin")));
+    http = new Client(URI.create(Json.text(description, "http")), operator.bearing(""));
+    admin = new Client(URI.create(Json.text(description, "admin")), operator);
   }
 
   public Client http() {

@@ -37,10 +37,12 @@ public final class Client implements AutoCloseable {
       AttributeKey.valueOf("awaited");
 
   private final URI address;
+  private final Trust trust;
   private final Bootstrap bootstrap;
   private final Deque<Channel> idle = new ConcurrentLinkedDeque<>();
 
-  public Client(URI address) {
+  public Client(URI address, Trust trust) {
+    this.trust = trust;
     this.address = address;
     bootstrap =
         Loops.client()
@@ -49,6 +51,7 @@ public final class Client implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    trust.protect(channel, address);
                     channel
                         .pipeline()
                         .addLast(
@@ -61,6 +64,10 @@ public final class Client implements AutoCloseable {
 
   public URI address() {
     return address;
+  }
+
+  public Trust trust() {
+    return trust;
   }
 
   public Answer ask(Call call) {
@@ -126,6 +133,7 @@ public final class Client implements AutoCloseable {
             call.path(),
             Unpooled.wrappedBuffer(call.body().getBytes(UTF_8)));
     request.headers().set("Host", address.getAuthority());
+    request.headers().add(trust.headers());
     if (!call.body().isEmpty()) {
       request.headers().set("Content-Type", "application/json");
       request.headers().set("Content-Length", request.content().readableBytes());

@@ -20,11 +20,13 @@ import java.util.function.Consumer;
 public final class Watcher implements AutoCloseable {
   private final Channel channel;
 
-  /** Starts to connect. The listener is given each message, on an I/O thread. */
-  public Watcher(URI node, String show, Consumer<byte[]> listener) {
+  /** Starts to connect to a client's node. The listener is given each message, on an I/O thread. */
+  public Watcher(Client of, String show, Consumer<byte[]> listener) {
+    URI node = of.address();
     var config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + node.getAuthority() + "/shows/" + show + "/watch")
+            .customHeaders(of.trust().headers())
             .maxFramePayloadLength(Loops.MESSAGE_BYTES_MAX)
             .handshakeTimeoutMillis(Client.PATIENCE.toMillis())
             .build();
@@ -34,6 +36,7 @@ public final class Watcher implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    of.trust().protect(channel, node);
                     channel
                         .pipeline()
                         .addLast(

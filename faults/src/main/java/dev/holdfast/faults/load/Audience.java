@@ -71,8 +71,7 @@ final class Audience {
     boolean patient;
     boolean dropped;
     try (var watcher =
-        new Watcher(
-            door.address(),
+        door.watch(
             show.name(),
             message -> {
               recorder.record(

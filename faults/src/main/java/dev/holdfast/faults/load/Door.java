@@ -5,10 +5,13 @@ import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.http.Answer;
 import dev.holdfast.faults.http.Call;
 import dev.holdfast.faults.http.Client;
+import dev.holdfast.faults.http.Trust;
+import dev.holdfast.faults.http.Watcher;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** The way to one node. */
 public final class Door {
@@ -23,17 +26,17 @@ public final class Door {
   private volatile boolean refusing;
   private volatile boolean answering = true;
 
-  public Door(String name, URI address) {
+  public Door(String name, URI address, Trust trust) {
     this.name = name;
-    client = new Client(address);
+    client = new Client(address, trust);
   }
 
   public String name() {
     return name;
   }
 
-  URI address() {
-    return client.address();
+  Watcher watch(String show, Consumer<byte[]> listener) {
+    return new Watcher(client, show, listener);
   }
 
   /**

@@ -141,7 +141,7 @@ class WatchingIT {
   @Test
   void aShowThatDoesNotExistCannotBeWatched() {
     var messages = new CopyOnWriteArrayList<byte[]>();
-    try (var watcher = new Watcher(SITE.node(0).http().address(), "none", messages::add)) {
+    try (var watcher = new Watcher(SITE.node(0).http(), "none", messages::add)) {
       await("the watcher is turned away", () -> !watcher.isOpen());
     }
     assertThat(messages).isEmpty();
@@ -152,7 +152,7 @@ class WatchingIT {
     private final Watcher watcher;
 
     Browser(Node node) {
-      watcher = new Watcher(node.http().address(), show, received::add);
+      watcher = new Watcher(node.http(), show, received::add);
     }
 
     List<MapMessage> messages() {

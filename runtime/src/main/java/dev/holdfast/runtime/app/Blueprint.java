@@ -18,6 +18,7 @@ public final class Blueprint {
   private final Map<String, Destination> destinations;
   private final Router router;
   private final @Nullable Rehearsal rehearsal;
+  private final @Nullable Doorkeeper doorkeeper;
   private final ClassLoader classLoader;
 
   private Blueprint(Declarations declared, ClassLoader classLoader) {
@@ -25,6 +26,7 @@ public final class Blueprint {
     destinations = new TreeMap<>(declared.destinations);
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
+    doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
     this.classLoader = classLoader;
   }
 
@@ -33,6 +35,7 @@ public final class Blueprint {
     this.destinations = destinations;
     router = original.router;
     rehearsal = original.rehearsal;
+    doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(_ -> Optional.of("rehearsal"));
     classLoader = original.classLoader;
   }
 
@@ -47,8 +50,11 @@ public final class Blueprint {
     return new Blueprint(declared, application.getClass().getClassLoader());
   }
 
-  /** Returns the same application, with each outside service replaced by another of its name. */
-  public Blueprint withDestinations(UnaryOperator<Destination> replacement) {
+  /**
+   * Returns the same application for a rehearsal: each outside service is replaced by another of
+   * its name, and callers need no credentials.
+   */
+  public Blueprint forRehearsal(UnaryOperator<Destination> replacement) {
     var replaced = new TreeMap<>(destinations);
     replaced.replaceAll((_, destination) -> replacement.apply(destination));
     return new Blueprint(this, replaced);
@@ -57,6 +63,11 @@ public final class Blueprint {
   /** Returns the application's sample traffic, if it has any. */
   public Optional<Rehearsal> rehearsal() {
     return Optional.ofNullable(rehearsal);
+  }
+
+  /** Returns who checks the callers, unless the application is open to anybody. */
+  public Optional<Doorkeeper> doorkeeper() {
+    return Optional.ofNullable(doorkeeper);
   }
 
   /** Returns the loader of the application's classes. */

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
@@ -24,6 +25,7 @@ final class Declarations implements Definition {
   final Map<String, Destination> destinations = new HashMap<>();
   final List<Router.Binding> bindings = new ArrayList<>();
   @Nullable Rehearsal rehearsal;
+  @Nullable Authenticator authenticator;
 
   private final Class<?> application;
   private final Map<String, String> settings;
@@ -53,6 +55,14 @@ final class Declarations implements Definition {
   @Override
   public void asset(String path, String resource) {
     bind("GET", new PathPattern(path), new Endpoint.File(Assets.load(application, resource)));
+  }
+
+  @Override
+  public void authenticator(Authenticator authenticator) {
+    if (this.authenticator != null) {
+      throw new IllegalArgumentException("the authenticator is declared twice");
+    }
+    this.authenticator = authenticator;
   }
 
   @Override

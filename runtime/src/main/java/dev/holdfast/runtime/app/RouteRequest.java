@@ -2,17 +2,25 @@ package dev.holdfast.runtime.app;
 
 import dev.holdfast.api.Request;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A request as the handler of its route sees it. */
 final class RouteRequest implements Request {
   private final PathPattern pattern;
   private final Target target;
   private final byte[] body;
+  private final @Nullable String caller;
 
-  RouteRequest(PathPattern pattern, Target target, byte[] body) {
+  RouteRequest(PathPattern pattern, Target target, byte[] body, @Nullable String caller) {
     this.pattern = pattern;
     this.target = target;
     this.body = body;
+    this.caller = caller;
+  }
+
+  @Override
+  public Optional<String> caller() {
+    return Optional.ofNullable(caller);
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class Router {
         case Endpoint.Atlas _ -> new Routed.ToAtlas();
         case Endpoint.Listing listing ->
             new Routed.ToObject(
-                PageQuery.of(listing.type(), new RouteRequest(binding.path, parsed, NO_BODY))
+                PageQuery.of(listing.type(), new RouteRequest(binding.path, parsed, NO_BODY, null))
                     .toRequest());
         case Endpoint.Watch watch ->
             new Routed.ToFeed(binding.path.object(watch.type(), parsed), watch.feed());
@@ -78,7 +78,7 @@ public final class Router {
         || !route.type().equals(request.object().type())) {
       return Problems.NO_ROUTE;
     }
-    var parts = new RouteRequest(binding.path, target, request.body());
+    var parts = new RouteRequest(binding.path, target, request.body(), request.caller());
     return switch (route.handler().apply(instance, parts)) {
       case Reply.Success(int status, Object body) ->
           new Response(status, body == null ? NO_BODY : Json.write(body));

@@ -35,7 +35,8 @@ public sealed interface Errand {
               in.text(),
               in.bytes(),
               in.flag() ? in.text() : null,
-              in.flag());
+              in.flag(),
+              in.flag() ? in.text() : null);
       String key = request.idempotencyKey();
       if (key == null ? !request.readOnly() : key.length() > ObjectRequest.KEY_LENGTH_MAX) {
         throw new MalformedException("a forwarded request lacks a proper key");
@@ -68,7 +69,11 @@ public sealed interface Errand {
       if (key != null) {
         out.text(key);
       }
-      out.flag(request.repeat());
+      String caller = request.caller();
+      out.flag(request.repeat()).flag(caller != null);
+      if (caller != null) {
+        out.text(caller);
+      }
     }
   }
 

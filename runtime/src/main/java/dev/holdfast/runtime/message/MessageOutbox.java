@@ -47,7 +47,14 @@ public final class MessageOutbox {
 
   private int holds;
 
-  private record Pair(ObjectAddress sender, ObjectAddress receiver) {}
+  private record Pair(ObjectAddress sender, ObjectAddress receiver) implements Comparable<Pair> {
+    /** For hash maps, as {@link ObjectAddress#compareTo} is. */
+    @Override
+    public int compareTo(Pair other) {
+      int order = sender.compareTo(other.sender);
+      return order != 0 ? order : receiver.compareTo(other.receiver);
+    }
+  }
 
   /** Opens the messages that the shard's earlier owners left. */
   public MessageOutbox(ObjectHost host, Head head, Forwarder forwarder) {

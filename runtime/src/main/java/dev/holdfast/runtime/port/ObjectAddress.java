@@ -6,7 +6,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 
 /** Names an object. Both parts are valid {@linkplain #isName names}, and so are ASCII. */
-public record ObjectAddress(String type, String id) {
+public record ObjectAddress(String type, String id) implements Comparable<ObjectAddress> {
   /** What {@link #isName} accepts, for error messages. */
   public static final String NAME_RULE = "1 to 128 of A-Z a-z 0-9 . _ - and not . or ..";
 
@@ -67,6 +67,16 @@ public record ObjectAddress(String type, String id) {
       hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
     }
     return hash;
+  }
+
+  /**
+   * Clients choose ids, and can make thousands with one hash code. A hash map then falls back on
+   * this order, and without it would compare each with all the others.
+   */
+  @Override
+  public int compareTo(ObjectAddress other) {
+    int order = type.compareTo(other.type);
+    return order != 0 ? order : id.compareTo(other.id);
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param target the path and query, as the client sent them
  * @param idempotencyKey the client's key, if it sent one with a request that may write
  * @param repeat whether the client marked this as a second or later attempt under that key
+ * @param caller whom the application's authenticator took the client for, if it has one
  */
 public record ObjectRequest(
     ObjectAddress object,
@@ -15,7 +16,8 @@ public record ObjectRequest(
     String target,
     byte[] body,
     @Nullable String idempotencyKey,
-    boolean repeat) {
+    boolean repeat,
+    @Nullable String caller) {
 
   /** No idempotency key is longer. */
   public static final int KEY_LENGTH_MAX = 256;
@@ -25,6 +27,17 @@ public record ObjectRequest(
 
   /** The method of a request for a page of ids, whose type is the target. No route has it. */
   public static final String LIST = "LIST";
+
+  /** A request as it is before anybody has asked who is calling. */
+  public ObjectRequest(
+      ObjectAddress object,
+      String method,
+      String target,
+      byte[] body,
+      @Nullable String idempotencyKey,
+      boolean repeat) {
+    this(object, method, target, body, idempotencyKey, repeat, null);
+  }
 
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
   public boolean readOnly() {
@@ -38,7 +51,12 @@ public record ObjectRequest(
 
   /** Returns this request under a key, as a first attempt or a repeat. */
   public ObjectRequest withKey(String key, boolean repeat) {
-    return new ObjectRequest(object, method, target, body, key, repeat);
+    return new ObjectRequest(object, method, target, body, key, repeat, caller);
+  }
+
+  /** Returns this request as one from a known caller. */
+  public ObjectRequest withCaller(String name) {
+    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, name);
   }
 
   /** Returns roughly how much memory the request takes while it waits. */

@@ -1,9 +1,11 @@
 package dev.holdfast.server.cli;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -25,6 +27,13 @@ final class ApplicationOptions {
   Map<String, String> settings = new TreeMap<>();
 
   @Option(
+      names = "--secret",
+      paramLabel = "KEY=FILE",
+      showDefaultValue = Visibility.NEVER,
+      description = "A setting whose value is in a file, and so on no command line.")
+  Map<String, Path> secrets = new TreeMap<>();
+
+  @Option(
       names = "--" + LarkfieldDemo.PAYMENTS,
       paramLabel = "URL|off",
       showDefaultValue = Visibility.NEVER,
@@ -41,6 +50,27 @@ final class ApplicationOptions {
       throw new IllegalArgumentException("there is no application jar at " + chosen);
     }
     return chosen;
+  }
+
+  /**
+   * The settings, and the secrets among them. Only a node may ask: a launcher would pass them on.
+   */
+  Map<String, String> settingsWithSecrets() throws IOException {
+    Map<String, String> all = settings();
+    for (var secret : secrets.entrySet()) {
+      if (!Files.isReadable(secret.getValue())) {
+        throw new IllegalArgumentException(
+            "--secret " + secret.getKey() + " must name a file that this user can read");
+      }
+      all.put(secret.getKey(), Files.readString(secret.getValue()).strip());
+    }
+    return all;
+  }
+
+  /** The flags with which another process finds the same secrets. */
+  Stream<String> secretFlags() {
+    return secrets.entrySet().stream()
+        .map(it -> "--secret=" + it.getKey() + "=" + it.getValue().toAbsolutePath());
   }
 
   /** A copy, in order of key. */

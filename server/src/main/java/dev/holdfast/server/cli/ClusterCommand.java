@@ -89,6 +89,7 @@ final class ClusterCommand implements Callable<Integer> {
       if (demo) {
         settings.put(LarkfieldDemo.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
+      application.secretFlags().forEach(nodeOptions::add);
       Path credentials = tls ? folder.issueCredentials() : null;
       var recipes =
           new Recipes(folder, shape, credentials, jar, settings, heap, jvmOptions, nodeOptions);

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,8 @@ public final class Commands {
 
   private Commands() {}
 
-  public static CommandLine commandLine() {
-    return new CommandLine(new Commands())
+  public static CommandLine commandLine(Map<String, String> environment) {
+    return Configuration.applyTo(new CommandLine(new Commands()), environment)
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
         .registerConverter(Duration.class, Commands::duration)
@@ -91,7 +92,7 @@ public final class Commands {
 
   private static int badUsage(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
-    complain(command, failure.getMessage());
+    complain(command, failure.getMessage() + Configuration.sourceOf(failure));
     command.getErr().println("See " + command.getCommandSpec().qualifiedName() + " --help");
     return ExitCode.USAGE;
   }

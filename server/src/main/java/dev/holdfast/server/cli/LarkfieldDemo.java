@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -32,8 +33,11 @@ final class LarkfieldDemo {
   private LarkfieldDemo() {}
 
   static Path jar() {
-    return Recipes.serverJar()
-        .resolveSibling("../../examples/larkfield/target/holdfast-larkfield.jar");
+    Path released = Recipes.serverJar().resolveSibling("examples/holdfast-larkfield.jar");
+    return Files.exists(released)
+        ? released
+        : Recipes.serverJar()
+            .resolveSibling("../../examples/larkfield/target/holdfast-larkfield.jar");
   }
 
   /** Starts a provider that lasts as long as this process, and returns its base URL. */

@@ -160,7 +160,7 @@ final class NodeCommand implements Callable<Integer> {
         InetSocketAddress.createUnresolved(advertised, port + 2),
         security,
         application.jar(),
-        application.settings(),
+        application.settingsWithSecrets(),
         Settings.DEFAULTS.withRepair(
             repairGrace.toNanos(),
             (long) repairRate << 20,

@@ -99,6 +99,7 @@ record Recipes(
     command.add("-XX:NmethodSweepActivity=0");
     command.addAll(options);
     command.addAll(List.of("-jar", serverJar().toString(), subcommand));
+    command.add(Configuration.IGNORE_ENVIRONMENT);
     command.addAll(List.of("--data", folder.dataOf(name).toString()));
     command.addAll(List.of("--run-dir", folder.runFolderOf(name).toString()));
     if (tls != null) {

@@ -7,6 +7,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ClientX509Util;
 import org.apache.zookeeper.common.QuorumX509Util;
 import org.apache.zookeeper.common.X509Util;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** Mutual TLS in ZooKeeper's terms. It reads a member's files for itself. */
 public final class ZooKeeperTls {
@@ -39,6 +40,7 @@ public final class ZooKeeperTls {
         System.setProperty(names.getSslHostnameVerificationEnabledProperty(), "false");
       }
     }
+    System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
     System.setProperty(
         "zookeeper.netty.server.outstandingHandshake.limit", "" + HANDSHAKES_AT_ONCE_MAX);
     // Closing a TLS socket writes to it, and an election must not wait for a paused member to read.

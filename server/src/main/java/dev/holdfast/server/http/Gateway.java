@@ -1,5 +1,7 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
@@ -10,6 +12,7 @@ import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The public port's service, for one HTTP thread. It matches requests to the application's routes
@@ -23,6 +26,7 @@ public final class Gateway implements Service {
   private static final int TRIPS_MAX = 65_536;
 
   private final Router router;
+  private final @Nullable Doorkeeper doorkeeper;
   private final Atlas atlas;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
@@ -36,11 +40,12 @@ public final class Gateway implements Service {
   public Gateway(
       Loop httpLoop,
       Loop nodeLoop,
-      Router router,
+      Blueprint application,
       Atlas atlas,
       BiConsumer<ObjectRequest, Consumer<Response>> node,
       BiConsumer<Exchange, Routed.ToFeed> watchers) {
-    this.router = router;
+    router = application.router();
+    doorkeeper = application.doorkeeper().orElse(null);
     this.atlas = atlas;
     this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
@@ -56,6 +61,9 @@ public final class Gateway implements Service {
             exchange.body(),
             exchange.header(IDEMPOTENCY_KEY),
             exchange.header(ATTEMPT));
+    if (doorkeeper != null) {
+      routed = doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::header);
+    }
     switch (routed) {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, request);
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);

@@ -131,8 +131,7 @@ final class Assembly {
                 FeedLimits.within(sockets.max()),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
-        thread ->
-            new Gateway(thread, loop, blueprint.router(), atlas, node::submit, watchers::accept);
+        thread -> new Gateway(thread, loop, blueprint, atlas, node::submit, watchers::accept);
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);

@@ -53,7 +53,7 @@ final class Director {
     long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
     try (var understudy = new Understudy(script)) {
-      Blueprint sealed = application.withDestinations(understudy::replace);
+      Blueprint sealed = application.forRehearsal(understudy::replace);
       for (long act = 1; act <= acts; act++) {
         long end = start + length / acts * act;
         // On a slow machine, one act may use up the next one's time.

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,7 +81,7 @@ class CommandsTest {
   }
 
   private int run(String arguments) {
-    return Commands.commandLine()
+    return Commands.commandLine(Map.of())
         .setErr(new PrintWriter(errors, true))
         .execute(arguments.replace("@", folder.toString()).split(" "));
   }

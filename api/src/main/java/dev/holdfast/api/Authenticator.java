@@ -1,0 +1,47 @@
+package dev.holdfast.api;
+
+import java.util.Optional;
+
+/**
+ * Says who is calling. It is asked about every request and every watcher, on the node that the
+ * client reached and before any object hears of them. Assets are served without it.
+ *
+ * <p>It runs on many threads at once, each with many clients to serve, so it must not block: check
+ * a signature, and do not ask a service. Holdfast neither stores nor logs what it reads.
+ *
+ * <p>A handler learns the answer from {@link Request#caller}, and decides what that caller may do.
+ * Idempotency keys are then each caller's own, so nobody can get another's reply by repeating their
+ * request. A watcher is asked about once, when it connects.
+ */
+@FunctionalInterface
+public interface Authenticator {
+  /** No caller's name is longer. */
+  int CALLER_LENGTH_MAX = 256;
+
+  /**
+   * Returns the caller's name, or nothing to have the request refused with 401 {@code
+   * unauthorized}. If it throws, the request is refused with 500.
+   */
+  Optional<String> callerOf(Knock knock);
+
+  /** A request that is not yet let in. */
+  interface Knock {
+    /** Returns the HTTP method. */
+    String method();
+
+    /** Returns the path as it was sent: without its query, and not percent-decoded. */
+    String path();
+
+    /**
+     * Returns the id of the object that it is for, unless it is for no single one, as a listing is.
+     * A feed has no handler, so this is the place to keep a caller from watching an object.
+     */
+    Optional<String> objectId();
+
+    /** Returns a header, whose name may be in either case. */
+    Optional<String> header(String name);
+
+    /** Returns a parameter of the query. A browser's WebSocket has only this and its cookies. */
+    Optional<String> query(String name);
+  }
+}

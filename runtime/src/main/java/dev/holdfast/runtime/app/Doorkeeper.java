@@ -1,0 +1,92 @@
+package dev.holdfast.runtime.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Authenticator;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the application who is calling, and turns away those whom it does not know. */
+public record Doorkeeper(Authenticator authenticator) {
+  private static final Routed STRANGER =
+      new Routed.Refused(Problems.of(401, "unauthorized", "The caller is not known."));
+
+  /**
+   * Returns what to do with a routed request, now that its caller has been asked for.
+   *
+   * @param headers gives null for one that was not sent
+   */
+  public Routed admit(
+      Routed routed, String method, String target, Function<String, @Nullable String> headers) {
+    if (routed instanceof Routed.Asset || routed instanceof Routed.Refused) {
+      return routed;
+    }
+    Optional<String> caller;
+    try {
+      caller = authenticator.callerOf(new Knock(routed, method, target, headers));
+    } catch (BadRequest e) {
+      return new Routed.Refused(Problems.badRequest(e.detail()));
+    }
+    if (caller.isEmpty()) {
+      return STRANGER;
+    }
+    return routed instanceof Routed.ToObject(ObjectRequest request)
+        ? new Routed.ToObject(sign(request, caller.get()))
+        : routed;
+  }
+
+  private static ObjectRequest sign(ObjectRequest request, String caller) {
+    if (caller.length() > Authenticator.CALLER_LENGTH_MAX) {
+      throw new IllegalStateException("the authenticator gave a caller too long a name");
+    }
+    String key = request.idempotencyKey();
+    ObjectRequest signed = request.withCaller(caller);
+    return key == null ? signed : signed.withKey(ownKey(caller, key), request.repeat());
+  }
+
+  /** No other caller can choose a key that comes to the same. */
+  private static String ownKey(String caller, String key) {
+    try {
+      byte[] both = (caller.length() + ":" + caller + key).getBytes(UTF_8);
+      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-256").digest(both));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private record Knock(
+      Routed routed, String method, String target, Function<String, @Nullable String> headers)
+      implements Authenticator.Knock {
+    @Override
+    public String path() {
+      int mark = target.indexOf('?');
+      return mark < 0 ? target : target.substring(0, mark);
+    }
+
+    @Override
+    public Optional<String> objectId() {
+      return switch (routed) {
+        case Routed.ToObject(ObjectRequest request) when !request.isListing() ->
+            Optional.of(request.object().id());
+        case Routed.ToFeed(ObjectAddress object, _) -> Optional.of(object.id());
+        default -> Optional.empty();
+      };
+    }
+
+    @Override
+    public Optional<String> header(String name) {
+      return Optional.ofNullable(headers.apply(name));
+    }
+
+    @Override
+    public Optional<String> query(String name) {
+      return new Target(target).query(name);
+    }
+  }
+}
