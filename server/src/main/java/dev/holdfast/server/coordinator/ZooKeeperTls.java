@@ -54,5 +54,7 @@ public final class ZooKeeperTls {
     set.accept(
         names.getSslTruststoreLocationProperty(), "" + security.credentials().authorityFile());
     set.accept(names.getSslEnabledProtocolsProperty(), Security.On.PROTOCOL);
+    // ZooKeeper's own list has none for that protocol.
+    set.accept(names.getCipherSuitesProperty(), "TLS_AES_128_GCM_SHA256,TLS_AES_256_GCM_SHA384");
   }
 }
