@@ -8,7 +8,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    int status = Commands.commandLine(System.getenv()).execute(args);
+    int status = Commands.commandLine().execute(args);
     Logs.finish();
     System.exit(status);
   }

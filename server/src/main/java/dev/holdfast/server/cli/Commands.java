@@ -52,7 +52,11 @@ public final class Commands {
 
   private Commands() {}
 
-  public static CommandLine commandLine(Map<String, String> environment) {
+  public static CommandLine commandLine() {
+    return commandLine(System.getenv());
+  }
+
+  static CommandLine commandLine(Map<String, String> environment) {
     return Configuration.applyTo(new CommandLine(new Commands()), environment)
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
