@@ -106,6 +106,7 @@ public final class Replicator {
   /** Throws {@link MalformedException}, and changes nothing, if the frame makes no sense. */
   public void onFrame(Peer from, byte[] frame) {
     Message message = MessageCodec.decode(frame);
+    host.glanceAtClock();
     if (!ready || !admit(from)) {
       return;
     }
@@ -128,12 +129,20 @@ public final class Replicator {
     host.onRoster(roster);
   }
 
-  /** To be called about every {@link Settings#TICK_NANOS}. */
+  /** For how long no tick is needed, unless something happens: zero while any replica is awake. */
+  public long restNanos() {
+    return ready && host.isAtRest() ? Math.max(0, heartbeats.nanosUntilDue()) : 0;
+  }
+
+  /** To be called about every {@link Settings#TICK_NANOS}, except for {@link #restNanos}. */
   public void tick() {
     if (ready) {
       host.tick();
+      if (heartbeats.nanosUntilDue() <= 0) {
+        replicas.values().forEach(Replica::lookIn);
+      }
       heartbeats.tick();
-      replicas.values().forEach(Replica::tick);
+      host.tickAwakeReplicas();
       repair.tick();
       balancer.tick();
     }

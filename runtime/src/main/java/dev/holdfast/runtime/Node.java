@@ -120,7 +120,16 @@ public final class Node {
     }
   }
 
-  /** Call this every {@link Settings#TICK_NANOS}. */
+  /**
+   * Returns how long the next tick may wait. It is longer while the node is idle, as waking up is
+   * most of what that costs, so ask again after each {@link #flush}.
+   */
+  public long nanosUntilTick() {
+    boolean awaited = shards.forwarder().pendingCount() > 0 || feeds.hasWatchers();
+    return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
+  }
+
+  /** Call this as often as {@link #nanosUntilTick} says. */
   public void tick() {
     replicator.tick();
     shards.tick();

@@ -1,7 +1,13 @@
 package dev.holdfast.replication.cluster;
 
-/** A registered node, as placement sees it. */
-public record Member(ReplicaId replica, String zone, State state) {
+import java.util.Collection;
+
+/**
+ * A registered node, as placement sees it.
+ *
+ * @param capacity how much it can do, in cores. Shards are shared out in proportion.
+ */
+public record Member(ReplicaId replica, String zone, int capacity, State state) {
   /** What the operator wants of a node. */
   public enum State {
     ACTIVE,
@@ -9,6 +15,21 @@ public record Member(ReplicaId replica, String zone, State state) {
     DRAINING,
     /** Declared lost (D4): switched off for good, and refused if it returns. Never undone. */
     BARRED
+  }
+
+  /** A member of a cluster whose nodes are all alike. */
+  public Member(ReplicaId replica, String zone, State state) {
+    this(replica, zone, 1, state);
+  }
+
+  /** The median, which is the size that the rules of placement count in. */
+  public static int typicalCapacity(Collection<Member> members) {
+    int[] capacities = members.stream().mapToInt(Member::capacity).sorted().toArray();
+    return capacities.length == 0 ? 1 : capacities[capacities.length / 2];
+  }
+
+  public Member in(State newState) {
+    return new Member(replica, zone, capacity, newState);
   }
 
   public NodeId node() {

@@ -2,6 +2,8 @@ package dev.holdfast.replication.cluster;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +84,12 @@ public record ShardRecord(
 
   /** The nodes that have a vote, in order of preference. */
   public List<NodeId> electors() {
-    return nodes(Stream.concat(voters.stream(), next.stream()));
+    return nodes(voters, next, List.of());
   }
 
   /** Every node that keeps a copy, learners included. The coordinator indexes shards by these. */
   public List<NodeId> members() {
-    return nodes(seats());
+    return nodes(voters, next, planned);
   }
 
   public Stream<ReplicaId> seats() {
@@ -127,7 +129,19 @@ public record ShardRecord(
     return seats.stream().map(s -> s.node().equals(successor.node()) ? successor : s).toList();
   }
 
-  private static List<NodeId> nodes(Stream<ReplicaId> replicas) {
-    return replicas.map(ReplicaId::node).distinct().toList();
+  /**
+   * Heartbeats and every look at the whole map ask for this, and streams were most of their cost.
+   */
+  private static List<NodeId> nodes(
+      List<ReplicaId> first, List<ReplicaId> second, List<ReplicaId> third) {
+    var nodes = new ArrayList<NodeId>(first.size());
+    for (List<ReplicaId> seats : List.of(first, second, third)) {
+      for (ReplicaId seat : seats) {
+        if (!nodes.contains(seat.node())) {
+          nodes.add(seat.node());
+        }
+      }
+    }
+    return Collections.unmodifiableList(nodes);
   }
 }

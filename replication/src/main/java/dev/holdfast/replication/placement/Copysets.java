@@ -19,15 +19,19 @@ import java.util.stream.IntStream;
  * nodes is some shard's majority. More than one set for each node spreads the repair of a lost one.
  */
 public final class Copysets {
-  /** How many others a node shares shards with, where the cluster has that many. */
+  /** How many others a typical node shares shards with, where the cluster has that many. */
   private static final int NEIGHBOURS = 16;
 
   private final List<Host> hosts = new ArrayList<>();
   private final int replicas;
   private final int seatsPerZoneMax;
 
+  /** How many typical hosts there would have to be, to do as much as these. */
+  private final int size;
+
   private static final class Zone {
     int hosts;
+    int capacity;
     int seats;
   }
 
@@ -45,6 +49,10 @@ public final class Copysets {
       this.member = member;
       this.zone = zone;
     }
+
+    double perCore(int count) {
+      return (double) count / member.capacity();
+    }
   }
 
   private Copysets(Collection<Member> members, int replicas) {
@@ -53,9 +61,12 @@ public final class Copysets {
     for (Member member : members.stream().sorted(Comparator.comparing(Member::node)).toList()) {
       Zone zone = zones.computeIfAbsent(member.zone(), _ -> new Zone());
       zone.hosts++;
+      zone.capacity += member.capacity();
       hosts.add(new Host(hosts.size(), member, zone));
     }
     seatsPerZoneMax = leastSeatsPerZone(zones.values(), replicas);
+    int capacity = members.stream().mapToInt(Member::capacity).sum();
+    size = Math.ceilDiv(capacity, Member.typicalCapacity(members));
   }
 
   /** Every shard's first record, in order. Its first voter is the preferred owner. */
@@ -69,7 +80,7 @@ public final class Copysets {
 
   private List<ShardRecord> place(int shardCount) {
     int setsPerHost = NEIGHBOURS / (replicas - 1);
-    int setCount = Math.min(shardCount, Math.ceilDiv(hosts.size() * setsPerHost, replicas));
+    int setCount = Math.min(shardCount, Math.ceilDiv(size * setsPerHost, replicas));
     var records = new ArrayList<ShardRecord>(shardCount);
     // Neighbouring shards share a set, which is what lets a page of the map compress.
     for (int set = 1; set <= setCount; set++) {
@@ -85,9 +96,9 @@ public final class Copysets {
   private List<Host> nextCopyset(int shards) {
     var chosen = new ArrayList<Host>();
     Comparator<Host> best =
-        Comparator.<Host>comparingInt(host -> host.sets)
+        Comparator.<Host>comparingDouble(host -> host.perCore(host.sets))
             .thenComparingInt(host -> inZoneOf(host, chosen))
-            .thenComparingDouble(host -> (double) host.zone.seats / host.zone.hosts)
+            .thenComparingDouble(host -> (double) host.zone.seats / host.zone.capacity)
             .thenComparingInt(host -> neighboursAmong(host, chosen))
             // The last to be chosen in a round have no choice, so the lonely go first.
             .thenComparingInt(host -> host.neighbours.cardinality())
@@ -109,7 +120,8 @@ public final class Copysets {
   }
 
   private static List<ReplicaId> votersOfNextShard(List<Host> copyset) {
-    Host owner = Collections.min(copyset, Comparator.comparingInt(host -> host.owned));
+    Host owner =
+        Collections.min(copyset, Comparator.comparingDouble(host -> host.perCore(host.owned)));
     owner.owned++;
     var voters = new ArrayList<>(copyset);
     // Rotating varies the second choice too, so a dead owner's shards do not all go to one node.

@@ -24,16 +24,17 @@ public final class Replacements {
   private static final double LOAD_TOLERANCE = 1.1;
 
   private final Roster roster;
+  private final ShardMap map;
   private final Map<NodeId, Integer> loads = new HashMap<>();
   private final Map<NodeId, Set<NodeId>> neighbours = new HashMap<>();
 
   public Replacements(Roster roster, ShardMap map) {
     this.roster = roster;
+    this.map = map;
     for (int shard = 0; shard < map.shardCount(); shard++) {
       ShardRecord record = map.record(shard);
       if (record != null) {
-        List<NodeId> members = record.members();
-        members.forEach(node -> seat(node, members));
+        record.members().forEach(node -> loads.merge(node, 1, Integer::sum));
       }
     }
   }
@@ -54,7 +55,7 @@ public final class Replacements {
             .filter(member -> member.state() == Member.State.ACTIVE)
             .filter(member -> available.test(member.node()))
             .toList();
-    double loadMax = LOAD_TOLERANCE * active.stream().mapToInt(this::load).average().orElse(0);
+    double loadMax = LOAD_TOLERANCE * active.stream().mapToDouble(this::load).average().orElse(0);
     Optional<Member> chosen =
         active.stream()
             .filter(member -> !electors.contains(member.node()))
@@ -69,11 +70,11 @@ public final class Replacements {
 
   private void seat(NodeId node, List<NodeId> beside) {
     loads.merge(node, 1, Integer::sum);
-    neighbours.computeIfAbsent(node, _ -> new HashSet<>()).addAll(beside);
+    beside.forEach(other -> neighboursOf(other).add(node));
   }
 
-  private int load(Member member) {
-    return loads.getOrDefault(member.node(), 0);
+  private double load(Member member) {
+    return (double) loads.getOrDefault(member.node(), 0) / member.capacity();
   }
 
   private long inZoneOf(Member member, List<NodeId> nodes) {
@@ -84,8 +85,24 @@ public final class Replacements {
   }
 
   private long strangersTo(Member member, List<NodeId> nodes) {
-    Set<NodeId> known = neighbours.getOrDefault(member.node(), Set.of());
-    return nodes.stream().filter(node -> !known.contains(node)).count();
+    return nodes.stream().filter(node -> !neighboursOf(node).contains(member.node())).count();
+  }
+
+  /** Found only for the few nodes that are asked about, as this runs on a loop that serves. */
+  private Set<NodeId> neighboursOf(NodeId node) {
+    return neighbours.computeIfAbsent(node, this::findNeighbours);
+  }
+
+  private Set<NodeId> findNeighbours(NodeId node) {
+    var found = new HashSet<NodeId>();
+    for (int shard = 0; shard < map.shardCount(); shard++) {
+      ShardRecord record = map.record(shard);
+      List<NodeId> members = record == null ? List.of() : record.members();
+      if (members.contains(node)) {
+        found.addAll(members);
+      }
+    }
+    return found;
   }
 
   /** Owners choose at the same moment from the same map; without this they would all pick one. */

@@ -167,6 +167,11 @@ final class Follower implements Role {
   }
 
   @Override
+  public boolean isAtRest() {
+    return watch.isAtRest();
+  }
+
+  @Override
   public void end() {
     snapshots.abandon();
   }

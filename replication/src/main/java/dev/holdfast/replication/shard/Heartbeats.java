@@ -21,8 +21,12 @@ public final class Heartbeats {
     this.replicas = replicas;
   }
 
+  public long nanosUntilDue() {
+    return sentAt + host.settings.heartbeatNanos() - host.now();
+  }
+
   public void tick() {
-    if (host.hasPassed(host.settings.heartbeatNanos(), sentAt) && !host.isStalled()) {
+    if (nanosUntilDue() <= 0 && !host.isStalled()) {
       send();
     }
   }

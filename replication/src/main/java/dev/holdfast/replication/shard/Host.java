@@ -38,6 +38,7 @@ public final class Host {
   private final AwakeClock clock;
   private final Ledger ledger;
   private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
+  private final ArrayDeque<Replica> awake = new ArrayDeque<>();
   private Consumer<Event> observer = _ -> {};
   private Roster roster;
   private boolean leaving;
@@ -111,6 +112,30 @@ public final class Host {
     repairCredit.tick(now(), ports.log().end());
   }
 
+  /** Only these are visited at each tick, so that an idle shard costs a busy node nothing. */
+  public void tickAwakeReplicas() {
+    for (int left = awake.size(); left > 0; left--) {
+      Replica replica = awake.element();
+      boolean staysAwake = replica.tick();
+      awake.remove();
+      if (staysAwake) {
+        awake.add(replica);
+      }
+    }
+  }
+
+  /** Whether every replica rests. Ticks may then be as rare as heartbeats. */
+  public boolean isAtRest() {
+    return awake.isEmpty();
+  }
+
+  /** Brings the clock up to date before an event is timed, if ticks have been too rare to. */
+  public void glanceAtClock() {
+    if (isAtRest()) {
+      clock.tick();
+    }
+  }
+
   public long entriesWritten() {
     return ledger.entriesWritten();
   }
@@ -156,6 +181,11 @@ public final class Host {
   /** A number that this run has not used before. */
   long nextSerial() {
     return ++serial;
+  }
+
+  void wake(Replica replica) {
+    glanceAtClock();
+    awake.add(replica);
   }
 
   void enqueueFlush(Replica replica) {

@@ -177,6 +177,14 @@ final class Owner implements Role, Tenure {
     handover.advance();
   }
 
+  @Override
+  public boolean isAtRest() {
+    return handover == null
+        && !host.isLeaving()
+        && copy.durable() == copy.log().end()
+        && confirmedRound == round;
+  }
+
   /**
    * An owner that hears from no majority says nothing for the shard, so that followers which can
    * still hear it replace it. It does not step down: it may be the only one left with the data.

@@ -23,6 +23,9 @@ final class OwnerWatch {
   /** Nodes start seconds apart, so a new shard waits this many deferences for its first voter. */
   private static final int FIRST_CLAIM_PATIENCE = 10;
 
+  /** And this many, if that voter is heard from: then it is the coordinator that is slow. */
+  private static final int QUEUED_CLAIM_PATIENCE = 150;
+
   private final Replica replica;
   private final Host host;
   private final SortedMap<NodeId, HeardDoubt> doubts = new TreeMap<>();
@@ -82,6 +85,11 @@ final class OwnerWatch {
     considerClaiming();
   }
 
+  /** A late heartbeat ends the rest, so that the end of the silence is not noticed late. */
+  boolean isAtRest() {
+    return !doubting && !host.hasPassed(host.settings.silenceNanos() / 2, heardAt);
+  }
+
   /** T1. The replica becomes the claimant when, and if, it sees itself in the record. */
   void claim() {
     if (!claiming && replica.record().electors().contains(host.self.node())) {
@@ -138,7 +146,9 @@ final class OwnerWatch {
   private long deferenceNanos(ShardRecord record, Report own, List<Report> reports) {
     long deference = host.settings.deferenceNanos();
     if (record.epoch() == 0) {
-      return host.isSelf(record.voters().getFirst().node()) ? 0 : FIRST_CLAIM_PATIENCE * deference;
+      NodeId first = record.voters().getFirst().node();
+      int patience = host.liveness.isUp(first) ? QUEUED_CLAIM_PATIENCE : FIRST_CLAIM_PATIENCE;
+      return host.isSelf(first) ? 0 : patience * deference;
     }
     if (host.isLeaving()) {
       return 2 * deference;

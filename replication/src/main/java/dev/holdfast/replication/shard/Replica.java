@@ -24,6 +24,8 @@ public final class Replica {
   private Role role;
   private boolean flushWanted;
   private boolean dropped;
+  private boolean awake;
+  private long stirredAt;
 
   public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
     this.host = host;
@@ -31,6 +33,7 @@ public final class Replica {
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
     role = new Follower(this);
+    stir();
   }
 
   public ShardRecord record() {
@@ -81,6 +84,7 @@ public final class Replica {
   public void onRecord(ShardRecord newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
     record = newer;
+    stir();
     if (newEpoch) {
       become(host.self.equals(newer.owner()) ? new Claimant(this) : new Follower(this));
     } else {
@@ -89,6 +93,7 @@ public final class Replica {
   }
 
   public void onMessage(Peer from, Message.AboutShard message) {
+    stir();
     if (admitEpoch(from, message.epoch())) {
       role.onMessage(from, message);
     }
@@ -102,14 +107,19 @@ public final class Replica {
 
   public void onLinkClosed(NodeId node) {
     role.onLinkClosed(node);
+    wakeIfNeeded();
   }
 
   public void onNewRun(Peer peer) {
     role.onNewRun(peer);
   }
 
-  public void tick() {
-    role.tick();
+  /** Ticks a replica that rests, which is due with each heartbeat. */
+  public void lookIn() {
+    if (!awake) {
+      role.tick();
+      wakeIfNeeded();
+    }
   }
 
   /** Deletes the copy, because a newer record leaves this node out. */
@@ -118,6 +128,16 @@ public final class Replica {
     role.end();
     host.copies.drop(copy);
     report(Event.Kind.COPY_DROPPED);
+  }
+
+  /** Ticks a replica that is awake, and says whether it stays so. */
+  boolean tick() {
+    if (!dropped) {
+      role.tick();
+    }
+    awake =
+        !dropped && !(role.isAtRest() && host.hasPassed(host.settings.silenceNanos(), stirredAt));
+    return awake;
   }
 
   int shard() {
@@ -165,6 +185,7 @@ public final class Replica {
 
   void flushSoon() {
     if (!flushWanted) {
+      stir();
       flushWanted = true;
       host.enqueueFlush(this);
     }
@@ -190,7 +211,23 @@ public final class Replica {
     return theirs == epoch();
   }
 
+  private void wakeIfNeeded() {
+    if (!role.isAtRest()) {
+      stir();
+    }
+  }
+
+  /** Keeps the replica awake for a while, since one event is seldom the last. */
+  private void stir() {
+    if (!awake) {
+      awake = true;
+      host.wake(this);
+    }
+    stirredAt = host.now();
+  }
+
   private void onProgress() {
+    stir();
     role.onProgress();
   }
 }

@@ -11,6 +11,11 @@ sealed interface Role permits Follower, Claimant, Owner {
 
   void tick();
 
+  /** Whether a {@link #tick} with each heartbeat is enough, until something happens. */
+  default boolean isAtRest() {
+    return false;
+  }
+
   default void begin() {}
 
   /** The record has changed within the epoch. */

@@ -109,7 +109,8 @@ public final class Balancer {
       return;
     }
     var layout = new Layout(host.map(), available, weights);
-    var proposals = new ArrayList<Message.WithRecord>(new ReplicaMoves(layout).propose());
+    var proposals = new ArrayList<>(new HotMoves(layout).propose());
+    proposals.addAll(new ReplicaMoves(layout).propose());
     proposals.addAll(new OwnerMoves(layout).propose());
     proposals.forEach(this::deliver);
     lastWeights = weights;

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The cluster as the balancer sees it in one round, with the moves it has proposed so far. */
 final class Layout {
@@ -37,14 +39,22 @@ final class Layout {
     /** The weight of the shards that it owns. */
     int load;
 
-    Station(Member member) {
+    /** The weight of the busy shards that it has a copy of, and so may come to own. */
+    int heat;
+
+    /** Its capacity, where that of a typical node is one. */
+    final double size;
+
+    Station(Member member, int typicalCapacity) {
       this.member = member;
+      size = (double) member.capacity() / typicalCapacity;
     }
   }
 
   Layout(ShardMap map, List<Member> available, Map<Integer, Integer> weights) {
     this.weights = weights;
-    available.forEach(member -> stations.put(member.node(), new Station(member)));
+    int typical = Member.typicalCapacity(available);
+    available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
     for (int shard = 0; shard < map.shardCount(); shard++) {
       ShardRecord record = map.record(shard);
       if (record != null) {
@@ -73,7 +83,44 @@ final class Layout {
         && record.voters().stream().allMatch(voter -> stations.containsKey(voter.node()));
   }
 
-  void markMoving(ShardRecord record) {
+  /**
+   * Whether the shard would be spread over zones no worse, with {@code to} in {@code from}'s seat.
+   */
+  boolean maySwap(ShardRecord record, Station from, Station to) {
+    return staying(record, from).noneMatch(to::equals)
+        && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
+  }
+
+  Stream<Station> staying(ShardRecord record, Station leaving) {
+    return record.voters().stream().map(this::stationOf).filter(s -> !s.equals(leaving));
+  }
+
+  /** Notes a move, and returns its proposal. */
+  Message.Move swap(ShardRecord record, Station from, Station to) {
+    markMoving(record);
+    staying(record, from).forEach(other -> to.neighbours.add(other.member.node()));
+    from.seats--;
+    to.seats++;
+    to.arriving++;
+    from.heat -= weight(record) - 1;
+    to.heat += weight(record) - 1;
+    return new Message.Move(record, record.votersWith(to.member.replica(), from.member.replica()));
+  }
+
+  /** Notes a handover, and returns its proposal. */
+  Message.HandOver handOver(ShardRecord record, Station from, Station to) {
+    markMoving(record);
+    from.load -= weight(record);
+    to.load += weight(record);
+    return new Message.HandOver(record, to.member.node());
+  }
+
+  private long inZoneOf(Station station, ShardRecord record, Station leaving) {
+    String zone = station.member.zone();
+    return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
+  }
+
+  private void markMoving(ShardRecord record) {
     moving.add(record.shard());
   }
 
@@ -88,6 +135,7 @@ final class Layout {
       if (station != null) {
         station.held.add(record);
         station.seats++;
+        station.heat += weight(record) - 1;
         station.arriving += record.voters().contains(seat) ? 0 : 1;
         eventual.forEach(other -> station.neighbours.add(other.node()));
       }

@@ -8,9 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Evens out the load that each node owns, by handovers, which copy no data. A busy shard weighs as
- * much as many idle ones, and the lightest go first: so a hot shard stays where it is, and its
- * neighbours move away.
+ * Evens out the load that each node owns, for its size, by handovers, which copy no data. A busy
+ * shard weighs as much as many idle ones, and the lightest go first: so a hot shard stays where it
+ * is, and its neighbours move away.
  */
 final class OwnerMoves {
   /** A shard weighs one, and one more for each so many writes a second. */
@@ -32,7 +32,7 @@ final class OwnerMoves {
 
   List<Message.HandOver> propose() {
     layout.stations().stream()
-        .sorted(Comparator.comparingInt(station -> -station.load))
+        .sorted(Comparator.comparingDouble(station -> -station.load / station.size))
         .forEachOrdered(this::relieve);
     return moves;
   }
@@ -48,18 +48,17 @@ final class OwnerMoves {
   }
 
   private void consider(ShardRecord record, Station from) {
+    int weight = layout.weight(record);
     Station to =
         record.voters().stream()
             .map(layout::stationOf)
-            .min(Comparator.comparingInt(station -> station.load))
+            .filter(station -> weight == 1 || station.size >= from.size)
+            .min(Comparator.comparingDouble(station -> station.load / station.size))
             .orElseThrow();
-    int weight = layout.weight(record);
     // The margin keeps a rate that wavers from sending a shard back and forth.
-    if (from.load - to.load > 1.5 * weight + 0.5) {
-      moves.add(new Message.HandOver(record, to.member.node()));
-      layout.markMoving(record);
-      from.load -= weight;
-      to.load += weight;
+    double margin = 0.75 * weight + 0.25;
+    if ((from.load - margin) / from.size > (to.load + margin) / to.size) {
+      moves.add(layout.handOver(record, from, to));
     }
   }
 }

@@ -24,6 +24,12 @@ public final class Repair {
   /** A newcomer has this many silences to be heard from, before another is tried. */
   private static final int NEWCOMER_PATIENCE = 5;
 
+  /** What the whole cluster should begin in a second. Each costs the coordinator three writes. */
+  private static final int REPLACEMENTS_PER_SECOND = 300;
+
+  /** Its multiples fall evenly between whole numbers, however few of them are taken. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
   private final Host host;
   private final Settings settings;
   private final Collection<Replica> replicas;
@@ -77,10 +83,24 @@ public final class Repair {
   private Optional<ReplicaId> toReplace(Replica replica) {
     Roster roster = host.roster();
     List<ReplicaId> voters = replica.record().voters();
+    long patience = settings.repairGraceNanos() + turnNanos(replica.record());
     return voters.stream()
-        .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), settings.repairGraceNanos()))
+        .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), patience))
         .findFirst()
         .or(() -> voters.stream().filter(v -> roster.isDraining(v.node())).findFirst());
+  }
+
+  /**
+   * How long after the grace period it is this shard's turn. When a whole zone is lost, all periods
+   * end at once, and the stampede would hurt more than the loss did. One node's shards hardly wait.
+   */
+  private long turnNanos(ShardRecord record) {
+    Roster roster = host.roster();
+    double seats = (double) host.map().shardCount() * record.voters().size();
+    double lost = seats * roster.absent().size() / Math.max(1, roster.members().size());
+    double spread =
+        Math.min(lost / REPLACEMENTS_PER_SECOND * 1e9, 2.0 * settings.repairGraceNanos());
+    return (long) (spread * (record.shard() * GOLDEN_RATIO % 1));
   }
 
   private void callOffIfStuck(Replica replica) {

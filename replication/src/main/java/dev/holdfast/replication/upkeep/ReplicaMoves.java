@@ -7,11 +7,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * Evens out how many replicas each node holds. Every move narrows a gap of at least two, so the
- * moves come to an end.
+ * Evens out how many replicas each node holds, for its size. Every move narrows a gap of at least
+ * two, so the moves come to an end.
  */
 final class ReplicaMoves {
   private static final int ARRIVING_MAX = 4;
@@ -28,13 +27,13 @@ final class ReplicaMoves {
 
   ReplicaMoves(Layout layout) {
     this.layout = layout;
-    mean = layout.stations().stream().mapToInt(station -> station.seats).average().orElse(0);
+    mean = layout.stations().stream().mapToDouble(ReplicaMoves::fullness).average().orElse(0);
   }
 
   List<Message.Move> propose() {
     List<Station> receivers =
         layout.stations().stream()
-            .sorted(Comparator.comparingInt(station -> station.seats))
+            .sorted(Comparator.comparingDouble(ReplicaMoves::fullness))
             .limit(RECEIVERS_MAX)
             .toList();
     for (int turn = 0; turn < ARRIVING_MAX; turn++) {
@@ -46,8 +45,8 @@ final class ReplicaMoves {
   private void fill(Station to) {
     List<Station> givers =
         layout.stations().stream()
-            .filter(from -> from.seats - to.seats >= Math.max(2, TOLERANCE * mean))
-            .sorted(Comparator.comparingInt(from -> -from.seats))
+            .filter(from -> isWorthIt(from, to))
+            .sorted(Comparator.comparingDouble(from -> -fullness(from)))
             .toList();
     for (Station from : givers) {
       Optional<ShardRecord> choice =
@@ -55,39 +54,32 @@ final class ReplicaMoves {
               .filter(record -> fits(record, from, to))
               .min(Comparator.comparingLong(record -> newLinks(record, from, to)));
       if (choice.isPresent()) {
-        move(choice.get(), from, to);
+        moves.add(layout.swap(choice.get(), from, to));
         return;
       }
     }
   }
 
+  /** Counts each as it would be afterwards, so that no move is worth undoing. */
+  private boolean isWorthIt(Station from, Station to) {
+    double gapLeft = (from.seats - 1) / from.size - (to.seats + 1) / to.size;
+    return gapLeft >= Math.max(0, TOLERANCE * mean - 2);
+  }
+
   private boolean fits(ShardRecord record, Station from, Station to) {
     return layout.isMovable(record)
         && layout.weight(record) == 1
-        && staying(record, from).noneMatch(to::equals)
-        && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
-  }
-
-  private long inZoneOf(Station station, ShardRecord record, Station leaving) {
-    String zone = station.member.zone();
-    return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
+        && layout.maySwap(record, from, to);
   }
 
   private long newLinks(ShardRecord record, Station from, Station to) {
-    return staying(record, from).filter(s -> !to.neighbours.contains(s.member.node())).count();
+    return layout
+        .staying(record, from)
+        .filter(s -> !to.neighbours.contains(s.member.node()))
+        .count();
   }
 
-  private Stream<Station> staying(ShardRecord record, Station leaving) {
-    return record.voters().stream().map(layout::stationOf).filter(s -> !s.equals(leaving));
-  }
-
-  private void move(ShardRecord record, Station from, Station to) {
-    moves.add(
-        new Message.Move(record, record.votersWith(to.member.replica(), from.member.replica())));
-    layout.markMoving(record);
-    staying(record, from).forEach(other -> to.neighbours.add(other.member.node()));
-    from.seats--;
-    to.seats++;
-    to.arriving++;
+  private static double fullness(Station station) {
+    return station.seats / station.size;
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.replication.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -10,9 +11,11 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.placement.Copysets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BalancingTest {
@@ -48,6 +51,35 @@ class BalancingTest {
   }
 
   @Test
+  void aLargeNodeIsGivenShardsInProportion() {
+    found(withLarge(members(30), 3));
+
+    Layout layout = settle(withLarge(members(30), 3), Map.of());
+
+    double seatsForEachCore = 3.0 * SHARDS / (27 + 3 * 4);
+    assertThat(layout.stations())
+        .allSatisfy(station ->
+            assertThat(station.seats / station.size).isCloseTo(seatsForEachCore, within(4.0)));
+  }
+
+  @Test
+  void hotShardsEndOnLargeNodesOfTheirOwnAndStayAcrossZones() {
+    List<Member> members = withLarge(members(30), 6);
+    found(members(30));
+    int weight = OwnerMoves.weightOf(40_000);
+
+    Layout layout = settle(members, Map.of(100, weight, 200, weight));
+
+    List<Member> holders =
+        Stream.of(100, 200)
+            .flatMap(shard -> map.record(shard).voters().stream())
+            .map(voter -> layout.stationOf(voter).member)
+            .toList();
+    assertThat(holders).doesNotHaveDuplicates().allMatch(member -> member.capacity() == 4);
+    assertThat(holders.subList(0, 3)).extracting(Member::zone).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
     var layout = new Layout(map, members(12), Map.of());
@@ -64,8 +96,16 @@ class BalancingTest {
   private Layout settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
       var layout = new Layout(map, members, weights);
-      List<Message.Move> moves = new ReplicaMoves(layout).propose();
-      List<Message.HandOver> handovers = new OwnerMoves(layout).propose();
+      List<Message.WithRecord> hot = new HotMoves(layout).propose();
+      var moves = new ArrayList<>(new ReplicaMoves(layout).propose());
+      var handovers = new ArrayList<>(new OwnerMoves(layout).propose());
+      for (Message.WithRecord proposal : hot) {
+        if (proposal instanceof Message.Move move) {
+          moves.add(move);
+        } else {
+          handovers.add((Message.HandOver) proposal);
+        }
+      }
       if (moves.isEmpty() && handovers.isEmpty()) {
         return layout;
       }
@@ -81,6 +121,13 @@ class BalancingTest {
 
   private static ShardRecord ownedBy(ShardRecord record, NodeId node) {
     return record.claimedBy(new Peer(node, 1, 1));
+  }
+
+  /** The first {@code count} become four times as large as the rest. */
+  private static List<Member> withLarge(List<Member> members, int count) {
+    var sized = new ArrayList<>(members);
+    sized.subList(0, count).replaceAll(m -> new Member(m.replica(), m.zone(), 4, m.state()));
+    return sized;
   }
 
   private static List<Member> members(int count) {

@@ -81,6 +81,11 @@ public final class Feeds {
     join(new Topic(object, feed.name()), new Encoding(feed), joiner);
   }
 
+  /** Returns whether anyone watches anything through this node. */
+  public boolean hasWatchers() {
+    return !subscriptions.isEmpty();
+  }
+
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
   public void onFrame(byte[] frame) {
     onPush(Push.read(frame));

@@ -61,6 +61,15 @@ final class NodeCommand implements Callable<Integer> {
   String zone = "default";
 
   @Option(
+      names = "--capacity",
+      paramLabel = "CORES",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Shards are shared out in proportion, and hot ones move to larger nodes. The default is"
+              + " the number of cores that the node may use.")
+  int capacity = Runtime.getRuntime().availableProcessors();
+
+  @Option(
       names = "--data",
       paramLabel = "DIR",
       description = "Holds all that the node stores. The default is .holdfast/NAME.")
@@ -141,6 +150,9 @@ final class NodeCommand implements Callable<Integer> {
     Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
     Boot.checkRunFolder(runFolder, dataFolder);
     Ports.checkRange(port, PORTS);
+    if (capacity < 1) {
+      throw new IllegalArgumentException("--capacity must be at least 1");
+    }
     if (repairRate < 1) {
       throw new IllegalArgumentException("--repair-rate must be at least 1");
     }
@@ -151,6 +163,7 @@ final class NodeCommand implements Callable<Integer> {
     return new NodeConfig(
         new NodeId(nodeName),
         zone,
+        capacity,
         dataFolder,
         runFolder,
         coordinator.text(),

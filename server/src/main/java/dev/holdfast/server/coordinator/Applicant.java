@@ -7,12 +7,14 @@ import java.util.regex.Pattern;
 /**
  * What a starting node says of itself.
  *
+ * @param capacity how much it can do, in cores
  * @param lastRun the latest run that its disk shows, or 0
  * @param shardsHeld the shards that its store holds
  */
 public record Applicant(
     NodeId node,
     String zone,
+    int capacity,
     long disk,
     long lastRun,
     Addresses addresses,

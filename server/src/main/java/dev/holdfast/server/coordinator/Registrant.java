@@ -24,18 +24,18 @@ public record Registrant(Member member, Addresses addresses, long run, int versi
   }
 
   Registrant in(Member.State state) {
-    var changed = new Member(member.replica(), member.zone(), state);
-    return new Registrant(changed, addresses, run, version + 1, token);
+    return new Registrant(member.in(state), addresses, run, version + 1, token);
   }
 
   static Registrant read(Decoder in) {
-    var member = new Member(ReplicaId.read(in), in.text(), in.choice(Member.State.values()));
+    var member =
+        new Member(ReplicaId.read(in), in.text(), in.count(), in.choice(Member.State.values()));
     return new Registrant(member, Addresses.read(in), in.number(), in.count(), in.number());
   }
 
   void write(Encoder out) {
     member.replica().write(out);
-    out.text(member.zone()).tag(member.state().ordinal());
+    out.text(member.zone()).number(member.capacity()).tag(member.state().ordinal());
     addresses.write(out);
     out.number(run).number(version).number(token);
   }

@@ -44,7 +44,11 @@ record Registry(Layout layout) {
                 .formatted(lastRun, applicant.node(), applicant.lastRun()));
       }
       var member =
-          new Member(new ReplicaId(applicant.node(), applicant.disk()), applicant.zone(), state);
+          new Member(
+              new ReplicaId(applicant.node(), applicant.disk()),
+              applicant.zone(),
+              applicant.capacity(),
+              state);
       int version = found.map(known -> known.version() + 1).orElse(0);
       var self = new Registrant(member, applicant.addresses(), lastRun + 1, version, token);
       if (znodes.commit(writesOf(self))) {

@@ -23,6 +23,7 @@ import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
@@ -57,6 +58,7 @@ final class Assembly {
   private final Instruments instruments;
   private final SocketBudget sockets = SocketBudget.ofThisProcess();
   private final Loop loop = new Loop("loop");
+  private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
   private final Workers workers;
   private @Nullable DataFolder data;
 
@@ -95,6 +97,7 @@ final class Assembly {
     return loop.ask(() ->
             new Engine(
                 loop,
+                pulse,
                 membership,
                 registration,
                 config.security(),
@@ -161,11 +164,17 @@ final class Assembly {
             InetSocketAddress.createUnresolved(peer.getHostString(), config.admin().getPort()));
     long lastRun = found.checkpoint() == null ? 0 : found.checkpoint().run();
     return new Applicant(
-        config.name(), config.zone(), disk, lastRun, addresses, found.folded().keySet());
+        config.name(),
+        config.zone(),
+        config.capacity(),
+        disk,
+        lastRun,
+        addresses,
+        found.folded().keySet());
   }
 
   private RuntimePorts runtimePorts() {
-    loop.every(Settings.TICK_NANOS, workers::inspect);
+    pulse.add(workers::inspect, () -> workers.isIdle() ? Long.MAX_VALUE : 0);
     instruments.watch(workers);
     byte[] seed = new byte[48];
     new SecureRandom().nextBytes(seed);

@@ -1,7 +1,6 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.replication.Replicator;
-import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
@@ -15,6 +14,7 @@ import dev.holdfast.server.link.LinkTimings;
 import dev.holdfast.server.link.Links;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.security.Security;
@@ -24,6 +24,7 @@ import java.util.function.Function;
 /** All that runs on a node's loop: its links, the {@link Node} that they feed, and the census. */
 final class Engine implements Links.Receiver {
   private final Loop loop;
+  private final Pulse pulse;
   private final Membership coordinator;
   private final Links links;
   private final Node node;
@@ -32,12 +33,14 @@ final class Engine implements Links.Receiver {
 
   Engine(
       Loop loop,
+      Pulse pulse,
       Membership coordinator,
       Registration registration,
       Security security,
       Metrics metrics,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
+    this.pulse = pulse;
     this.coordinator = coordinator;
     links =
         new Links(
@@ -71,8 +74,8 @@ final class Engine implements Links.Receiver {
       // Appends leave before anything else that a burst produced, as every reply waits for them.
       loop.afterEachBurst(node::flush);
       loop.afterEachBurst(links::flush);
-      loop.every(Settings.TICK_NANOS, node::tick);
-      loop.every(10 * Settings.TICK_NANOS, monitor::logEvents);
+      pulse.add(node::tick, node::nanosUntilTick);
+      loop.every(LinkTimings.DEFAULTS.tick().toNanos(), monitor::logEvents);
     });
     return ready;
   }

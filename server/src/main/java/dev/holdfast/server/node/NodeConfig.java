@@ -13,6 +13,7 @@ import java.util.Map;
  * All that an operator says about one node.
  *
  * @param zone replicas of a shard are spread over zones
+ * @param capacity how much the node can do, in cores
  * @param data the folder that holds everything the node stores
  * @param runFolder a folder that a reboot empties, outside {@code data} (D2)
  * @param coordinator ZooKeeper's connect string
@@ -30,6 +31,7 @@ import java.util.Map;
 public record NodeConfig(
     NodeId name,
     String zone,
+    int capacity,
     Path data,
     Path runFolder,
     String coordinator,

@@ -94,6 +94,7 @@ final class ScratchCluster {
     return new NodeConfig(
         name,
         "scratch",
+        1,
         folder.resolve(name.name()),
         folder.resolve("run"),
         "",

@@ -78,7 +78,7 @@ public final class Workers implements Executor, AutoCloseable {
   /** Looks for stuck threads. Call it every 10 ms or so, always from the same thread. */
   public void inspect() {
     inspections++;
-    if (awake.get() == 0 && stuck == 0) {
+    if (isIdle()) {
       return;
     }
     int found = 0;
@@ -87,6 +87,11 @@ public final class Workers implements Executor, AutoCloseable {
     }
     stuck = found;
     wakeOne();
+  }
+
+  /** Whether there is nothing to {@link #inspect}. */
+  public boolean isIdle() {
+    return awake.get() == 0 && stuck == 0;
   }
 
   public int threads() {

@@ -37,6 +37,7 @@ final class TestNode implements AutoCloseable {
     return new Applicant(
         new NodeId(name),
         "z",
+        1,
         name.hashCode() * 0x9E3779B97F4A7C15L,
         lastRun,
         new Addresses(address, address, address),

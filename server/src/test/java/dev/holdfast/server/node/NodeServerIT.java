@@ -222,6 +222,7 @@ class NodeServerIT {
     return new NodeConfig(
         new NodeId("n" + node),
         "zone",
+        1,
         folder.resolve("data" + node),
         folder.resolve("run" + node),
         ensemble.connectString(),

@@ -160,6 +160,7 @@ class RehearsalIT {
         new NodeConfig(
             new NodeId("n" + node),
             "zone",
+            1,
             folder.resolve("data" + node),
             folder.resolve("run" + node),
             ensemble.connectString(),

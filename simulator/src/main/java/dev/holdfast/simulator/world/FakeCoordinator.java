@@ -133,7 +133,7 @@ public final class FakeCoordinator {
     Member was = members.get(node);
     if (was != null && was.state() != Member.State.BARRED) {
       story.tell("operator", () -> "declares " + node + " " + state);
-      members.put(node, new Member(was.replica(), was.zone(), state));
+      members.put(node, was.in(state));
     }
     sessions.values().forEach(Session::hintRoster);
   }

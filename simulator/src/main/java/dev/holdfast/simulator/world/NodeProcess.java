@@ -42,6 +42,7 @@ public final class NodeProcess {
   private final Loop.Source ticks;
   private final Map<Socket, Loop.Source> sockets = new HashMap<>();
   private boolean ready;
+  private long restNanos;
 
   NodeProcess(
       Cluster cluster,
@@ -162,10 +163,19 @@ public final class NodeProcess {
         Settings.TICK_NANOS,
         () ->
             ticks.post(() -> {
-              node.tick();
-              reporter.countEvictions(node.stats());
+              tickUnlessResting();
               scheduleTick();
             }));
+  }
+
+  /** As the server does, this keeps an idle node waiting for as long as it says that it can. */
+  private void tickUnlessResting() {
+    restNanos = Math.min(restNanos, node.nanosUntilTick()) - Settings.TICK_NANOS;
+    if (restNanos <= 0) {
+      node.tick();
+      reporter.countEvictions(node.stats());
+      restNanos = Long.MAX_VALUE;
+    }
   }
 
   private final class Inbound implements FakeNetwork.Listener, FakeCoordinator.Hints {

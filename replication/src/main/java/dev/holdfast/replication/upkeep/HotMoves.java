@@ -1,0 +1,77 @@
+package dev.holdfast.replication.upkeep;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.upkeep.Layout.Station;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Moves shards that are too busy for their nodes to larger ones, the hottest first. An object lives
+ * on one node, so that is the only help there is for it.
+ *
+ * <p>The owner has no strength to spare, so it seeds one larger follower and hands over to it. That
+ * one then replaces the other followers, any of which may have to take over. Every step leads to a
+ * larger node, so the steps come to an end, and among nodes that are alike there are none.
+ */
+final class HotMoves {
+  /** A node must have this many times the room for a shard, to be worth copying it to. */
+  private static final double GAIN_MIN = 1.25;
+
+  private final Layout layout;
+
+  private record Owned(ShardRecord record, Station owner) {}
+
+  HotMoves(Layout layout) {
+    this.layout = layout;
+  }
+
+  List<Message.WithRecord> propose() {
+    var busy = new ArrayList<Owned>();
+    for (Station owner : layout.stations()) {
+      owner.owned.stream()
+          .filter(record -> layout.weight(record) > 1 && layout.isMovable(record))
+          .forEach(record -> busy.add(new Owned(record, owner)));
+    }
+    busy.sort(Comparator.comparingInt(shard -> -layout.weight(shard.record())));
+    var moves = new ArrayList<Message.WithRecord>();
+    for (Owned shard : busy) {
+      handOverToLarger(shard).or(() -> replaceFollower(shard)).ifPresent(moves::add);
+    }
+    return moves;
+  }
+
+  private Optional<Message.WithRecord> handOverToLarger(Owned shard) {
+    Station owner = shard.owner();
+    return layout
+        .staying(shard.record(), owner)
+        .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
+        .min(Comparator.comparingDouble(follower -> follower.load / follower.size))
+        .map(follower -> layout.handOver(shard.record(), owner, follower));
+  }
+
+  private Optional<Message.WithRecord> replaceFollower(Owned shard) {
+    ShardRecord record = shard.record();
+    return layout
+        .staying(record, shard.owner())
+        .filter(from -> isHotFor(from, shard))
+        .flatMap(from -> roomier(record, from).map(to -> List.of(from, to)).stream())
+        .findFirst()
+        .map(pair -> layout.swap(record, pair.getFirst(), pair.getLast()));
+  }
+
+  private Optional<Station> roomier(ShardRecord record, Station from) {
+    int heat = layout.weight(record) - 1;
+    return layout.stations().stream()
+        .filter(to -> to.size > from.size && layout.maySwap(record, from, to))
+        .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
+        .min(Comparator.comparingDouble(to -> (to.heat + heat) / to.size));
+  }
+
+  /** A shard is hot for a node if it weighs more than one for each core. */
+  private boolean isHotFor(Station station, Owned shard) {
+    return layout.weight(shard.record()) > station.member.capacity();
+  }
+}
