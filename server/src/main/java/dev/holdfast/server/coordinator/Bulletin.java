@@ -12,11 +12,11 @@ import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * A compressed batch of hints: one page of the map, or the news since the pages were written.
+ * A compressed batch of hints: one page of the map, or one issue of the news.
  *
- * @param edition changes whenever the pages are written anew
+ * @param serial the issue's number, or for a page that of the last issue which it takes in
  */
-record Bulletin(long edition, List<Listing> nodes, List<ShardRecord> shards) {
+record Bulletin(long serial, List<Listing> nodes, List<ShardRecord> shards) {
   /** A node, and whether it had a session with the coordinator. */
   record Listing(Registrant registrant, boolean hasSession) {
     static Listing read(Decoder in) {
@@ -36,7 +36,7 @@ record Bulletin(long edition, List<Listing> nodes, List<ShardRecord> shards) {
   }
 
   void write(Encoder compressed) {
-    var out = new Encoder().number(edition);
+    var out = new Encoder().number(serial);
     out.list(nodes, Listing::write).list(shards, ShardRecord::write);
     compressed.bytes(drain(new DeflaterInputStream(new ByteArrayInputStream(out.toBytes()))));
   }

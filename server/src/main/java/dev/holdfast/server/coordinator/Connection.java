@@ -116,10 +116,10 @@ final class Connection implements AutoCloseable {
     detour.enter();
     try {
       T result = results.poll(Detour.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-      while (result == null) {
+      for (int tries = 0; result == null; tries++) {
         Thread spare = aside(() -> tryDetour(attempt, results));
         try {
-          result = results.poll(Detour.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+          result = results.poll(detour.patience(tries).toNanos(), TimeUnit.NANOSECONDS);
         } finally {
           spare.interrupt();
         }

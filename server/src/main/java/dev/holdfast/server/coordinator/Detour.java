@@ -25,6 +25,7 @@ final class Detour {
 
   private static final Logger LOG = LoggerFactory.getLogger(Detour.class);
   private static final int SESSION_MILLIS = 4000;
+  private static final int DOUBLINGS_MAX = 3;
 
   private final List<String> members;
   private final ZKClientConfig config;
@@ -43,6 +44,14 @@ final class Detour {
   /** Whether there is any other member to turn to. */
   boolean exists() {
     return members.size() > 1;
+  }
+
+  /**
+   * How long to wait, after so many tries. Once every member has been slow, it is the ensemble that
+   * is busy, and each new session is more work for it.
+   */
+  Duration patience(int tries) {
+    return PATIENCE.multipliedBy(1L << Math.min(tries / members.size(), DOUBLINGS_MAX));
   }
 
   /** Keeps the session open until the matching {@link #leave}. */

@@ -24,16 +24,18 @@ final class Hints {
   private final Consumer<Roster> onRoster;
 
   // Only the thread that follows the bulletins uses these two.
-  private @Nullable Long edition;
+  private final Subscriber subscriber;
   private @Nullable Roster roster;
 
   Hints(
       Layout layout,
+      Subscriber subscriber,
       Directory directory,
       Executor loop,
       Consumer<ShardRecord> onRecord,
       Consumer<Roster> onRoster) {
     this.layout = layout;
+    this.subscriber = subscriber;
     this.directory = directory;
     this.loop = loop;
     this.onRecord = onRecord;
@@ -42,14 +44,7 @@ final class Hints {
 
   void followBulletins(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
     while (true) {
-      Bulletin news = znodes.read(layout.news(), Bulletin::read, watch);
-      if (edition == null || edition != news.edition()) {
-        for (int page = 0; page < layout.pageCount(); page++) {
-          take(znodes.read(layout.page(page), Bulletin::read));
-        }
-        edition = news.edition();
-      }
-      take(news);
+      subscriber.catchUp(znodes, watch, this::take);
       Roster latest = directory.roster();
       if (!latest.equals(roster)) {
         roster = latest;
@@ -63,6 +58,7 @@ final class Hints {
       throws KeeperException, InterruptedException {
     var shardRecords = new ShardRecords(layout);
     var watched = new HashSet<Integer>();
+    Set<Integer> own = Set.of();
     for (Set<String> changed = Set.of(layout.index(node)); ; changed = watch.await()) {
       // A shard that the node has just left is read one last time, so that it learns of that.
       var due = new HashSet<Integer>();
@@ -72,7 +68,9 @@ final class Hints {
         }
       }
       watched.removeAll(due);
-      Set<Integer> own = shardRecords.shardsOf(znodes, node, watch);
+      if (changed.contains(layout.index(node))) {
+        own = shardRecords.shardsOf(znodes, node, watch);
+      }
       own.stream().filter(watched::add).forEach(due::add);
       var records = new ArrayList<ShardRecord>();
       for (int shard : due) {
@@ -88,7 +86,7 @@ final class Hints {
     offer(bulletin.shards());
   }
 
-  private void offer(List<ShardRecord> records) {
+  void offer(List<ShardRecord> records) {
     if (!records.isEmpty()) {
       loop.execute(() -> records.forEach(onRecord));
     }

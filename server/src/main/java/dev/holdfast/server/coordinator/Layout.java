@@ -14,9 +14,10 @@ import java.util.List;
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
  *             /sessions/NAME ephemeral
- *             /publisher     ephemeral; the node that writes the two below
- *             /pages/N       the whole map and roster, as of some edition
- *             /news          that edition's number, and what has changed since
+ *             /publisher     ephemeral; the node that writes the three below
+ *             /news          the latest issue: what has changed since the one before
+ *             /issues/N      the last few issues, for those who have missed some
+ *             /pages/N       the whole map and roster, as of one of those
  * </pre>
  *
  * The cluster's id is in the paths so that a node which outlives its coordinator's data can never
@@ -25,11 +26,12 @@ import java.util.List;
 record Layout(ClusterSettings settings) {
   static final String ROOT = "/holdfast";
   static final String SETTINGS = ROOT + "/settings";
-  private static final int SHARDS_PER_PAGE = 1_000;
+  static final int SHARDS_PER_PAGE = 1_000;
+  static final int ISSUES_KEPT = 64;
 
   /** What must exist before any node registers, parents first. */
   List<String> skeleton() {
-    return List.of(base(), barrier(), nodes(), shards(), index(), sessions(), pages());
+    return List.of(base(), barrier(), nodes(), shards(), index(), sessions(), issues(), pages());
   }
 
   String barrier() {
@@ -84,6 +86,11 @@ record Layout(ClusterSettings settings) {
     return base() + "/news";
   }
 
+  /** Issues take turns in a few znodes. */
+  String issue(long serial) {
+    return issues() + "/" + serial % ISSUES_KEPT;
+  }
+
   int pageCount() {
     return Math.ceilDiv(settings.shards(), SHARDS_PER_PAGE);
   }
@@ -106,6 +113,10 @@ record Layout(ClusterSettings settings) {
 
   private String index() {
     return base() + "/index";
+  }
+
+  private String issues() {
+    return base() + "/issues";
   }
 
   private String pages() {

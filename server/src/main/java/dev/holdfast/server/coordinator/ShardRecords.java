@@ -4,7 +4,11 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -54,6 +58,33 @@ record ShardRecords(Layout layout) {
       if (current.version() < expected) {
         throw new RolledBackException(current, expected);
       }
+    }
+  }
+
+  /**
+   * As {@link #compareAndSet}, for many shards in one transaction.
+   *
+   * @return each shard's record afterwards. One that is older than its proposal settles nothing.
+   */
+  Map<Integer, ShardRecord> compareAndSetAll(Znodes znodes, List<ShardRecord> proposals)
+      throws KeeperException, InterruptedException {
+    List<Integer> shards = proposals.stream().map(ShardRecord::shard).distinct().toList();
+    while (true) {
+      var records = new HashMap<Integer, ShardRecord>();
+      readAll(znodes, shards).forEach(record -> records.put(record.shard(), record));
+      var written = new HashSet<Integer>();
+      var writes = new ArrayList<Op>();
+      for (ShardRecord proposed : proposals) {
+        ShardRecord current = Objects.requireNonNull(records.get(proposed.shard()));
+        if (current.version() == proposed.version() - 1 && written.add(proposed.shard())) {
+          writes.addAll(replace(current, proposed));
+          records.put(proposed.shard(), proposed);
+        }
+      }
+      if (writes.isEmpty() || znodes.commit(writes)) {
+        return records;
+      }
+      znodes.barrier(layout);
     }
   }
 

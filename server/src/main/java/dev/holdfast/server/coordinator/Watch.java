@@ -30,6 +30,11 @@ final class Watch implements Watcher {
     while (changed.isEmpty() && !broken) {
       wait();
     }
+    return poll();
+  }
+
+  /** As {@link #await}, but without waiting. */
+  synchronized Set<String> poll() throws KeeperException {
     if (broken) {
       broken = false;
       throw new KeeperException.ConnectionLossException();

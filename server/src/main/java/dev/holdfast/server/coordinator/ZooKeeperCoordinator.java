@@ -9,6 +9,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,12 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final ShardRecords shardRecords;
   private final Registry registry;
   private final Directory directory = new Directory();
+  private final Petitions petitions;
+  private final Subscriber subscriber;
+
+  /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
+  private final List<ShardRecord> mapAtStart = new ArrayList<>();
+
   private volatile @Nullable NodeId joined;
 
   private ZooKeeperCoordinator(Connection connection, ClusterSettings settings, Executor loop) {
@@ -45,6 +52,8 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     layout = new Layout(settings);
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
+    petitions = new Petitions(connection, shardRecords);
+    subscriber = new Subscriber(layout);
   }
 
   /**
@@ -121,25 +130,21 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
     NodeId node = Objects.requireNonNull(joined, "join comes first");
-    var hints = new Hints(layout, directory, loop, onRecord, onRoster);
+    var hints = new Hints(layout, subscriber, directory, loop, onRecord, onRoster);
+    hints.offer(List.copyOf(mapAtStart));
+    mapAtStart.clear();
     connection.keep(hints::followBulletins);
     connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
   }
 
   @Override
   public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
-    connection.spawn(() -> {
-      ShardRecord outcome = connection.hurry(z -> shardRecords.compareAndSet(z, proposed));
-      loop.execute(() -> settled.accept(outcome));
-    });
+    petitions.compareAndSet(proposed, outcome -> loop.execute(() -> settled.accept(outcome)));
   }
 
   @Override
   public void readFresh(int shard, Consumer<ShardRecord> done) {
-    connection.spawn(() -> {
-      ShardRecord record = connection.hurry(znodes -> shardRecords.readFresh(znodes, shard));
-      loop.execute(() -> done.accept(record));
-    });
+    petitions.readFresh(shard, record -> loop.execute(() -> done.accept(record)));
   }
 
   /** A record at least as new as this call. It fails, within seconds, if the ensemble is away. */
@@ -193,10 +198,13 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     Set<Integer> shards = shardRecords.shardsOf(znodes, applicant.node(), null);
     shards.addAll(applicant.shardsHeld());
     List<ShardRecord> records = shardRecords.readAll(znodes, shards);
-    for (int page = 0; page < layout.pageCount(); page++) {
-      znodes.read(layout.page(page), Bulletin::read).nodes().forEach(directory::learn);
-    }
-    znodes.read(layout.news(), Bulletin::read).nodes().forEach(directory::learn);
+    subscriber.catchUp(
+        znodes,
+        null,
+        bulletin -> {
+          bulletin.nodes().forEach(directory::learn);
+          mapAtStart.addAll(bulletin.shards());
+        });
     var neighbours = new TreeSet<>(Set.of(applicant.node()));
     records.forEach(record -> neighbours.addAll(record.members()));
     registry.readAll(znodes, neighbours).forEach(directory::learn);

@@ -25,6 +25,22 @@ class CompareAndSetTest extends CoordinatorFixture {
     }
   }
 
+  @Test
+  void claimsThatGatherShareATransactionThoughOneOfThemLoses() throws Exception {
+    TestNode rival = form(100, 3).getLast();
+    TestNode node = join(relay.connectString(), "spare");
+    List<ShardRecord> records = rival.registration.records();
+    ShardRecord lost = rival.claim(records.get(50)).get();
+    relay.requests.set(0);
+
+    var claims = records.stream().map(node::claim).toList();
+
+    assertThat(claims.stream().map(CompletableFuture::join))
+        .filteredOn(outcome -> !node.registration.self().equals(outcome.owner()))
+        .containsExactly(lost);
+    assertThat(relay.requests.get()).isLessThan(records.size() / 2);
+  }
+
   @ParameterizedTest
   @EnumSource
   void anUnknownOutcomeIsSettled(Relay.Loss loss) throws Exception {

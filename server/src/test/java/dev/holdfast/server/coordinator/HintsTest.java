@@ -18,7 +18,7 @@ class HintsTest extends CoordinatorFixture {
     TestNode owner = form(2_500, 3).getFirst();
     TestNode bystander = join("bystander");
 
-    // Far more than the news holds, so that the pages are written anew.
+    // More than one issue holds.
     var claims = owner.registration.records().stream().map(owner::claim).toList();
     List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
     TestNode newcomer = join("newcomer");
@@ -105,6 +105,49 @@ class HintsTest extends CoordinatorFixture {
         .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
     assertThat(relay.requests.get()).isLessThan(20);
     assertThat(relay.replyBytes.get()).isLessThan(10 << 10);
+  }
+
+  @Test
+  void aNodeThatKeepsUpNeverReadsTheMapAgainThoughThePublisherChanges() throws Exception {
+    var nodes = new ArrayList<>(form(4_000, 3));
+    TestNode bystander = join(relay.connectString(), "bystander");
+    eventually().until(() -> bystander.map.size() == 4_000);
+    long mapBytes = relay.replyBytes.getAndSet(0);
+    NodeId publisher = publisher(bystander);
+    // Out of the running, since a publisher does read everything.
+    relay.cut(true);
+    nodes.stream().filter(node -> node.id().equals(publisher)).forEach(TestNode::close);
+    nodes.removeIf(node -> node.id().equals(publisher));
+    eventually().until(() -> !nodes.getFirst().coordinator.directory().hasSession(publisher));
+    relay.cut(false);
+
+    TestNode owner = nodes.getFirst();
+    var claims = owner.registration.records().stream().limit(300).map(owner::claim).toList();
+    List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
+
+    eventually()
+        .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
+    assertThat(relay.replyBytes.get()).isLessThan(mapBytes / 2);
+  }
+
+  @Test
+  void aNodeThatHasMissedMoreIssuesThanAreKeptReadsThePages() throws Exception {
+    TestNode owner = form(8, 3).getLast();
+    TestNode absentee = join(relay.connectString(), "absentee");
+    TestNode witness = join("witness");
+    relay.cut(true);
+
+    ShardRecord first = owner.claim(owner.firstRecord()).get();
+    ShardRecord last = owner.registration.records().getLast();
+    for (int issue = 0; issue <= Layout.ISSUES_KEPT; issue++) {
+      ShardRecord claimed = owner.claim(last).get();
+      eventually().until(() -> claimed.equals(witness.map.get(claimed.shard())));
+      last = claimed;
+    }
+    relay.cut(false);
+
+    eventually().until(() -> absentee.map.equals(witness.map));
+    assertThat(absentee.map).containsValues(first, last);
   }
 
   private NodeId publisher(TestNode node) throws Exception {

@@ -1,0 +1,96 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.apache.zookeeper.KeeperException;
+
+/**
+ * What a node's replicas ask of the coordinator, sent one batch at a time. Whatever gathers during
+ * one batch goes into the next, so a slow coordinator gets fewer and larger requests, and never
+ * more than one from each node.
+ *
+ * <p>The queue has no bound of its own: a replica waits for one answer before it asks again.
+ */
+final class Petitions {
+  private static final int BATCH_MAX = 200;
+
+  private final Connection connection;
+  private final ShardRecords shardRecords;
+  private final BlockingQueue<Petition> waiting = new LinkedBlockingQueue<>();
+
+  private sealed interface Petition {}
+
+  private record Change(ShardRecord proposed, Consumer<ShardRecord> settled) implements Petition {}
+
+  private record Read(int shard, Consumer<ShardRecord> done) implements Petition {}
+
+  private record Answers(Map<Integer, ShardRecord> changed, List<ShardRecord> read) {}
+
+  Petitions(Connection connection, ShardRecords shardRecords) {
+    this.connection = connection;
+    this.shardRecords = shardRecords;
+    connection.spawn(this::run);
+  }
+
+  void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
+    waiting.add(new Change(proposed, settled));
+  }
+
+  void readFresh(int shard, Consumer<ShardRecord> done) {
+    waiting.add(new Read(shard, done));
+  }
+
+  private void run() throws InterruptedException {
+    while (!Thread.currentThread().isInterrupted()) {
+      var batch = new ArrayList<>(List.of(waiting.take()));
+      waiting.drainTo(batch, BATCH_MAX - 1);
+      send(only(Change.class, batch), only(Read.class, batch));
+    }
+  }
+
+  private void send(List<Change> changes, List<Read> reads) throws InterruptedException {
+    Connection.Attempt<Answers> attempt = znodes -> ask(znodes, changes, reads);
+    // No client waits for a new cluster's first claims, and all of them come at once.
+    boolean founding =
+        reads.isEmpty() && changes.stream().allMatch(change -> change.proposed().version() == 1);
+    Answers answers = founding ? connection.retry(attempt) : connection.hurry(attempt);
+    for (int i = 0; i < reads.size(); i++) {
+      reads.get(i).done().accept(answers.read().get(i));
+    }
+    for (Change change : changes) {
+      settle(change, Objects.requireNonNull(answers.changed().get(change.proposed().shard())));
+    }
+  }
+
+  private Answers ask(Znodes znodes, List<Change> changes, List<Read> reads)
+      throws KeeperException, InterruptedException {
+    var changed =
+        shardRecords.compareAndSetAll(znodes, changes.stream().map(Change::proposed).toList());
+    if (!reads.isEmpty()) {
+      znodes.barrier(shardRecords.layout());
+    }
+    return new Answers(
+        changed, shardRecords.readAll(znodes, reads.stream().map(Read::shard).toList()));
+  }
+
+  /** A record that is behind may stay so (D6), so it is seen to apart from the other shards. */
+  private void settle(Change change, ShardRecord found) {
+    ShardRecord proposed = change.proposed();
+    if (found.version() >= proposed.version()) {
+      change.settled().accept(found);
+    } else {
+      connection.spawn(() ->
+          change.settled().accept(connection.hurry(z -> shardRecords.compareAndSet(z, proposed))));
+    }
+  }
+
+  private static <T> List<T> only(Class<T> kind, List<Petition> batch) {
+    return batch.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+}
