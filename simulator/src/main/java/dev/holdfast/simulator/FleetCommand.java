@@ -23,6 +23,12 @@ final class FleetCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "With 16 shards for each (1000).")
   private int nodes = 1000;
 
+  @Option(
+      names = "--coordinator-rate",
+      paramLabel = "N",
+      description = "How many records it can change or read fresh in a second (2000).")
+  private int coordinatorRate = 2000;
+
   @Option(names = "--seed", paramLabel = "S", description = "The seed (1).")
   private long seed = 1;
 
@@ -38,9 +44,12 @@ final class FleetCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--nodes must be at least " + FleetDrill.NODES_MIN + ".");
     }
+    if (coordinatorRate < 1) {
+      throw new ParameterException(spec.commandLine(), "--coordinator-rate must be at least 1.");
+    }
     PrintWriter out = spec.commandLine().getOut();
     try {
-      var drill = new FleetDrill(nodes, seed);
+      var drill = new FleetDrill(nodes, coordinatorRate, seed);
       out.println(FleetDrill.Stage.HEADING);
       out.println(drill.start());
       out.println(drill.loseNode());

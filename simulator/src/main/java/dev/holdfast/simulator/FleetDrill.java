@@ -34,8 +34,8 @@ import java.util.stream.IntStream;
 
 /**
  * A large cluster with production's settings, which loses a node and then a zone while holds are
- * under way. Nodes compute in no time and the coordinator never queues, so the times are those of
- * the protocol alone. The counts are what a real cluster would have to carry.
+ * under way. Nodes compute in no time, so the times are those of the protocol and of the
+ * coordinator's queue. The counts are what a real cluster would have to carry.
  */
 final class FleetDrill {
   /** Two zones must still have room for three replicas after the first loss. */
@@ -49,6 +49,7 @@ final class FleetDrill {
    * What one event cost, from the moment that it happened until every shard was at full strength.
    *
    * @param orphans shards that were left without an owner
+   * @param queueNanos the longest wait at the coordinator, after all were served
    * @param links for each node afterwards, how many others it sends heartbeats to
    * @param heartbeats for each node afterwards, how many it sends in a second
    */
@@ -59,25 +60,27 @@ final class FleetDrill {
       long operationsUntilServed,
       long fullStrengthNanos,
       long operations,
+      long queueNanos,
       IntSummaryStatistics links,
       IntSummaryStatistics heartbeats) {
     static final String HEADING =
         """
-                   shards   all served again    full strength       for each node: mean, most
-                   unowned  after  coordinator  after  coordinator  links     heartbeats a second\
+                   shards   all served again    full strength             for each node: mean, most
+                   unowned  after  coordinator  after  coordinator queue  links     heartbeats a second\
         """;
 
     @Override
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%-10s %7d %5.2f s %8d ops %4.1f s %8d ops  %4.1f %3d  %4.0f %4d",
+          "%-10s %7d %5.2f s %8d ops %4.1f s %8d ops %4.1f s %4.1f %3d  %4.0f %4d",
           name,
           orphans,
           servedNanos / 1e9,
           operationsUntilServed,
           fullStrengthNanos / 1e9,
           operations,
+          queueNanos / 1e9,
           links.getAverage(),
           links.getMax(),
           heartbeats.getAverage(),
@@ -91,7 +94,7 @@ final class FleetDrill {
   private final Cluster cluster;
   private final List<Purchase> purchases = new ArrayList<>();
 
-  FleetDrill(int nodes, long seed) {
+  FleetDrill(int nodes, int coordinatorRate, long seed) {
     var layout =
         new Layout(
             nodes,
@@ -108,6 +111,7 @@ final class FleetDrill {
     world.scheduler.allowStepsTimes(nodes);
     cluster = world.cluster;
     cluster.coordinator().publishEvery(millis(200));
+    cluster.coordinator().turnstile().limitTo(coordinatorRate);
   }
 
   /** Starts every node at once, and then makes two shows for each. */
@@ -178,6 +182,7 @@ final class FleetDrill {
     awaitShards(served, millis(10), "served");
     long servedNanos = world.scheduler.now() - began;
     long operationsUntilServed = operations() - operationsBefore;
+    cluster.coordinator().turnstile().takeLongestWaitNanos();
     awaitShards(this::isAtFullStrength, millis(500), "at full strength");
     long fullStrengthNanos = world.scheduler.now() - began;
     long operations = operations() - operationsBefore;
@@ -189,6 +194,7 @@ final class FleetDrill {
         operationsUntilServed,
         fullStrengthNanos,
         operations,
+        cluster.coordinator().turnstile().takeLongestWaitNanos(),
         heartbeats.stream().mapToInt(to -> Set.copyOf(to).size()).summaryStatistics(),
         heartbeats.stream().mapToInt(List::size).summaryStatistics());
   }

@@ -40,6 +40,7 @@ public final class FakeCoordinator {
   private final Dice dice;
   private final Story story;
   private final long hintNanos;
+  private final Turnstile turnstile;
   private final List<List<ShardRecord>> history = new ArrayList<>();
   private final TreeMap<NodeId, Member> members = new TreeMap<>();
   private final TreeMap<NodeId, Long> runs = new TreeMap<>();
@@ -63,6 +64,7 @@ public final class FakeCoordinator {
     this.scheduler = scheduler;
     this.dice = dice;
     this.story = story;
+    turnstile = new Turnstile(scheduler);
     expireSessions();
   }
 
@@ -94,6 +96,11 @@ public final class FakeCoordinator {
   /** How often nodes have tried to change a record. */
   public long writes() {
     return writes;
+  }
+
+  /** What every change and fresh read passes through. */
+  public Turnstile turnstile() {
+    return turnstile;
   }
 
   public long freshReads() {
@@ -207,26 +214,27 @@ public final class FakeCoordinator {
       NODES_STAY_SOUND.check(
           proposed.version() <= record(shard).version() + 1,
           () -> node + " proposed a record whose predecessor does not exist: " + proposed);
-      whenReachable(
-          node,
-          loop,
-          () -> {
-            boolean won = attempt(node, proposed);
-            if (won && !(erratic && dice.chance(0.4))) {
-              answer(settled, proposed);
-              return;
-            }
-            if (won) {
-              story.reach(Moment.UNKNOWN_OUTCOME, node, () -> "shard " + shard);
-            }
-            whenReachable(node, loop, () -> answer(settled, record(shard)));
-          });
+      inTurn(() -> {
+        boolean won = attempt(node, proposed);
+        if (won && !(erratic && dice.chance(0.4))) {
+          answer(settled, proposed);
+          return;
+        }
+        if (won) {
+          story.reach(Moment.UNKNOWN_OUTCOME, node, () -> "shard " + shard);
+        }
+        whenReachable(node, loop, () -> answer(settled, record(shard)));
+      });
     }
 
     @Override
     public void readFresh(int shard, Consumer<ShardRecord> done) {
       freshReads++;
-      whenReachable(node, loop, () -> answer(done, record(shard)));
+      inTurn(() -> answer(done, record(shard)));
+    }
+
+    private void inTurn(Runnable operation) {
+      whenReachable(node, loop, () -> turnstile.admit(operation));
     }
 
     private void answer(Consumer<ShardRecord> settled, ShardRecord record) {
