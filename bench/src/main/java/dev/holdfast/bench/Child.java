@@ -7,6 +7,7 @@ import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.provider.Provider;
 import dev.holdfast.bench.provider.ProviderRehearsal;
+import dev.holdfast.bench.provider.Referral;
 import dev.holdfast.bench.team.Team;
 import dev.holdfast.bench.watch.Watchers;
 import dev.holdfast.bench.wire.Fatal;
@@ -98,7 +99,11 @@ public final class Child {
       case PROVIDER -> {
         if (rehearse) ProviderRehearsal.run(setup);
         var provider =
-            new Provider(setup, options.providerAddress(), options.providerDelay.toNanos() / 1000);
+            new Provider(
+                setup,
+                options.providerAddress(),
+                options.providerDelay.toNanos() / 1000,
+                options.otherProvider == null ? null : new Referral(options.otherProvider));
         yield new ProviderPart(provider.loops());
       }
       case WATCHERS -> new WatchersPart(new Watchers(setup, index));

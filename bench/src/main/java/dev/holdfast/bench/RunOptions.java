@@ -2,6 +2,7 @@ package dev.holdfast.bench;
 
 import dev.holdfast.bench.load.ClientSettings;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -18,6 +19,12 @@ final class RunOptions {
     COUNT
   }
 
+  /** Where a buyer sends a request. */
+  enum Route {
+    ANY,
+    OWNER
+  }
+
   @Option(
       names = "--out",
       paramLabel = "DIR",
@@ -30,6 +37,12 @@ final class RunOptions {
       description =
           "Whether a 429 is tried again within the wait, or counted and timed as an answer.")
   Refusals refusals = Refusals.RETRY;
+
+  @Option(
+      names = "--route",
+      paramLabel = "any|owner",
+      description = "To any node, as a balancer would, or by the map, as Holdfast's client does.")
+  Route route = Route.ANY;
 
   @Option(
       names = "--timeout",
@@ -67,6 +80,12 @@ final class RunOptions {
   Duration providerDelay;
 
   @Option(
+      names = "--other-provider",
+      paramLabel = "URL",
+      description = "Gets the calls about shows that are not this run's, such as a check's.")
+  @Nullable URI otherProvider;
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
       description = "The provider and a cluster of its own use ports from here upward.")
@@ -95,7 +114,8 @@ final class RunOptions {
         connections,
         timeout.toNanos() / 1000,
         patience.toNanos() / 1000,
-        refusals == Refusals.RETRY);
+        refusals == Refusals.RETRY,
+        route == Route.OWNER);
   }
 
   InetSocketAddress providerAddress() {

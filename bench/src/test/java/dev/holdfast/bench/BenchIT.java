@@ -61,7 +61,7 @@ class BenchIT {
   void aFilledFleetIsRightUnderTwoWorkers() throws Exception {
     var flags =
         "fleet --objects-per-node 20 --writes-per-node 100 --object-kb 3 --hot-rate 100 --watchers"
-            + " 4 --warmup 1s --duration 2s --workers 2 --first 127.0.0.1:"
+            + " 4 --warmup 1s --duration 2s --route owner --workers 2 --first 127.0.0.1:"
             + (basePort + PORTS - 1);
     var second = start(flags + " --worker 1", "second.log");
     var result = run(flags);

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One worker's lanes. */
 public final class Buyers implements AutoCloseable {
   private final Setup setup;
   private final Seating seating;
+  private final @Nullable Owners owners;
   private final List<Loop> loops = new ArrayList<>();
   private final Map<Traffic, List<Lane>> lanes = new EnumMap<>(Traffic.class);
 
@@ -25,10 +27,12 @@ public final class Buyers implements AutoCloseable {
     this.setup = setup;
     var plan = setup.plan();
     this.seating = new Seating(plan);
+    this.owners = setup.client().toOwners() ? new Owners(setup) : null;
     for (var traffic : plan.traffic()) {
       for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
         var loop = new Loop("buyers-" + traffic.label(), plan);
-        var lane = new Lane(setup, seating, traffic, i * plan.workers() + setup.worker(), loop);
+        var lane =
+            new Lane(setup, seating, traffic, i * plan.workers() + setup.worker(), loop, owners);
         lane.open();
         loops.add(loop);
         lanes.computeIfAbsent(traffic, _ -> new ArrayList<>()).add(lane);
@@ -85,6 +89,7 @@ public final class Buyers implements AutoCloseable {
 
   @Override
   public void close() {
+    if (owners != null) owners.close();
     loops.forEach(Loop::close);
   }
 }

@@ -8,10 +8,10 @@ import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
 import java.net.URI;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees each of a lane's calls through to an answer, on any node, and times it from when it was due.
@@ -28,19 +28,25 @@ final class Dispatcher implements Pool.Listener {
   private final RequestWriter writer;
   private final Pool pool;
   private final Runnable onFinished;
-
-  /** Calls that wait for a connection. The buyers' patience bounds it. */
-  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
-
+  private final Rations rations;
+  private final @Nullable Owners owners;
   private int unfinished;
 
-  Dispatcher(Loop loop, Setup setup, Judge judge, Runnable onFinished) {
+  Dispatcher(
+      Loop loop,
+      Setup setup,
+      Judge judge,
+      Rations rations,
+      @Nullable Owners owners,
+      Runnable onFinished) {
     this.loop = loop;
     this.clock = setup.clock();
     this.settings = setup.client();
     this.judge = judge;
     this.writer = new RequestWriter(setup.names());
-    this.pool = new Pool(loop, this);
+    this.pool = new Pool(loop, setup.nodes(), owners != null, this);
+    this.rations = rations;
+    this.owners = owners;
     this.onFinished = onFinished;
   }
 
@@ -57,16 +63,16 @@ final class Dispatcher implements Pool.Listener {
 
   void submit(Request request, long dueMicros, boolean timed) {
     unfinished++;
-    waiting.add(judge.begin(request, dueMicros, timed));
-    connectionFree();
+    var call = judge.begin(request, dueMicros, timed);
+    if (rations.take(call)) enqueue(call);
   }
 
   @Override
-  public void connectionFree() {
-    while (!waiting.isEmpty()) {
-      var connection = pool.take();
+  public void connectionFree(Line line) {
+    while (!line.waiting.isEmpty()) {
+      var connection = line.take();
       if (connection == null) return;
-      var call = waiting.remove();
+      var call = line.waiting.remove();
       if (call.attempts++ == 0) record(call, Measure.FIRST_SEND);
       connection.send(call, writer, clock.micros());
     }
@@ -74,6 +80,7 @@ final class Dispatcher implements Pool.Listener {
 
   @Override
   public void answered(Call call, URI node, int status, BodyBuffer body) {
+    makeWay(call);
     if (status == 429 && call.timed && call.attempts == 1 && !settings.retryRefusals()) {
       finish(call, Measure.REFUSED);
     } else if (status == 429 || status == 503) {
@@ -90,6 +97,7 @@ final class Dispatcher implements Pool.Listener {
 
   @Override
   public void lost(Call call, URI node) {
+    makeWay(call);
     call.lostConnection = true;
     failed(call, node, Measure.RETRIED_LOST);
     retry(call);
@@ -106,15 +114,49 @@ final class Dispatcher implements Pool.Listener {
   private void retry(Call call) {
     if (isOutOfPatience(call)) {
       giveUp(call);
-    } else {
-      waiting.addFirst(call);
-      connectionFree();
+    } else if (rations.take(call)) {
+      enqueue(call);
     }
+  }
+
+  private void makeWay(Call call) {
+    var next = rations.giveBack(call);
+    if (next != null) enqueue(next);
+  }
+
+  private void enqueue(Call call) {
+    var line = lineFor(call);
+    if (call.attempts == 0) line.waiting.add(call);
+    else line.waiting.addFirst(call);
+    connectionFree(line);
+    if (!line.waiting.isEmpty()) pool.widen(line);
+  }
+
+  /** Any node will do if the owner is unknown, or has just failed to answer. */
+  private Line lineFor(Call call) {
+    var owner = owners == null || call.lostConnection ? null : owners.of(call.request.show());
+    if (owner != null && pool.lineTo(owner).answering) return pool.lineTo(owner);
+    var lines = pool.lines();
+    return lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
   }
 
   private void sweep() {
     pool.closeThoseWaitingSince(clock.micros() - settings.attemptTimeoutMicros());
-    while (!waiting.isEmpty() && isOutOfPatience(waiting.element())) giveUp(waiting.remove());
+    rations.remove(this::isOutOfPatience).forEach(this::giveUp);
+    for (var line : pool.lines()) {
+      while (!line.waiting.isEmpty() && isOutOfPatience(line.waiting.element())) {
+        var call = line.waiting.remove();
+        makeWay(call);
+        giveUp(call);
+      }
+      if (owners != null && !line.answering) sendElsewhere(line);
+    }
+  }
+
+  private void sendElsewhere(Line line) {
+    var calls = List.copyOf(line.waiting);
+    line.waiting.clear();
+    calls.forEach(this::enqueue);
   }
 
   private boolean isOutOfPatience(Call call) {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's share of one traffic: its own schedule, buyers and connections. */
 final class Lane {
@@ -30,7 +31,13 @@ final class Lane {
   private long nextDueMicros;
   private long endMicros;
 
-  Lane(Setup setup, Seating seating, Traffic traffic, int index, Loop loop) {
+  Lane(
+      Setup setup,
+      Seating seating,
+      Traffic traffic,
+      int index,
+      Loop loop,
+      @Nullable Owners owners) {
     var plan = setup.plan();
     this.setup = setup;
     this.traffic = traffic;
@@ -40,7 +47,8 @@ final class Lane {
     this.arrivals = new Arrivals(rate, plan.warmupSeconds(), index * 2L + traffic.ordinal());
     int shows = traffic == Traffic.HOT ? 1 : plan.others().shows() + 1;
     var judge = new Judge(shows, loop.recorder(), crowd::granted);
-    this.dispatcher = new Dispatcher(loop, setup, judge, this::advance);
+    var rations = new Rations(shows, setup.client().callsPerShow(plan, traffic));
+    this.dispatcher = new Dispatcher(loop, setup, judge, rations, owners, this::advance);
     this.connections = setup.client().connectionsPerLane(plan, traffic);
   }
 

@@ -7,20 +7,23 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import java.net.URI;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's connections, as many to each node. They are used in turn, which spreads requests
- * evenly over the nodes and by itself steers them past a node that is dead or silent.
+ * One lane's connections, at first as many to each node. They form one {@link Line}, or one for
+ * each node if calls go to their owners.
  */
 final class Pool {
   private static final int RECONNECT_MILLIS = 250;
+  private static final int CONNECTIONS_PER_OWNER_MAX = 512;
 
   /** Hears what becomes of calls. */
   interface Listener {
@@ -28,33 +31,48 @@ final class Pool {
 
     void lost(Call call, URI node);
 
-    void connectionFree();
+    void connectionFree(Line line);
   }
 
   private final Loop loop;
   private final Listener listener;
   private final Set<Connection> open = new HashSet<>();
-  private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+  private final Map<URI, Line> linesByNode = new HashMap<>();
+  private final List<Line> lines;
 
-  Pool(Loop loop, Listener listener) {
+  Pool(Loop loop, List<URI> nodes, boolean linePerNode, Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    lines =
+        linePerNode
+            ? nodes.stream().map(node -> new Line(List.of(node))).toList()
+            : List.of(new Line(nodes));
+    lines.forEach(line -> line.nodes.forEach(node -> linesByNode.put(node, line)));
   }
 
   /** Opens the connections, and waits until each has been tried once. Not for the loop's thread. */
   void open(List<URI> nodes, int connections) {
     for (int round = 0; round < Math.ceilDiv(connections, nodes.size()); round++) {
-      var tries = nodes.stream().map(node -> loop.ask(() -> connect(node, false))).toList();
+      var tries = nodes.stream().map(node -> loop.ask(() -> add(node))).toList();
       tries.forEach(ChannelFuture::awaitUninterruptibly);
     }
     if (loop.ask(open::isEmpty))
       throw new IllegalStateException("cannot connect to any of " + nodes);
   }
 
-  @Nullable Connection take() {
-    var connection = idle.poll();
-    while (connection != null && !connection.isOpen()) connection = idle.poll();
-    return connection;
+  List<Line> lines() {
+    return lines;
+  }
+
+  Line lineTo(URI node) {
+    return Objects.requireNonNull(linesByNode.get(node));
+  }
+
+  /** Gives a busy owner's line one more connection. The line that all nodes share never grows. */
+  void widen(Line line) {
+    if (lines.size() > 1 && line.answering && line.size < CONNECTIONS_PER_OWNER_MAX) {
+      var _ = add(line.nodes.getFirst());
+    }
   }
 
   void closeThoseWaitingSince(long micros) {
@@ -67,14 +85,22 @@ final class Pool {
   }
 
   void release(Connection connection) {
-    idle.add(connection);
-    listener.connectionFree();
+    var line = lineTo(connection.node());
+    line.idle.add(connection);
+    line.answering = true;
+    listener.connectionFree(line);
   }
 
   void closed(Connection connection, @Nullable Call call) {
     open.remove(connection);
+    if (call != null) lineTo(connection.node()).answering = false;
     reconnectSoon(connection.node());
     if (call != null) listener.lost(call, connection.node());
+  }
+
+  private ChannelFuture add(URI node) {
+    lineTo(node).size++;
+    return connect(node, false);
   }
 
   private ChannelFuture connect(URI node, boolean suspect) {
@@ -83,6 +109,7 @@ final class Pool {
         loop.client().handler(Trust.protect(node, decoder)).connect(node.getHost(), node.getPort());
     return connecting.addListener(_ -> {
       if (!connecting.isSuccess()) {
+        lineTo(node).answering = false;
         reconnectSoon(node);
         return;
       }

@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +59,10 @@ final class Http1Counter extends SimpleChannelInboundHandler<HttpObject> impleme
   }
 
   private static byte[] response(Till.Verdict verdict) {
-    var head = "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ";
+    var head =
+        "HTTP/1.1 "
+            + HttpResponseStatus.valueOf(verdict.status())
+            + "\r\ncontent-type: application/json\r\ncontent-length: ";
     return (head + verdict.json().length() + "\r\n\r\n" + verdict.json()).getBytes(US_ASCII);
   }
 }

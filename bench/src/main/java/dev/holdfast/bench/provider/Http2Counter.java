@@ -22,6 +22,7 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
   private static final int WINDOW_BYTES = 16 << 20;
   private static final Http2Headers OK =
       new DefaultHttp2Headers().status("200").add("content-type", "application/json");
+  private static final Http2Headers FAILED = new DefaultHttp2Headers().status("500");
 
   private record Incoming(Http2Headers headers, BodyBuffer body) {}
 
@@ -93,7 +94,8 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
   public void write(int stream, Till.Verdict verdict) {
     if (context == null || connection.stream(stream) == null) return; // The caller has gone.
     var encoder = ((Http2ConnectionHandler) context.handler()).encoder();
-    encoder.writeHeaders(context, stream, OK, 0, false, context.newPromise());
+    encoder.writeHeaders(
+        context, stream, verdict.status() == 200 ? OK : FAILED, 0, false, context.newPromise());
     var body = ByteBufUtil.writeAscii(context.alloc(), verdict.json());
     encoder.writeData(context, stream, body, 0, true, context.newPromise());
   }

@@ -16,13 +16,16 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Listens on one port for both HTTP/1.1 and HTTP/2 without TLS. */
 public final class Provider implements AutoCloseable {
   private final List<Loop> loops = new ArrayList<>();
   private final InetSocketAddress address;
 
-  public Provider(Setup setup, InetSocketAddress wanted, long delayMicros) throws IOException {
+  public Provider(
+      Setup setup, InetSocketAddress wanted, long delayMicros, @Nullable Referral referral)
+      throws IOException {
     // The loops share their port, so another run's provider would go unnoticed, and take calls.
     if (wanted.getPort() != 0) requireFree(wanted);
     int threads =
@@ -30,7 +33,7 @@ public final class Provider implements AutoCloseable {
     var bound = wanted;
     for (int i = 0; i < threads; i++) {
       var loop = new Loop("provider", setup.plan());
-      var till = new Till(setup, loop, delayMicros);
+      var till = new Till(setup, loop, delayMicros, referral);
       bound = loop.listen(bound, channel -> channel.pipeline().addLast(new ProtocolChooser(till)));
       loops.add(loop);
     }

@@ -30,7 +30,7 @@ public final class ProviderRehearsal {
   private ProviderRehearsal() {}
 
   public static void run(Setup setup) throws IOException, InterruptedException {
-    try (var provider = new Provider(setup, new InetSocketAddress("127.0.0.1", 0), 1000);
+    try (var provider = new Provider(setup, new InetSocketAddress("127.0.0.1", 0), 1000, null);
         var caller = new Loop("caller", setup.plan())) {
       var http2 =
           new HttpToHttp2ConnectionHandlerBuilder()

@@ -12,6 +12,7 @@ import dev.holdfast.bench.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,17 @@ final class Till {
   enum Verdict {
     APPROVED,
     DECLINED,
-    REFUNDED;
+    REFUNDED,
+    FAILED;
 
     private final String json = "{\"status\":\"" + name().toLowerCase(Locale.ROOT) + "\"}";
 
     String json() {
       return json;
+    }
+
+    int status() {
+      return this == FAILED ? 500 : 200;
     }
   }
 
@@ -46,12 +52,14 @@ final class Till {
   private final Setup setup;
   private final Loop loop;
   private final long delayNanos;
+  private final @Nullable Referral referral;
   private final Runnable answerDue = Fatal.guard(this::answerDue);
 
   /** In order of time, since the delay is fixed; and bounded by what callers keep under way. */
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
-  Till(Setup setup, Loop loop, long delayMicros) {
+  Till(Setup setup, Loop loop, long delayMicros, @Nullable Referral referral) {
+    this.referral = referral;
     this.setup = setup;
     this.loop = loop;
     this.delayNanos = delayMicros * 1000;
@@ -59,6 +67,18 @@ final class Till {
 
   void serve(
       Counter counter, int stream, String path, @Nullable CharSequence key, BodyBuffer body) {
+    if (referral != null && key != null && setup.names().parse(body.parse().show) < 0) {
+      Consumer<Verdict> answer =
+          verdict -> {
+            counter.write(stream, verdict);
+            counter.flush();
+          };
+      var _ =
+          referral
+              .ask(path, key.toString(), body.toString())
+              .thenAcceptAsync(answer, loop.thread());
+      return;
+    }
     var verdict = note(path, key, body);
     pending.add(new Pending(System.nanoTime() + delayNanos, counter, stream, verdict));
     if (pending.size() == 1) loop.thread().schedule(answerDue, delayNanos, TimeUnit.NANOSECONDS);

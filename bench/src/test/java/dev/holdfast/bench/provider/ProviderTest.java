@@ -32,13 +32,13 @@ class ProviderTest {
   private final Setup setup =
       new Setup(
           Plans.small(),
-          new ClientSettings(0, 0, 0, true),
+          new ClientSettings(0, 0, 0, true, false),
           new ShowNames("s"),
           List.of(),
           0,
           new RunClock(0));
   private final Provider provider =
-      new Provider(setup, new InetSocketAddress("127.0.0.1", 0), DELAY_MICROS);
+      new Provider(setup, new InetSocketAddress("127.0.0.1", 0), DELAY_MICROS, null);
 
   ProviderTest() throws IOException {}
 
@@ -74,7 +74,7 @@ class ProviderTest {
 
   @Test
   void aSecondProviderCannotShareThePort() {
-    assertThatThrownBy(() -> new Provider(setup, provider.address(), 0))
+    assertThatThrownBy(() -> new Provider(setup, provider.address(), 0, null))
         .hasMessageContaining("cannot listen");
   }
 
