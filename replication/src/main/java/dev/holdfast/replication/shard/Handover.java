@@ -54,6 +54,10 @@ final class Handover {
     return step == Step.DRAINING || step == Step.INVITED;
   }
 
+  boolean isIdle() {
+    return step == Step.IDLE;
+  }
+
   /** False if the node is not fit to take over, or the time is not right. */
   boolean begin(NodeId heir) {
     if (step != Step.IDLE || !isFit(heir)) {

@@ -179,7 +179,7 @@ final class Owner implements Role, Tenure {
 
   @Override
   public boolean isAtRest() {
-    return handover == null
+    return handover.isIdle()
         && !host.isLeaving()
         && copy.durable() == copy.log().end()
         && confirmedRound == round;
