@@ -62,6 +62,8 @@ final class Director {
         }
       }
     }
+    // An idle node would otherwise keep the scratch clusters' remains for minutes.
+    System.gc();
     log.info("Rehearsed {} requests", answered);
   }
 
