@@ -13,7 +13,8 @@ import java.util.TreeMap;
 public final class Heartbeats {
   private final Host host;
   private final Collection<Replica> replicas;
-  private long sentAt;
+  private long dueAt;
+  private long beats;
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Heartbeats(Host host, Collection<Replica> replicas) {
@@ -22,17 +23,19 @@ public final class Heartbeats {
   }
 
   public long nanosUntilDue() {
-    return sentAt + host.settings.heartbeatNanos() - host.now();
+    return dueAt - host.now();
   }
 
   public void tick() {
     if (nanosUntilDue() <= 0 && !host.isStalled()) {
-      send();
+      dueAt = host.now() + host.settings.heartbeatNanos();
+      if (!host.isAtRest() || ++beats % beatsPerRestingBeat() == 0) {
+        send();
+      }
     }
   }
 
   public void send() {
-    sentAt = host.now();
     var lines = new TreeMap<NodeId, List<Message.Serving>>();
     for (Replica replica : replicas) {
       boolean inCharge = replica.isInCharge();
@@ -45,5 +48,13 @@ public final class Heartbeats {
     }
     lines.remove(host.self.node());
     lines.forEach((node, serving) -> host.send(node, new Message.Heartbeat(serving)));
+  }
+
+  /**
+   * Heartbeats are most of what an idle node costs, so it leaves some out. Its death is noticed no
+   * later for that, as silence counts from the last one; only a pause is forgiven a little less.
+   */
+  private long beatsPerRestingBeat() {
+    return Math.max(1, host.settings.silenceNanos() / 3 / host.settings.heartbeatNanos());
   }
 }

@@ -117,6 +117,7 @@ final class TestCluster implements AutoCloseable {
     return new NodeConfig(
         new NodeId("n" + node),
         "zone",
+        1,
         folder.resolve("data" + node),
         folder.resolve("run" + node),
         ensemble.connectString(),
