@@ -1,68 +1,87 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.wire.Encoder;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.holdfast.replication.log.Changes;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /**
- * One atomic write, built in RocksDB's serialized form so that it crosses into native code in one
- * call and not one for each key. That form is also the one of RocksDB's own log, and so is stable.
+ * One atomic write, in native memory, which writing it frees. It is filled a key at a time: to copy
+ * a large one out of the heap in one piece would keep the collector, and so every thread, waiting.
  */
 final class Batch {
-  private static final int SEQUENCE_BYTES = Long.BYTES;
-  private static final int DELETE = 0x0;
-  private static final int PUT = 0x1;
-  private static final int DELETE_RANGE = 0xF;
+  private final WriteBatch writes = new WriteBatch();
 
-  private final Encoder out;
-  private int count;
-
-  Batch() {
-    this(0);
-  }
-
-  Batch(int expectedBytes) {
-    out = new Encoder(expectedBytes + 256).raw(new byte[SEQUENCE_BYTES + Integer.BYTES]);
-  }
-
-  Batch put(Space space, byte[] key, byte[] value) {
-    begin(PUT, space, key).bytes(value);
-    return this;
-  }
-
-  Batch delete(Space space, byte[] key) {
-    begin(DELETE, space, key);
-    return this;
-  }
-
-  Batch deleteRange(Space space, byte[] from, byte[] to) {
-    // RocksDB takes a backward range for an error, and then refuses all further writes.
-    if (Arrays.compareUnsigned(from, to) < 0) {
-      begin(DELETE_RANGE, space, from).bytes(space.qualify(to));
+  /** A null value deletes. */
+  Batch write(Space space, byte[] key, byte @Nullable [] value) {
+    try {
+      if (value == null) {
+        writes.delete(space.qualify(key));
+      } else {
+        writes.put(space.qualify(key), value);
+      }
+      return this;
+    } catch (RocksDBException e) {
+      throw tooLarge(e);
     }
+  }
+
+  /** Adds encoded changes as they come. */
+  Batch addAll(Space space, List<byte[]> changes) {
+    var visitor =
+        new Changes.Visitor() {
+          @Override
+          public void put(byte[] key, byte[] value) {
+            write(space, key, value);
+          }
+
+          @Override
+          public void delete(byte[] key) {
+            write(space, key, null);
+          }
+
+          @Override
+          public void deleteRange(byte[] from, byte[] to) {
+            Batch.this.deleteRange(space, from, to);
+          }
+        };
+    changes.forEach(encoded -> Changes.read(encoded, visitor));
     return this;
+  }
+
+  void deleteRange(Space space, byte[] from, byte[] to) {
+    deleteBetween(space.qualify(from), space.qualify(to));
   }
 
   /** From {@code from}, inclusive, to {@code to}, exclusive. */
   Batch deleteSpaces(Space from, Space to) {
-    begin(DELETE_RANGE, from, new byte[0]).bytes(to.start());
+    deleteBetween(from.start(), to.start());
     return this;
   }
 
   int count() {
-    return count;
+    return writes.count();
   }
 
-  byte[] toBytes() {
-    var bytes = ByteBuffer.wrap(out.toBytes()).order(ByteOrder.LITTLE_ENDIAN);
-    return bytes.putInt(SEQUENCE_BYTES, count).array();
+  /** For whoever writes it, and must then close it. */
+  WriteBatch finish() {
+    return writes;
   }
 
-  private Encoder begin(int kind, Space space, byte[] key) {
-    count++;
-    int prefix = space.number();
-    out.tag(kind).number(Space.PREFIX_BYTES + (long) key.length);
-    return out.tag(prefix >>> 24).tag(prefix >>> 16).tag(prefix >>> 8).tag(prefix).raw(key);
+  private void deleteBetween(byte[] from, byte[] to) {
+    // RocksDB takes a backward range for an error, and then refuses all further writes.
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      try {
+        writes.deleteRange(from, to);
+      } catch (RocksDBException e) {
+        throw tooLarge(e);
+      }
+    }
+  }
+
+  private static IllegalStateException tooLarge(RocksDBException cause) {
+    return new IllegalStateException("a batch has outgrown what RocksDB allows", cause);
   }
 }

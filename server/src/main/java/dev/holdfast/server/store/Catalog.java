@@ -117,7 +117,7 @@ public final class Catalog {
   }
 
   static Batch deleteShard(Batch batch, int shard) {
-    return batch.delete(Space.CATALOG, key(SHARD).number(shard).toBytes());
+    return batch.write(Space.CATALOG, key(SHARD).number(shard).toBytes(), null);
   }
 
   private static Encoder key(int kind) {
@@ -125,7 +125,7 @@ public final class Catalog {
   }
 
   private static Batch put(Batch batch, Encoder key, Encoder value) {
-    return batch.put(Space.CATALOG, key.toBytes(), value.toBytes());
+    return batch.write(Space.CATALOG, key.toBytes(), value.toBytes());
   }
 
   private boolean read(byte[] qualifiedKey, byte[] encoded) {

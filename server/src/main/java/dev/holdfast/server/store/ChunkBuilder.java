@@ -5,7 +5,7 @@ import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a scan of one space as puts: at least one key, and then until it is full. */
+/** Collects a scan of one shard as puts: at least one key, and then until it is full. */
 final class ChunkBuilder implements Cursor {
   private final int bytesMax;
   private final Changes puts = new Changes();
@@ -18,10 +18,10 @@ final class ChunkBuilder implements Cursor {
   @Override
   public boolean visit(byte[] key, byte[] value) {
     if (puts.sizeBytes() > 0 && (long) puts.sizeBytes() + key.length + value.length > bytesMax) {
-      next = Space.unqualify(key);
+      next = key;
       return false;
     }
-    puts.put(Space.unqualify(key), value);
+    puts.put(key, value);
     return true;
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -18,6 +19,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -39,6 +41,13 @@ public final class Database implements AutoCloseable {
 
   private volatile Consumer<Throwable> onFailure = _ -> {};
   private boolean closed;
+
+  /** How a scan went. */
+  enum Scan {
+    NOT_BEGUN,
+    CUT_SHORT,
+    ENDED
+  }
 
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException;
@@ -117,21 +126,56 @@ public final class Database implements AutoCloseable {
 
   /** As the other {@code scan}, but as of a pin, if one is given. */
   boolean scan(byte[] from, byte[] to, boolean bulk, @Nullable Snapshot pin, Cursor cursor) {
+    return scanIf(() -> true, from, to, bulk, pin, cursor) == Scan.CUT_SHORT;
+  }
+
+  /** Scans only if {@code wanted} holds just after the moment that the scan would show. */
+  Scan scanIf(
+      BooleanSupplier wanted,
+      byte[] from,
+      byte[] to,
+      boolean bulk,
+      @Nullable Snapshot pin,
+      Cursor cursor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
-      return false;
+      return Scan.ENDED;
     }
     return use(() -> {
       try (var bound = new Slice(to);
           var options =
               new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk).setSnapshot(pin);
           var keys = rocks.newIterator(options)) {
+        if (!wanted.getAsBoolean()) {
+          return Scan.NOT_BEGUN;
+        }
         for (keys.seek(from); keys.isValid(); keys.next()) {
           if (!cursor.visit(keys.key(), keys.value())) {
-            return true;
+            return Scan.CUT_SHORT;
           }
         }
         keys.status();
-        return false;
+        return Scan.ENDED;
+      }
+    });
+  }
+
+  /**
+   * Returns whether there is no key from {@code first} to {@code last}, both inclusive, or false if
+   * more than {@code tombstonesMax} are in the way of finding out.
+   */
+  boolean surelyLacks(byte[] first, byte[] last, int tombstonesMax) {
+    return use(() -> {
+      try (var bound = new Slice(Arrays.copyOf(last, last.length + 1));
+          var options = new ReadOptions().setMaxSkippableInternalKeys(tombstonesMax);
+          var keys = rocks.newIterator(options.setIterateUpperBound(bound))) {
+        keys.seek(first);
+        keys.status();
+        return !keys.isValid();
+      } catch (RocksDBException e) {
+        if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+          return false;
+        }
+        throw e;
       }
     });
   }
@@ -150,8 +194,8 @@ public final class Database implements AutoCloseable {
 
   void write(Batch batch) {
     use(() -> {
-      try (var serialized = new WriteBatch(batch.toBytes())) {
-        rocks.write(unlogged, serialized);
+      try (WriteBatch writes = batch.finish()) {
+        rocks.write(unlogged, writes);
         return batch;
       }
     });

@@ -27,7 +27,12 @@ public final class PinnedStore implements AutoCloseable {
   public Chunk readChunk(int shard, byte[] from, int bytesMax) {
     Space space = Objects.requireNonNull(catalog.spaces().get(shard));
     var chunk = new ChunkBuilder(bytesMax);
-    database.scan(space.qualify(from), space.end(), true, pin, chunk);
+    database.scan(
+        space.qualify(from),
+        space.end(),
+        true,
+        pin,
+        (key, value) -> chunk.visit(Space.unqualify(key), value));
     return chunk.build();
   }
 

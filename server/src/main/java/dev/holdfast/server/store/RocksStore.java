@@ -11,6 +11,7 @@ import dev.holdfast.server.loop.Niceness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -18,16 +19,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store on RocksDB. One thread does the operations in order. A second waits for flushes, so
- * that folds go on meanwhile, and lets all who are waiting share one.
+ * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
+ * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
+ * all who are waiting share one.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;
 
   private static final long CHECK_SECONDS = 1;
+  private static final long PIN_PATIENCE_SECONDS = 60;
 
   private final Database database;
+  private final WriteBack writeBack;
   private final Shards shards;
   private final long logSalt;
   private final Executor loop;
@@ -46,10 +50,13 @@ public final class RocksStore implements Store, AutoCloseable {
     this.loop = loop;
     database = catalog.database();
     database.onFailure(stopNode);
-    shards = new Shards(catalog);
+    writeBack = new WriteBack(database);
+    shards = new Shards(catalog, writeBack);
     threads =
         List.of(
-            repeat("store", this::operate, stopNode), repeat("store-flush", this::flush, stopNode));
+            repeat("store", this::operate, stopNode),
+            repeat("store-drain", this::drain, stopNode),
+            repeat("store-flush", this::flush, stopNode));
   }
 
   @Override
@@ -69,8 +76,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void checkpoint(Checkpoint checkpoint, Runnable done) {
-    submitAndFlush(
-        () -> database.write(Catalog.putCheckpoint(new Batch(), checkpoint, logSalt)), done);
+    submit(() -> {
+      writeBack.filling().beginWith(batch -> Catalog.putCheckpoint(batch, checkpoint, logSalt));
+      afterFlush(done);
+    });
   }
 
   @Override
@@ -93,7 +102,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void install(int shard, LogPoint through, Runnable done) {
-    submitAndFlush(() -> shards.install(shard, through), done);
+    submit(() -> {
+      shards.install(shard, through);
+      afterFlush(done);
+    });
   }
 
   @Override
@@ -103,6 +115,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Any thread but the loop may call it. It shows every fold that has called back. */
   public PinnedStore pin() {
+    var drained = new CompletableFuture<Void>();
+    submit(() -> writeBack.filling().whenDrained(() -> drained.complete(null)));
+    drained.orTimeout(PIN_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     return new PinnedStore(database);
   }
 
@@ -136,11 +151,11 @@ public final class RocksStore implements Store, AutoCloseable {
     });
   }
 
-  private void submitAndFlush(Runnable operation, Runnable done) {
-    submit(() -> {
-      operation.run();
-      Invariant.check(awaitingFlush.offer(done), "the store has stopped flushing");
-    });
+  private void afterFlush(Runnable done) {
+    writeBack
+        .filling()
+        .whenDrained(
+            () -> Invariant.check(awaitingFlush.offer(done), "the store has stopped flushing"));
   }
 
   private void operate() throws InterruptedException {
@@ -148,7 +163,13 @@ public final class RocksStore implements Store, AutoCloseable {
     if (operation != null) {
       operation.run();
     }
+    writeBack.turnOverIfDue(operation == null);
     database.checkBackgroundWork();
+  }
+
+  private void drain() throws InterruptedException {
+    writeBack.drainNext();
+    submit(() -> {}); // The next generation may have come due meanwhile.
   }
 
   private void flush() throws InterruptedException {

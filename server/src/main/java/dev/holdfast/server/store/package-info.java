@@ -4,7 +4,7 @@
  * <p>RocksDB flushes whole write batches in order, so after a crash it holds some prefix of them.
  * Each batch carries its shards' folded points beside their data, and the node's write-ahead log
  * has the rest. {@link dev.holdfast.server.store.RocksStore} has the threads, {@link
- * dev.holdfast.server.store.Catalog} the layout of the keys, and {@link
- * dev.holdfast.server.store.Database} all that touches RocksDB.
+ * dev.holdfast.server.store.WriteBack} the latest folds, {@link dev.holdfast.server.store.Catalog}
+ * the layout of the keys, and {@link dev.holdfast.server.store.Database} all that touches RocksDB.
  */
 package dev.holdfast.server.store;

@@ -50,8 +50,8 @@ class CatalogFuzzTest {
       byte[] value = database.get(qualified);
       database.write(
           random.nextBoolean()
-              ? new Batch().put(Space.CATALOG, Mutations.of(key, random), value)
-              : new Batch().put(Space.CATALOG, key, Mutations.of(value, random)));
+              ? new Batch().write(Space.CATALOG, Mutations.of(key, random), value)
+              : new Batch().write(Space.CATALOG, key, Mutations.of(value, random)));
       database.flush();
     }
   }

@@ -11,6 +11,8 @@ import dev.holdfast.replication.port.Store.Fold;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,8 @@ class RocksStoreTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final byte[] KEY = {1};
   private static final byte[] PAST_ALL_KEYS = {-1, -1, -1, -1, -1};
+
+  private static final LogPoint POINT = new LogPoint(1, 1);
 
   @TempDir Path folder;
   private final List<Throwable> stops = new CopyOnWriteArrayList<>();
@@ -100,10 +104,99 @@ class RocksStoreTest {
   void repeatedWritesToAKeyReachTheDatabaseOnce() {
     var fold = new Fold(0, List.of(put(1), put(2), put(3)), new LogPoint(1, 3));
     await(done -> store.fold(List.of(fold), done));
+    checkpoint();
 
     assertThat(store.get(0, KEY)).isEqualTo(value(3));
     assertThat(store.counters().changes()).isEqualTo(3);
     assertThat(store.counters().keysWritten()).isEqualTo(1);
+  }
+
+  @Test
+  void rowsThatComeAndGoNeverReachTheDatabase() {
+    fold(0, comingAndGoing(0, 1000), 1);
+    checkpoint();
+
+    assertThat(scan(0)).isEmpty();
+    assertThat(store.counters().keysWritten()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 999})
+  void aStoredRowIsDeletedEvenAmongRowsThatComeAndGo(int stored) throws IOException {
+    fold(0, new Changes().put(value(stored), value(0)).toBytes(), 1);
+    checkpoint();
+    fold(0, comingAndGoing(0, 1000), 2);
+    checkpoint();
+    restart();
+
+    assertThat(scan(0)).isEmpty();
+  }
+
+  @Test
+  void aStoredRowIsDeletedEvenBehindManyTombstones() {
+    var tombstones = new Changes();
+    for (int i = 0; i < 1000; i++) {
+      tombstones.delete(ByteBuffer.allocate(8).putInt(0).putInt(i).array());
+    }
+    fold(0, tombstones.put(value(99), value(0)).toBytes(), 1);
+    checkpoint();
+    fold(0, comingAndGoing(0, 100), 2);
+    checkpoint();
+
+    assertThat(scan(0)).isEmpty();
+  }
+
+  @Test
+  void longKeysOfEveryLengthAreScannedInOrder() {
+    var random = new Random(1);
+    var changes = new Changes();
+    for (int i = 0; i < 20_000; i++) {
+      var key = ByteBuffer.allocate(64).put(new byte[1 + random.nextInt(3) * 9]);
+      for (int parts = random.nextInt(5); parts > 0; parts--) {
+        key.put(randomKey(random));
+      }
+      int valueBytes = i % 5_000 == 0 ? 200_000 : 1;
+      changes.put(Arrays.copyOf(key.array(), key.position()), new byte[valueBytes]);
+    }
+    var model = new Model();
+    Changes.read(changes.toBytes(), model);
+    fold(0, changes.toBytes(), 1);
+
+    var seen = new ArrayList<String>();
+    store.scan(0, new byte[0], PAST_ALL_KEYS, (key, _) -> seen.add(HEX.formatHex(key)));
+
+    assertThat(seen).isEqualTo(List.copyOf(model.contents.keySet()));
+  }
+
+  @Test
+  void aReaderSeesEachFoldWholeAndNoneUndoneWhileTheyDrain() {
+    var folding = new AtomicBoolean(true);
+    fold(0, new Changes().put(KEY, value(0)).put(value(0), value(0)).toBytes(), 1);
+    var reader =
+        CompletableFuture.runAsync(() -> {
+          while (folding.get()) {
+            String before = HEX.formatHex(store.get(0, KEY));
+            Map<String, String> seen = scan(0);
+            assertThat(seen).containsOnlyKeys("01", seen.get("01"));
+            assertThat(seen.get("01")).isGreaterThanOrEqualTo(before);
+          }
+        });
+
+    for (int round = 1; round <= 20_000; round++) {
+      var changes = new Changes().put(KEY, value(round)).put(value(round), value(0));
+      if (round % 50 == 0) {
+        changes.deleteRange(value(0), value(round));
+      }
+      var fold = new Fold(0, List.of(changes.delete(value(round - 1)).toBytes()), POINT);
+      store.fold(List.of(fold), () -> {});
+      if (round % 7 == 0) {
+        store.checkpoint(new Checkpoint(3, 1000), () -> {});
+      }
+    }
+    checkpoint();
+
+    folding.set(false);
+    reader.join();
   }
 
   @Test
@@ -239,6 +332,14 @@ class RocksStoreTest {
 
   private static byte[] put(int number) {
     return new Changes().put(KEY, value(number)).toBytes();
+  }
+
+  private static byte[] comingAndGoing(int from, int to) {
+    var changes = new Changes();
+    for (int row = from; row < to; row++) {
+      changes.put(value(row), value(row)).delete(value(row));
+    }
+    return changes.toBytes();
   }
 
   private static byte[] value(int number) {

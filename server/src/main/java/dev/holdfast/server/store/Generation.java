@@ -1,0 +1,144 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.port.StoreReader.Cursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the store does for a while, which then goes to the database in one batch. So a crash
+ * still loses only a suffix of the operations. One thread fills it, and then another drains it.
+ */
+final class Generation {
+  /** The longer that a generation lasts, the less is left of it. */
+  private static final long BYTES_MAX =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 4 << 20, 96 << 20);
+
+  /** Once scans have spent about as long on the sieves as a full drain takes, one is cheaper. */
+  private static final long SCAN_COST_MAX = 1 << 20;
+
+  /** Asking the database about a range costs as much as some dozens of tombstones. */
+  private static final int FLEETING_RUN_MIN = 64;
+
+  private static final byte[] FIRST_KEY = {};
+
+  private final Map<Space, Sieve> sieves = new ConcurrentHashMap<>();
+  private final List<Consumer<Batch>> opening = new ArrayList<>();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private final AtomicLong scanCost = new AtomicLong();
+  private final AtomicLong bytes = new AtomicLong();
+
+  /** As {@link Sieve#get}. */
+  byte @Nullable [] get(Space space, byte[] key) {
+    Sieve sieve = sieves.get(space);
+    return sieve == null ? Sieve.UNKNOWN : sieve.get(key);
+  }
+
+  /** Returns how many changes there were. */
+  int fold(Space space, Store.Fold fold) {
+    long before = sieves.containsKey(space) ? sieves.get(space).bytes() : 0;
+    Sieve sieve = sieves.computeIfAbsent(space, _ -> new Sieve(fold.shard()));
+    int changes = sieve.fold(fold.changes(), fold.through());
+    bytes.addAndGet(sieve.bytes() - before);
+    return changes;
+  }
+
+  /** Deletes all of a space that is no longer live. */
+  void empty(Space space) {
+    sieves.remove(space);
+    beginWith(batch -> batch.deleteSpaces(space, space.next()));
+  }
+
+  /** Adds writes that go before those of the sieves. */
+  void beginWith(Consumer<Batch> writes) {
+    opening.add(writes);
+  }
+
+  /** Asks for a drain soon. {@code done} runs on the draining thread. */
+  void whenDrained(Runnable done) {
+    waiting.add(done);
+  }
+
+  /** Returns a cursor that lays the sieve's writes in a range over what it is given. */
+  Merge layOver(Space space, byte[] from, byte @Nullable [] to, Cursor cursor) {
+    Sieve sieve = sieves.get(space);
+    if (sieve == null) {
+      return new Merge(Selection.NOTHING, cursor);
+    }
+    scanCost.addAndGet(sieve.selectCost());
+    return new Merge(sieve.select(from, to), cursor);
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  boolean isEmpty() {
+    return sieves.isEmpty();
+  }
+
+  boolean isDue() {
+    return bytes() >= BYTES_MAX
+        || scanCost.get() >= SCAN_COST_MAX
+        || !opening.isEmpty()
+        || !waiting.isEmpty();
+  }
+
+  /** Whether folds must wait for the generation before this one to drain. */
+  boolean isOverfull() {
+    return bytes() >= BYTES_MAX + BYTES_MAX / 2;
+  }
+
+  /** Returns how many keys were left to write. Nothing else may be writing to these spaces. */
+  int drainInto(Database database) {
+    var batch = new Batch();
+    opening.forEach(writes -> writes.accept(batch));
+    int before = batch.count();
+    sieves.forEach((space, sieve) -> drain(space, sieve.select(FIRST_KEY, null), batch, database));
+    int written = batch.count() - before;
+    sieves.forEach(
+        (space, sieve) -> Catalog.putShard(batch, sieve.shard(), space, sieve.through()));
+    database.write(batch);
+    return written;
+  }
+
+  void drained() {
+    waiting.forEach(Runnable::run);
+  }
+
+  /**
+   * The order of the keys makes each insert cheaper. Rows of a queue are made and deleted in that
+   * order too, and most need not even leave a tombstone.
+   */
+  private static void drain(Space space, Selection all, Batch batch, Database database) {
+    all.deleted().forEach(range -> batch.deleteRange(space, range.from(), range.to()));
+    Pages pages = all.pages();
+    int[] writes = all.writes();
+    for (int start = 0, end; start < writes.length; start = end) {
+      end = start;
+      while (end < writes.length && isFleeting(pages, writes[end])) {
+        end++;
+      }
+      if (end - start >= FLEETING_RUN_MIN
+          && database.surelyLacks(
+              space.qualify(pages.key(writes[start])),
+              space.qualify(pages.key(writes[end - 1])),
+              end - start)) {
+        continue;
+      }
+      end = Math.max(end, start + 1);
+      for (int i = start; i < end; i++) {
+        batch.write(space, pages.key(writes[i]), pages.value(writes[i]));
+      }
+    }
+  }
+
+  private static boolean isFleeting(Pages pages, int write) {
+    return pages.isDelete(write) && pages.previous(write) != Pages.NONE;
+  }
+}

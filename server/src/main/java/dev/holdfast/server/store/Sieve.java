@@ -1,0 +1,213 @@
+package dev.holdfast.server.store;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.server.store.Selection.Range;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's latest writes, in a hash table. Most of a hot object's are replaced or undone within
+ * a second, and RocksDB need never hear of those.
+ *
+ * <p>One thread writes, and readers take no lock. Each write points to the one that it replaced, so
+ * a reader can step back past those that are not published yet, and sees a fold whole or not at
+ * all.
+ */
+final class Sieve implements Changes.Visitor {
+  /** Told from an empty value by its identity. */
+  static final byte[] UNKNOWN = {};
+
+  private static final int SLOTS_MIN = 16;
+  private static final long EMPTY = 0;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** Clients choose some of the keys, and must not be able to make them collide. */
+  private final long secret = ThreadLocalRandom.current().nextLong() | 1;
+
+  private final int shard;
+  private final Pages pages = new Pages();
+
+  /** Each has a key's hash, and one more than the address of its last write. */
+  private volatile AtomicLongArray slots = new AtomicLongArray(SLOTS_MIN);
+
+  private volatile Published published = new Published(Pages.NONE, List.of());
+
+  // The writer's own.
+  private int last = Pages.NONE;
+  private List<Range> deleted = List.of();
+  private int keys;
+  private int changes;
+  private @Nullable LogPoint through;
+
+  private record Published(int newest, List<Range> deleted) {}
+
+  Sieve(int shard) {
+    this.shard = shard;
+  }
+
+  /** Returns how many changes there were. */
+  int fold(List<byte[]> entries, LogPoint folded) {
+    changes = 0;
+    for (byte[] entry : entries) {
+      Changes.read(entry, this);
+    }
+    through = folded;
+    published = new Published(last, deleted);
+    return changes;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    write(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    write(key, null);
+  }
+
+  /** This looks through the whole table, so it is for rare use. */
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    for (int write : select(last, from, to)) {
+      write(pages.key(write), null);
+    }
+    deleted = Stream.concat(deleted.stream(), Stream.of(new Range(from, to))).toList();
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  LogPoint through() {
+    return Objects.requireNonNull(through);
+  }
+
+  long bytes() {
+    return pages.bytes() + (long) slots.length() * Long.BYTES;
+  }
+
+  /** Returns a key's value, or null, or else {@link #UNKNOWN} if the sieve has no word of it. */
+  byte @Nullable [] get(byte[] key) {
+    Published seen = published;
+    AtomicLongArray table = slots;
+    int hash = hash(key);
+    for (int i = hash; ; i++) {
+      long slot = table.getAcquire(i & (table.length() - 1));
+      if (slot == EMPTY || holds(slot, hash, key)) {
+        int write = asOf(seen.newest, writeIn(slot));
+        if (write != Pages.NONE) {
+          return pages.value(write);
+        }
+        return Range.anyHas(seen.deleted, key) ? null : UNKNOWN;
+      }
+    }
+  }
+
+  /** What {@link #select} has to look through, whatever the range. */
+  int selectCost() {
+    return slots.length();
+  }
+
+  /** A null {@code to} is past all keys. */
+  Selection select(byte[] from, byte @Nullable [] to) {
+    Published seen = published;
+    return new Selection(pages, select(seen.newest, from, to), seen.deleted);
+  }
+
+  private int[] select(int newest, byte[] from, byte @Nullable [] to) {
+    AtomicLongArray table = slots;
+    long[] found = new long[SLOTS_MIN];
+    int count = 0;
+    for (int i = 0; i < table.length(); i++) {
+      int write = asOf(newest, writeIn(table.getAcquire(i)));
+      if (write != Pages.NONE
+          && (from.length == 0 || pages.compareKey(write, from) >= 0)
+          && (to == null || pages.compareKey(write, to) < 0)) {
+        found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
+        found[count++] = write;
+      }
+    }
+    return KeySort.sort(pages, found, count);
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    AtomicLongArray table = slots;
+    int mask = table.length() - 1;
+    int hash = hash(key);
+    int i = hash & mask;
+    while (table.getPlain(i) != EMPTY && !holds(table.getPlain(i), hash, key)) {
+      i = (i + 1) & mask;
+    }
+    int previous = writeIn(table.getPlain(i));
+    last = pages.append(key, value, previous);
+    table.setRelease(i, (long) hash << Integer.SIZE | (last + 1L));
+    changes++;
+    if (previous == Pages.NONE && ++keys > table.length() / 2) {
+      grow(table);
+    }
+  }
+
+  private void grow(AtomicLongArray table) {
+    var larger = new AtomicLongArray(2 * table.length());
+    int mask = larger.length() - 1;
+    for (int old = 0; old < table.length(); old++) {
+      long slot = table.getPlain(old);
+      if (slot != EMPTY) {
+        int i = hashIn(slot) & mask;
+        while (larger.getPlain(i) != EMPTY) {
+          i = (i + 1) & mask;
+        }
+        larger.setPlain(i, slot);
+      }
+    }
+    slots = larger;
+  }
+
+  private boolean holds(long slot, int hash, byte[] key) {
+    return hashIn(slot) == hash && pages.compareKey(writeIn(slot), key) == 0;
+  }
+
+  private int asOf(int newest, int write) {
+    int seen = write;
+    while (seen > newest) {
+      seen = pages.previous(seen);
+    }
+    return seen;
+  }
+
+  private int hash(byte[] key) {
+    long hash = secret + key.length;
+    int i = 0;
+    for (; i + Long.BYTES <= key.length; i += Long.BYTES) {
+      hash = mix(hash ^ (long) LONGS.get(key, i));
+    }
+    long rest = 0;
+    for (; i < key.length; i++) {
+      rest = rest << Byte.SIZE | (key[i] & 0xFF);
+    }
+    return (int) mix(mix(hash ^ rest));
+  }
+
+  private long mix(long bits) {
+    return Math.multiplyHigh(bits, secret) ^ (bits * secret);
+  }
+
+  private static int hashIn(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private static int writeIn(long slot) {
+    return (int) slot - 1;
+  }
+}
