@@ -26,7 +26,7 @@ public record FeedLimits(
     return new FeedLimits(
         connectionsMax - Math.min(connectionsMax / 2, 1000),
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-        Duration.ofMillis(190),
+        Duration.ofMillis(220),
         32 << 20,
         Duration.ofMinutes(5),
         Duration.ofSeconds(2),

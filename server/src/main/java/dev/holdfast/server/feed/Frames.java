@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 
 /**
  * One thread's messages, framed and in native memory. A server's frames are not masked, so every
- * socket is given the very same bytes, and the only copy for each watcher is the kernel's.
+ * socket is given the very same bytes.
  */
 final class Frames {
   static final int TEXT = 0x1;
@@ -35,7 +35,7 @@ final class Frames {
     return frame.writeBytes(payload);
   }
 
-  /** Returns a reference to the message's frame, for one socket to consume. */
+  /** Returns the message's frame. Unless a socket retains it, it lasts until the next sweep. */
   ByteBuf share(Watch.Message message, int opcode) {
     ByteBuf frame = shared.get(message);
     if (frame == null) {
@@ -43,7 +43,7 @@ final class Frames {
       shared.put(message, frame);
       pinnedBytes += frame.readableBytes();
     }
-    return frame.retainedDuplicate();
+    return frame;
   }
 
   /** Frees the frames that every socket has taken. */

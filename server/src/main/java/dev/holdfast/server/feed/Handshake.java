@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Answer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -37,11 +38,11 @@ record Handshake(String key) {
   }
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */
-  void accept(Channel channel) {
+  ChannelFuture accept(Channel channel) {
     String head =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             + ("Sec-WebSocket-Accept: " + proof() + "\r\n\r\n");
-    channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
+    return channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
   }
 
   static void refuse(Channel channel, Response problem) {

@@ -24,6 +24,9 @@ import java.util.function.Consumer;
 final class Pusher implements AutoCloseable {
   private static final long SLICE_NANOS = 10_000_000;
 
+  /** Each slice of a tick costs an encoding of the whole tick's changes. */
+  private static final int SLICES_MAX = 8;
+
   /** A write is a system call, so the tick grows with the ring: 10,000 writes a second. */
   private static final long TICK_NANOS_PER_WATCHER = 100_000;
 
@@ -31,6 +34,7 @@ final class Pusher implements AutoCloseable {
   private final FeedLimits limits;
   private final Watchers.Counters counters;
   private final Frames frames = new Frames();
+  private final Spool spool = new Spool();
   private final Queue<Watcher> ring = new ArrayDeque<>();
   private final Queue<Watcher> needChanges = new ArrayDeque<>();
   private final Queue<Watcher> needWholeView = new ArrayDeque<>();
@@ -70,8 +74,7 @@ final class Pusher implements AutoCloseable {
 
   private void admit(Channel channel, Handshake handshake, Watch watch) {
     long now = System.nanoTime();
-    var watcher = new Watcher(channel, watch, now);
-    handshake.accept(channel);
+    var watcher = new Watcher(handshake.accept(channel), watch, now);
     if (!channel.isOpen()) {
       watch.close();
       return;
@@ -89,6 +92,7 @@ final class Pusher implements AutoCloseable {
     long now = System.nanoTime();
     long tickNanos =
         Math.clamp(ring.size() * TICK_NANOS_PER_WATCHER, SLICE_NANOS, limits.tickMax().toNanos());
+    long sliceNanos = Math.max(SLICE_NANOS, tickNanos / SLICES_MAX);
     long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
     lastSliceNanos = now;
     var serving = new Serving(now);
@@ -101,10 +105,11 @@ final class Pusher implements AutoCloseable {
     if (!isUnderPressure()) {
       serve(needWholeView, forWholeViews, serving);
     }
+    spool.clear();
     frames.sweep();
     running = !ring.isEmpty() || !needChanges.isEmpty() || !needWholeView.isEmpty();
     if (running) {
-      loop.after(Math.max(0, now + SLICE_NANOS - System.nanoTime()), this::slice);
+      loop.after(Math.max(0, now + sliceNanos - System.nanoTime()), this::slice);
     }
   }
 
@@ -157,7 +162,7 @@ final class Pusher implements AutoCloseable {
     }
     var frame = frames.share(message, watcher.watch.isText() ? Frames.TEXT : Frames.BINARY);
     int bytes = frame.readableBytes();
-    watcher.write(frame, serving.nowNanos());
+    watcher.send(frame, spool, serving.nowNanos());
     counters.messages().increment();
     counters.bytes().add(bytes);
     return bytes;

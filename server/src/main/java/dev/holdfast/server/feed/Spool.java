@@ -40,7 +40,6 @@ final class Spool {
   static int socketOf(Channel channel) {
     return channel instanceof EpollSocketChannel socket
             && channel.pipeline().get(SslHandler.class) == null
-            && !Boolean.getBoolean("nospool")
         ? socket.fd().intValue()
         : NO_SOCKET;
   }

@@ -35,14 +35,16 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   boolean isOutOfStep;
 
   private final Channel channel;
+  private final int socket;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
   private byte @Nullable [] unansweredPing;
 
-  Watcher(Channel channel, Watch watch, long nowNanos) {
-    this.channel = channel;
+  Watcher(ChannelFuture accepted, Watch watch, long nowNanos) {
+    channel = accepted.channel();
+    socket = Spool.socketOf(channel);
     this.watch = watch;
-    lastWrite = channel.newSucceededFuture();
+    lastWrite = accepted;
     lastWriteNanos = nowNanos;
   }
 
@@ -65,7 +67,17 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     return nowNanos - lastWriteNanos;
   }
 
-  void write(ByteBuf frame, long nowNanos) {
+  /** Sends a frame that others share. */
+  void send(ByteBuf frame, Spool spool, long nowNanos) {
+    // Only this thread closes the channel, so while it is open, the descriptor is no one else's.
+    int sent = isOpen() && !isBlocked() ? spool.send(frame, socket) : 0;
+    lastWriteNanos = nowNanos;
+    if (sent < frame.readableBytes()) {
+      write(frame.retainedDuplicate().skipBytes(sent), nowNanos);
+    }
+  }
+
+  private void write(ByteBuf frame, long nowNanos) {
     lastWriteNanos = nowNanos;
     lastWrite = channel.writeAndFlush(frame);
   }

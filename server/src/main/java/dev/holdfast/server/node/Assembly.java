@@ -23,6 +23,7 @@ import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Niceness;
 import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
@@ -87,6 +88,7 @@ final class Assembly {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
     data = folder;
+    Niceness.yieldNativeThreads();
     var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
     FoundDisk found = folder.takeFound();
     Registration registration = membership.join(applicant(folder.disk(), found));

@@ -76,7 +76,7 @@ class WatchersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 200, 70_000})
+  @ValueSource(ints = {1, 200, 70_000, 900_000})
   void everyWatcherGetsTheViewAndThenEachChange(int length) throws Exception {
     start();
     var clients = new ArrayList<Client>();
