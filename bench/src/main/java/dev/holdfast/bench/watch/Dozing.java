@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * browser. The watchers' lag is overstated by up to that long.
  */
 final class Dozing implements SelectStrategy {
-  private static final long NAP_NANOS = Long.getLong("nap", 2_000_000);
+  private static final long NAP_NANOS = 2_000_000;
 
   /** With this many sockets ready at once, the thread is behind. */
   private static final int BEHIND = 1000;

@@ -37,7 +37,8 @@ final class Gallery {
 
   Gallery(Setup setup, int process) {
     this.setup = setup;
-    this.loop = new Loop("watchers", setup.plan());
+    this.loop = new Loop("watchers", setup.plan(), Dozing::new);
+    loop.thread().execute(Fatal.guard(Backseat::take));
     this.process = process;
     this.bootstrap =
         loop.client()

@@ -8,9 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,6 +23,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,7 +36,14 @@ public final class Loop implements AutoCloseable {
   private final Recorder recorder;
 
   public Loop(String name, Plan plan) {
-    var io = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    this(name, plan, DefaultSelectStrategyFactory.INSTANCE);
+  }
+
+  public Loop(String name, Plan plan, SelectStrategyFactory waiting) {
+    var io =
+        Epoll.isAvailable()
+            ? EpollIoHandler.newFactory(0, waiting)
+            : NioIoHandler.newFactory(SelectorProvider.provider(), waiting);
     this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), io);
     this.thread = group.next();
     this.recorder = new Recorder(plan);
