@@ -221,6 +221,10 @@ public final class Replicator {
     ShardRecord record = map.record(message.shard());
     if (replica != null) {
       replica.onMessage(from, message);
+      if (replica.isDisowned()) {
+        drop(replica);
+        takeUp(message.shard());
+      }
     } else if (record != null) {
       host.send(from.node(), new Message.News(record));
     }

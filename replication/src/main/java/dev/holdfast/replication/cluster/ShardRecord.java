@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param planned the voters to be, while newcomers are seeded as learners (C1); otherwise empty
  * @param next the voters to be, while a majority of both sets is needed (C2); otherwise empty
  * @param lossAccepted an operator has agreed to go on from whatever the voters still hold (D4)
+ * @param lossEpoch the last epoch that began so, or 0. What was durable before it may be gone.
  */
 public record ShardRecord(
     int shard,
@@ -28,17 +29,18 @@ public record ShardRecord(
     List<ReplicaId> voters,
     List<ReplicaId> planned,
     List<ReplicaId> next,
-    boolean lossAccepted) {
+    boolean lossAccepted,
+    long lossEpoch) {
 
   /** A new shard's record. The first voter gets the first chance to claim it. */
   public static ShardRecord initial(int shard, List<ReplicaId> voters) {
-    return new ShardRecord(shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false);
+    return new ShardRecord(shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false, 0);
   }
 
   /** T1. */
   public ShardRecord claimedBy(Peer claimant) {
     return new ShardRecord(
-        shard, version + 1, epoch + 1, claimant, voters, planned, next, lossAccepted);
+        shard, version + 1, epoch + 1, claimant, voters, planned, next, lossAccepted, lossEpoch);
   }
 
   /** C1; an empty plan calls the change off. */
@@ -64,12 +66,21 @@ public record ShardRecord(
   /** D4: fences any owner, and lets {@code survivors} go on with the best log among them. */
   public ShardRecord acceptingLoss(List<ReplicaId> survivors) {
     return new ShardRecord(
-        shard, version + 1, epoch + 1, null, List.copyOf(survivors), List.of(), List.of(), true);
+        shard,
+        version + 1,
+        epoch + 1,
+        null,
+        List.copyOf(survivors),
+        List.of(),
+        List.of(),
+        true,
+        epoch + 1);
   }
 
   /** Ends the operator's waiver, so that it cannot excuse a later loss. */
   public ShardRecord recovered() {
-    return new ShardRecord(shard, version + 1, epoch, owner, voters, planned, next, false);
+    return new ShardRecord(
+        shard, version + 1, epoch, owner, voters, planned, next, false, lossEpoch);
   }
 
   /** The voters, with {@code newcomer} in the seat of {@code leaving}'s node. */
@@ -109,7 +120,8 @@ public record ShardRecord(
         in.list(ReplicaId::read),
         in.list(ReplicaId::read),
         in.list(ReplicaId::read),
-        in.flag());
+        in.flag(),
+        in.number());
   }
 
   public void write(Encoder out) {
@@ -118,11 +130,12 @@ public record ShardRecord(
       owner.write(out);
     }
     out.list(voters, ReplicaId::write).list(planned, ReplicaId::write).list(next, ReplicaId::write);
-    out.flag(lossAccepted);
+    out.flag(lossAccepted).number(lossEpoch);
   }
 
   private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
-    return new ShardRecord(shard, version + 1, epoch, owner, voters, planned, next, lossAccepted);
+    return new ShardRecord(
+        shard, version + 1, epoch, owner, voters, planned, next, lossAccepted, lossEpoch);
   }
 
   private static List<ReplicaId> reseat(List<ReplicaId> seats, ReplicaId successor) {

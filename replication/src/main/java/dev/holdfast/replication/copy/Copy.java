@@ -161,6 +161,14 @@ public final class Copy {
     return point.position() > durable && !log.contains(point);
   }
 
+  /** Whether a log that has {@code point} differs from what this copy knows to be durable. */
+  public boolean contradicts(LogPoint point) {
+    if (point.position() < log.base().position()) {
+      return point.epoch() > log.base().epoch();
+    }
+    return point.position() <= durable && !log.contains(point);
+  }
+
   /** Replaces the copy with the snapshot in the store's staging area. */
   public void install(LogPoint point, Runnable done) {
     Invariant.check(!installing && lacks(point), "snapshot is not ahead of the log");

@@ -42,7 +42,7 @@ final class Follower implements Role {
       case Message.Append append -> onAppend(from.node(), append);
       case Message.Fence _ -> onFence(from.node());
       case Message.Fetch fetch -> onFetch(from.node(), fetch.end());
-      case Message.SnapshotPart part -> snapshots.onPart(from.node(), part);
+      case Message.SnapshotPart part -> onSnapshotPart(from.node(), part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
       case Message.Invite _ -> watch.claim();
       default -> {}
@@ -80,7 +80,7 @@ final class Follower implements Role {
   }
 
   private void onAppend(NodeId from, Message.Append append) {
-    if (!replica.isAddressee(append.to()) || copy.isInstalling()) {
+    if (copy.isInstalling() || !admit(from, append.to(), lastPointUpTo(copy.durable(), append))) {
       return;
     }
     ShardLog log = copy.log();
@@ -104,6 +104,36 @@ final class Follower implements Role {
       lastAck = null;
     }
     replica.flushSoon();
+  }
+
+  private void onSnapshotPart(NodeId from, Message.SnapshotPart part) {
+    if (admit(from, part.to(), part.last())) {
+      snapshots.onPart(from, part);
+    }
+  }
+
+  /** Whether this copy is the one that the owner means, and fits a point of the owner's log. */
+  private boolean admit(NodeId from, Message.Addressee to, @Nullable LogPoint theirs) {
+    if (!replica.isAddressee(to)) {
+      if (to.run() == host.self.run()) {
+        onFence(from); // The owner has yet to hear that this copy has started afresh.
+      }
+      return false;
+    }
+    if (theirs != null && copy.contradicts(theirs)) {
+      replica.disown();
+      return false;
+    }
+    return true;
+  }
+
+  /** Logs that share a point are the same up to it, so one point speaks for a whole append. */
+  private static LogPoint lastPointUpTo(long position, Message.Append append) {
+    LogPoint previous = append.previous();
+    int count = Math.clamp(position - previous.position(), 0, append.entries().size());
+    return count == 0
+        ? previous
+        : new LogPoint(append.entries().get(count - 1).epoch(), previous.position() + count);
   }
 
   private void accept(long after, List<Entry> entries) {

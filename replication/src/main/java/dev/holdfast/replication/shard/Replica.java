@@ -1,6 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -26,6 +27,7 @@ public final class Replica {
   private boolean dropped;
   private boolean awake;
   private long stirredAt;
+  private boolean disowned;
 
   public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
     this.host = host;
@@ -122,7 +124,14 @@ public final class Replica {
     }
   }
 
-  /** Deletes the copy, because a newer record leaves this node out. */
+  /**
+   * Whether the copy holds writes that were given up as lost, and must make way for an empty one.
+   */
+  public boolean isDisowned() {
+    return disowned;
+  }
+
+  /** Deletes the copy, because it is disowned or a newer record leaves this node out. */
   public void drop() {
     dropped = true;
     role.end();
@@ -162,6 +171,14 @@ public final class Replica {
     role = next;
     previous.end();
     next.begin();
+  }
+
+  /** The owner's log lacks what is durable here. Only an accepted loss (D4) excuses that. */
+  void disown() {
+    Invariant.check(
+        copy.log().pointAt(copy.durable()).epoch() < record.lossEpoch(),
+        "the owner's log lacks a durable entry");
+    disowned = true;
   }
 
   /** Asks the coordinator for a change, and runs {@code settled} once the outcome is learned. */

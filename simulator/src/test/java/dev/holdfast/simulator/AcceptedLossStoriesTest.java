@@ -1,0 +1,66 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An accepted loss (D4) rewrites history, and some forgotten disk may still hold the old one. */
+class AcceptedLossStoriesTest extends Stories {
+  @ParameterizedTest(name = "{0} holds since, with {1} bytes kept for those who lag")
+  @CsvSource({"2, 1000000", "40, 1000000", "2, 0", "40, 0"})
+  void aReplicaThatReturnsWithWritesThatWereGivenUpStartsAfresh(int holdsSince, long retained) {
+    omniscient = false; // The oracle does not forgive a loss.
+    settings = Tuning.with(settings, "retainedBytesMax", retained);
+    settings = Tuning.with(settings, "checkpointBytes", 1024L);
+    givenReplicasAndSpares(3, 3);
+    DataFolder old = c.folder().image();
+    writeWhatWillBeLost();
+    b.kill();
+    move(a, c, d);
+
+    for (Machine lost : List.of(a, d)) {
+      lost.destroy();
+      world.cluster.coordinator().setState(lost.id(), Member.State.BARRED);
+    }
+    c.restoreDisk(old);
+    c.start();
+    // f lags, so that the new owner keeps its entries for as long as it may.
+    withhold(to(f).and(entries()));
+    var survivors = List.of(c.replica(), e.replica(), f.replica());
+    world.cluster.coordinator().overrule(record().acceptingLoss(survivors));
+    await(() -> world.cluster.service(0).isPresent());
+    pass(seconds(1));
+
+    // b is a member again before it has heard that it ever was not.
+    beginMove(c, e, b);
+    List<String> holds = IntStream.range(0, holdsSince).mapToObj(seat -> hold(c, seat)).toList();
+    pass(seconds(1));
+    b.start();
+    awaitNext(Moment.CHANGE_SETTLED);
+    pass(seconds(1));
+    c.node().orElseThrow().post(node -> node.replicator().handOver(0, b.id()));
+
+    assertThat(awaitOwnerOtherThan(c)).isSameAs(b);
+    assertThat(IntStream.range(0, holdsSince).mapToObj(seat -> holder(b, seat))).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  /** They go to a show that nobody asks about again. */
+  private void writeWhatWillBeLost() {
+    var doomed = world.addShow("doomed", 100, 0, 3_600_000);
+    answer(doomed.create(() -> {}).persist());
+    for (int seat = 0; seat < 10; seat++) {
+      answer(doomed.hold("approved-" + seat, List.of(seat), null, true).sendTo(a));
+    }
+    pass(seconds(2));
+    world.offices.remove(doomed);
+  }
+}
