@@ -2,6 +2,7 @@ package dev.holdfast.server.coordinator;
 
 import dev.holdfast.server.security.Security;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -115,13 +117,16 @@ final class Connection implements AutoCloseable {
     Thread direct = aside(() -> results.offer(retry(attempt)));
     detour.enter();
     try {
-      T result = results.poll(Detour.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      T result = results.poll(Detour.HEAD_START.toNanos(), TimeUnit.NANOSECONDS);
       for (int tries = 0; result == null; tries++) {
-        Thread spare = aside(() -> tryDetour(attempt, results));
+        List<Thread> spares =
+            IntStream.range(0, Detour.breadth(tries))
+                .mapToObj(offset -> aside(() -> tryDetour(offset, attempt, results)))
+                .toList();
         try {
           result = results.poll(detour.patience(tries).toNanos(), TimeUnit.NANOSECONDS);
         } finally {
-          spare.interrupt();
+          spares.forEach(Thread::interrupt);
         }
       }
       return result;
@@ -131,9 +136,10 @@ final class Connection implements AutoCloseable {
     }
   }
 
-  private <T> void tryDetour(Attempt<T> attempt, Queue<T> results) throws InterruptedException {
+  private <T> void tryDetour(int offset, Attempt<T> attempt, Queue<T> results)
+      throws InterruptedException {
     try {
-      results.offer(attempt.run(detour.session()));
+      results.offer(attempt.run(detour.session(offset)));
     } catch (KeeperException e) {
       LOG.debug("No answer by the detour either", e);
     }

@@ -3,13 +3,13 @@ package dev.holdfast.server.coordinator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.ZKClientConfig;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
  * calls that wait, so that a node's dozens of claims cost the ensemble one session.
  */
 final class Detour {
-  /** How long a session is given to answer, before another is tried. */
-  static final Duration PATIENCE = Duration.ofMillis(400);
+  /** How long the main session is given to answer. A claim takes a few milliseconds. */
+  static final Duration HEAD_START = Duration.ofMillis(250);
+
+  /** How long a spare session is given to answer, before another is tried. */
+  private static final Duration PATIENCE = Duration.ofMillis(400);
 
   private static final Logger LOG = LoggerFactory.getLogger(Detour.class);
   private static final int SESSION_MILLIS = 4000;
@@ -29,7 +32,7 @@ final class Detour {
 
   private final List<String> members;
   private final ZKClientConfig config;
-  private @Nullable ZooKeeper handle;
+  private final List<ZooKeeper> handles = new ArrayList<>();
   private long openedAt;
   private int turn;
   private int users;
@@ -54,6 +57,14 @@ final class Detour {
     return PATIENCE.multipliedBy(1L << Math.min(tries / members.size(), DOUBLINGS_MAX));
   }
 
+  /**
+   * How many members to ask at once, after so many tries. The first to be picked may be the very
+   * one that the main session is stuck on, so a second is asked beside it.
+   */
+  static int breadth(int tries) {
+    return tries == 0 ? 2 : 1;
+  }
+
   /** Keeps the session open until the matching {@link #leave}. */
   synchronized void enter() {
     users++;
@@ -65,26 +76,28 @@ final class Detour {
     }
   }
 
-  synchronized Znodes session() throws KeeperException {
-    if (handle == null || System.nanoTime() - openedAt > PATIENCE.toNanos()) {
+  /** A session with the member that is {@code offset} places after the one whose turn it is. */
+  synchronized Znodes session(int offset) throws KeeperException {
+    if (handles.isEmpty() || System.nanoTime() - openedAt > PATIENCE.toNanos()) {
       discard();
       turn = (turn + 1) % members.size();
       openedAt = System.nanoTime();
+    }
+    while (handles.size() <= offset) {
+      String member = members.get((turn + handles.size()) % members.size());
       try {
-        handle = new ZooKeeper(members.get(turn), SESSION_MILLIS, _ -> {}, config);
+        handles.add(new ZooKeeper(member, SESSION_MILLIS, _ -> {}, config));
       } catch (IOException e) {
-        LOG.debug("No spare session with {}", members.get(turn), e);
+        LOG.debug("No spare session with {}", member, e);
         throw new KeeperException.ConnectionLossException();
       }
     }
-    return new Znodes(handle);
+    return new Znodes(handles.get(offset));
   }
 
   /** Closing waits for the member, which may be the very one that does not answer. */
   private void discard() {
-    ZooKeeper old = handle;
-    handle = null;
-    if (old != null) {
+    for (ZooKeeper old : handles) {
       Thread.startVirtualThread(() -> {
         try {
           old.close();
@@ -93,6 +106,7 @@ final class Detour {
         }
       });
     }
+    handles.clear();
   }
 
   private static String text(InetSocketAddress address) {

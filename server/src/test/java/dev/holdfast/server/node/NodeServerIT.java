@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
-import dev.holdfast.replication.Settings;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -218,24 +213,7 @@ class NodeServerIT {
   }
 
   private NodeConfig config(int node, String application) {
-    int port = basePort + 3 * node;
-    return new NodeConfig(
-        new NodeId("n" + node),
-        "zone",
-        1,
-        folder.resolve("data" + node),
-        folder.resolve("run" + node),
-        ensemble.connectString(),
-        new InetSocketAddress("127.0.0.1", port),
-        new InetSocketAddress("127.0.0.1", port + 1),
-        new InetSocketAddress("127.0.0.1", port + 2),
-        InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
-        Security.OFF,
-        folder.resolve(application),
-        Map.of(),
-        Settings.DEFAULTS,
-        Limits.DEFAULTS,
-        Duration.ZERO);
+    return new TestConfigs(folder, ensemble.connectString(), basePort).of(node, application);
   }
 
   private URI http(int node, String path) {

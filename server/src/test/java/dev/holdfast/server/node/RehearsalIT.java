@@ -11,9 +11,6 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.api.Reply;
-import dev.holdfast.replication.Settings;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
@@ -155,25 +152,10 @@ class RehearsalIT {
   }
 
   private void start(int node, Duration rehearsal) {
-    int port = basePort + 3 * node;
+    var destinations = Map.of("service", "127.0.0.1:" + service.getAddress().getPort());
     var config =
-        new NodeConfig(
-            new NodeId("n" + node),
-            "zone",
-            1,
-            folder.resolve("data" + node),
-            folder.resolve("run" + node),
-            ensemble.connectString(),
-            new InetSocketAddress("127.0.0.1", port),
-            new InetSocketAddress("127.0.0.1", port + 1),
-            new InetSocketAddress("127.0.0.1", port + 2),
-            InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
-            Security.OFF,
-            folder.resolve("app"),
-            Map.of("service", "127.0.0.1:" + service.getAddress().getPort()),
-            Settings.DEFAULTS,
-            Limits.DEFAULTS,
-            rehearsal);
+        new TestConfigs(folder, ensemble.connectString(), basePort)
+            .of(node, "app", destinations, rehearsal);
     nodes.add(threads.submit(() -> NodeServer.start(config)));
   }
 

@@ -3,16 +3,11 @@ package dev.holdfast.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Application;
-import dev.holdfast.replication.Settings;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
-import dev.holdfast.server.security.Security;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -113,23 +107,6 @@ final class TestCluster implements AutoCloseable {
   }
 
   private NodeConfig config(int node) {
-    int port = basePort + 3 * node;
-    return new NodeConfig(
-        new NodeId("n" + node),
-        "zone",
-        1,
-        folder.resolve("data" + node),
-        folder.resolve("run" + node),
-        ensemble.connectString(),
-        new InetSocketAddress("127.0.0.1", port),
-        new InetSocketAddress("127.0.0.1", port + 1),
-        new InetSocketAddress("127.0.0.1", port + 2),
-        InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
-        Security.OFF,
-        folder.resolve("app"),
-        Map.of(),
-        Settings.DEFAULTS,
-        Limits.DEFAULTS,
-        Duration.ZERO);
+    return new TestConfigs(folder, ensemble.connectString(), basePort).of(node, "app");
   }
 }
