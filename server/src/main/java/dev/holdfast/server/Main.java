@@ -2,12 +2,17 @@ package dev.holdfast.server;
 
 import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.loop.Logs;
+import java.io.ObjectInputFilter;
 
 /** The entry point of a node, of a member of the coordinator, and of a local cluster. */
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Nothing here uses Java's deserialization. This keeps libraries and applications from it too.
+    if (ObjectInputFilter.Config.getSerialFilter() == null) {
+      ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
+    }
     int status = Commands.commandLine().execute(args);
     Logs.finish();
     System.exit(status);

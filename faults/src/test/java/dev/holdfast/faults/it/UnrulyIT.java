@@ -5,11 +5,9 @@ import static dev.holdfast.faults.it.Site.expect;
 import static dev.holdfast.faults.it.Site.expectProblem;
 import static dev.holdfast.faults.it.Site.insist;
 import static dev.holdfast.faults.it.Site.read;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.Time;
-import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Folders;
 import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.cluster.Placement;
@@ -23,8 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,20 +48,7 @@ class UnrulyIT {
 
   @BeforeAll
   static void start() throws IOException {
-    Path classes = Cluster.checkout().resolve("faults/target/test-classes");
-    Path jar = classes.resolveSibling("unruly.jar");
-    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Path file :
-          Folders.tree(classes.resolve(Unruly.class.getPackageName().replace('.', '/')))) {
-        if (Files.isRegularFile(file)) {
-          out.putNextEntry(new JarEntry(classes.relativize(file).toString()));
-          Files.copy(file, out);
-        }
-      }
-      out.putNextEntry(new JarEntry("META-INF/services/dev.holdfast.api.Application"));
-      out.write(Unruly.class.getName().getBytes(UTF_8));
-    }
-    site = new Site("unruly", "--nodes=3", "--app=" + jar);
+    site = new Site("unruly", "--nodes=3", "--app=" + Jars.of(Unruly.class));
   }
 
   @BeforeEach

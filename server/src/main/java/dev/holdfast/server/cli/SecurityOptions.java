@@ -41,6 +41,13 @@ final class SecurityOptions {
                 .formatted(on.credentials().identityFile(), on.hosts(), host, host));
       }
     } else if (!local.isLoopbackAddress()) {
+      if (!insecure) {
+        throw new IllegalArgumentException(
+            ("%s is beyond loopback, where any stranger could read and change everything: give"
+                    + " --tls with a folder from holdfast certs, or --insecure if the network keeps"
+                    + " strangers out")
+                .formatted(local.getHostAddress()));
+      }
       LoggerFactory.getLogger(SecurityOptions.class)
           .warn(
               "Listening on {} without TLS: whoever reaches it is trusted", local.getHostAddress());

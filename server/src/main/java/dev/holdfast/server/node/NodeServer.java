@@ -58,6 +58,9 @@ public final class NodeServer implements AutoCloseable {
     blueprint = Blueprint.of(ApplicationJar.load(config.application()), config.settings());
     assembly = new Assembly(config, blueprint, metrics);
     loop = assembly.loop();
+    if (blueprint.doorkeeper().isEmpty() && !config.http().getAddress().isLoopbackAddress()) {
+      log.warn("The application declares no authenticator, so anybody may call its routes");
+    }
     if (config.security() instanceof Security.On on) {
       metrics.gauge(
           "certificate_expiry_timestamp_seconds",

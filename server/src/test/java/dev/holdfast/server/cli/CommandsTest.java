@@ -49,6 +49,10 @@ class CommandsTest {
           node --name a/b                                 | not a valid name
           node --name a --data @ --run-dir @/run          | outside the data folder
           node --repair-grace soon                        | is not a time
+          node --name a --host a --bind 0.0.0.0           | give --tls
+          node --name a --tls @ --insecure                | leave one out
+          coordinator --members 192.0.2.1:2181            | give --tls
+          certs --dir @ ../up                             | not a host's name
           init --nodes 3                                  | --coordinator
           init --nodes 3 --coordinator host:port          | not a ZooKeeper connect string
           """)
@@ -78,6 +82,14 @@ class CommandsTest {
 
     assertThat(run("cluster --dir @ --app @/app.jar --nodes 4")).isEqualTo(2);
     assertThat(errors.toString()).contains("was made with --nodes 5");
+  }
+
+  @Test
+  void aNodeMustGoByANameInItsCertificate() {
+    assertThat(run("certs --dir @ alpha")).isZero();
+
+    assertThat(run("node --name a --tls @/alpha --host beta --bind 0.0.0.0")).isEqualTo(2);
+    assertThat(errors.toString()).contains("not for beta", "holdfast certs beta");
   }
 
   private int run(String arguments) {

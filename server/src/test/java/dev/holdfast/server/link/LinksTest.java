@@ -7,10 +7,15 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
+import dev.holdfast.server.security.Authority;
+import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LinksTest {
@@ -228,6 +234,39 @@ class LinksTest {
     a.send("b", "after");
     assertThat(b.nextText()).isEqualTo("after");
     assertThat(b.closed).isEmpty();
+  }
+
+  @Test
+  void onlyMembersOfOneAuthorityGetAFrameAcross(@TempDir Path folder) throws Exception {
+    Security member = Security.load(issue(folder.resolve("ours")));
+    Path foreign = issue(folder.resolve("theirs"));
+    // The impostor believes us, so only our end can refuse.
+    Files.writeString(
+        foreign.resolve("ca.pem"),
+        Files.readString(folder.resolve("ours/ca.pem")),
+        StandardOpenOption.APPEND);
+    TestNode b = keep(new TestNode(TestNode.CLUSTER, "b", 1, PATIENT, member));
+
+    for (Security stranger : List.of(Security.OFF, Security.load(foreign))) {
+      TestNode a = keep(new TestNode(TestNode.CLUSTER, "a", 1, PATIENT, stranger));
+      a.knows(b);
+      a.send("b", "from a stranger");
+      assertThat(a.nextClosed()).isEqualTo("b");
+      b.knows(a);
+      b.send("a", "to a stranger");
+      assertThat(b.nextClosed()).isEqualTo("a");
+      assertThat(a.heard).isEmpty();
+    }
+
+    TestNode c = keep(new TestNode(TestNode.CLUSTER, "c", 1, PATIENT, member));
+    c.knows(b);
+    c.send("b", "from a member");
+    assertThat(b.nextText()).isEqualTo("from a member");
+    assertThat(b.links.connectionsRejected()).isPositive();
+  }
+
+  private static Path issue(Path authority) throws IOException {
+    return Authority.in(authority).issue(List.of("localhost"), Duration.ofDays(1));
   }
 
   private static int readOrReset(Socket socket) throws IOException {

@@ -33,8 +33,13 @@ final class TestNode implements Links.Receiver, AutoCloseable {
   final BlockingQueue<NodeId> closed = new LinkedBlockingQueue<>();
 
   TestNode(String cluster, String name, long run, LinkTimings timings) throws IOException {
+    this(cluster, name, run, timings, Security.OFF);
+  }
+
+  TestNode(String cluster, String name, long run, LinkTimings timings, Security security)
+      throws IOException {
     self = new Peer(new NodeId(name), 7, run);
-    links = new Links(loop, cluster, self, directory::get, this, timings, Security.OFF);
+    links = new Links(loop, cluster, self, directory::get, this, timings, security);
     loop.afterEachBurst(links::flush);
     address = links.listen(new InetSocketAddress("127.0.0.1", 0));
   }

@@ -1,0 +1,30 @@
+package dev.holdfast.runtime.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hash map withstands keys of one hash code only if they have an order. */
+class CollidingIdsTest {
+  @Test
+  void theOrderOfAddressesTellsApartThoseThatTheHashCodeDoesNot() {
+    var colliding =
+        List.of("AaAa", "AaBB", "BBAa", "BBBB").stream()
+            .map(id -> new ObjectAddress("show", id))
+            .toList();
+
+    assertThat(colliding.stream().map(Object::hashCode).distinct()).hasSize(1);
+    assertThat(new TreeSet<>(colliding)).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"feed.Topic", "message.MessageOutbox$Pair"})
+  void keysThatHoldAnAddressHaveAnOrderToo(String key) throws ClassNotFoundException {
+    assertThat(Comparable.class).isAssignableFrom(Class.forName("dev.holdfast.runtime." + key));
+  }
+}
