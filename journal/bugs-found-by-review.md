@@ -72,3 +72,15 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
 `DecoderFuzzTest` finds every decoder by reflection, so none is forgotten. The codec of stored values answered a damaged
 enum with the wrong kind of exception, and reading it then showed that it allocated an array on the word of an unchecked
 length. Both are refused as malformed now. Checksums stand in front of it, so neither had been reachable by accident.
+
+## An accepted loss, and a disk that remembers
+
+A follower skips entries that lie before its base, because "what is durable is the same everywhere". After `accept-loss` that is false.
+A replica that was removed while it was down, and made a member again before it came back, still held the writes that had been given
+up. It was only a suspicion until `AcceptedLossStoriesTest` told the story. The replica skipped the new history's first entries, became
+a voter and then the owner, and had lost confirmed holds. With fewer new writes it never caught up, as no snapshot was ahead of it.
+
+A follower now checks one point of each append and snapshot against what it knows to be durable. If they differ, it deletes its copy
+and is seeded afresh. Deleting confirmed data on another node's word would also hide a real bug, so the record now keeps the epoch of
+the last accepted loss, and a difference that this does not excuse stops the node. We rejected deleting every copy older than that
+epoch: it would take the vote from a survivor that merely lags.

@@ -1,4 +1,4 @@
-# Takeover: a claimant takes only its own log
+# Takeover and handover
 
 ## The problem
 
@@ -14,14 +14,15 @@ Rule T3 says to take the best log among the voters. The claimant may not be the 
 
 ## The choice
 
-The second. It is rare, because followers compare logs before they claim. There is no poll for that:
+At first, the second alone (the last sections say why a claimant now fetches too). It is rare, because followers compare logs before they claim. There is no poll for that:
 a follower that has lost the owner just keeps telling the other voters so, with where its log ends.
 Whoever finds that those who say so would satisfy T3, and that its own log is the best of them,
 claims. A follower alone with a bad link never finds that, so it disturbs nobody. After a kill, both
 followers see the connection close, and the claim leaves after one message.
 
 What we give up: if the only voter with the best log can reach its peers but not the coordinator,
-and the owner is dead as well, the shard waits until one of those two faults ends.
+and the owner is dead as well, the shard waits until one of those two faults ends. The others never
+find that they are enough, so they do not claim.
 
 ## Smaller decisions
 
@@ -30,8 +31,7 @@ and the owner is dead as well, the shard waits until one of those two faults end
   into a long stop, and would throw away the one node that can refill two emptied followers.
 - **Time stands still during a pause.** The protocol's clock advances by at most one heartbeat for
   each tick. Otherwise a node that wakes after 15 seconds finds everyone silent.
-- **A handover is a takeover.** The owner stops writing, waits until its successor has the whole
-  log, and invites it. Requests in hand are repeated under their keys, as after a crash.
+- **A handover is a takeover.** The owner only chooses the moment and the claimant.
 
 ## A bug: handing over to nobody
 
@@ -39,7 +39,54 @@ The history check found this once in 671 faults. With every coordinator member d
 handovers, and owners stepped down for successors that could not claim. Some 19 of 80 shards were shut for 70 s, though
 owners are meant to go on serving. The simulator had both faults, but asks for service only after all faults have ended.
 
-Serving again in the same epoch was rejected: G4 is final, and the runtime numbers its calls by epoch. Now an owner reads
-its record fresh, and stops serving only if that answer came promptly. A coordinator that dies in the next few milliseconds
-still leaves that shard shut until it returns, as if its owner had crashed. To close that too, the owner would have to write
-the successor's claim itself, and the successor would have to fetch the entries that it then lacks.
+Serving again in the same epoch was rejected: G4 is final, and the runtime numbers its calls by epoch. Our first fix had the
+owner read its record fresh before it stopped. That left a window of a few milliseconds, and one later run probably fell into it.
+
+## A handover that is never final
+
+The mistake was that the owner did something final, and then needed the coordinator. There were two such places.
+
+**Before the claim.** The owner now only pauses (`Handover`). It turns new requests back to their forwarders, answers those that
+it has (for at most 20 ms), and invites its successor. Only the newer record fences it. If none comes in 50 ms it goes on, and rests
+before it tries the next voter. The fresh read stays, so that an outage causes no pauses at all. Timers and the answers to calls
+still run during the pause. Calls that are under way are sent again by the successor, since a provider may take longer than
+any pause that we could afford.
+
+**After the claim.** A claim may now land late, when the owner has written more. T3 would have the successor invite the owner
+back, which is a second write to a coordinator that may be gone. We weighed three ways out:
+
+- *Reserve the next epoch in the record, and start it later.* The record would no longer be the promise, which D1 rests on.
+- *Let the claimant pass its epoch to the better voter.* An epoch would no longer belong to the run that the record names.
+- *Fetch*, which we had rejected above. But a successor's log is a prefix of the owner's, so it needs no truncation and no
+  snapshot: one question and one answer. And it is no longer rare, so the simulator runs it often.
+
+We fetch, and only what follows the claimant's own end. The model has that step, and breaks without that condition. Logs that have parted
+still cost a second claim; a handover cannot cause those. A fenced owner also sends the new record to the claimant, whom the
+coordinator may not have lived to tell. From the claim on, then, nothing needs the coordinator.
+
+`HandoverStoriesTest` stops the coordinator at each step. Half of all seeds now end with its death amid handovers, and demand
+answers while it is down (`Trials`).
+
+## Where the time goes after a failure
+
+**After `kill -9`, mostly in the kernel.** Linux frees a process's memory before it closes its sockets, and the closed socket is
+our signal. We timed it with a JVM that did nothing but hold a touched heap and one connection, three times each, on a busy machine:
+
+| heap | from the kill to the closed socket, ms |
+|---|---|
+| ZGC, 64 MB | 8 to 10 |
+| ZGC, 1 GB | 64 to 72 |
+| ZGC, 3 GB | 143 to 156 |
+| G1, 3 GB | 232 to 237 |
+| G1, 3 GB in huge pages | 15 to 16 |
+
+That would explain much of the 239 to 464 ms seen on separate machines, though we did not measure it there. ZGC's heap is shared
+memory, which gets huge pages only if the host allows it (`shmem_enabled`). Ours does not, so that cure is untried. We did
+not shorten the silence instead: a node that is merely slow for 100 ms would lose its shards.
+
+**Forwarders waited for ticks.** One that lost its owner probed at the next tick, and again every 10 ms or more. Now it probes at
+once, and a node that had to say "not me" tells the askers as soon as it serves.
+
+**1,630 ms after a cut** fits 600 ms of silence, 400 on a session with the member that was cut off, and 400 more because the
+spare session picked that same member. That is a reading of the code, not of a log. The first wait is now 250 ms, and two members
+are then asked at once. It has not been timed on separate machines since.

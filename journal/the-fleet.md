@@ -28,7 +28,7 @@ had, to their 16 neighbours, but could open few new ones. Their followers heard 
 came in through other nodes went unanswered for 30 s. `status` said that those shards had no owner, because the node that it asked
 could not reach the owner either. Killing two of those nodes and draining five mended it within a minute. The mend that we would
 try first: a forwarder that cannot reach an owner sends through a voter that can. Letting forwarders depose an owner would hand that
-power to any one node with a bad link.
+power to any one node with a bad link. [That mend has since been built](detours.md).
 
 **Forwarding is a full mesh.** Copysets bound the links for replication, but any node forwards to any other. We expected that
 to make a write dearer at 300 than at 30, and in the node's own process it hardly does. It does expose each node to the worst

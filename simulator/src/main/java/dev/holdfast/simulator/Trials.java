@@ -23,7 +23,9 @@ import java.util.List;
  */
 final class Trials {
   private static final long PATIENCE = seconds(5);
-  private static final long RETRY = millis(250);
+
+  /** Short, because a seed with tiny bounds may rightly refuse most requests. */
+  private static final long RETRY = millis(25);
 
   private final World world;
   private final Cluster cluster;
@@ -39,16 +41,18 @@ final class Trials {
 
   void run(Crowd crowd) {
     reckoning.awaitFullStrength();
-    crowd.comeBack();
-    world.scheduler.runFor(dice.between(0, millis(100)));
-    dice.<Runnable>pick(List.of(this::coordinatorDiesAmidHandovers, this::oneNodeLosesAnOwner))
-        .run();
+    if (dice.chance(0.5)) {
+      coordinatorDiesAmidHandovers(crowd);
+    } else {
+      oneNodeLosesAnOwner(crowd);
+    }
     crowd.leave();
     reckoning.awaitServed(crowd);
   }
 
   /** Each node loses it at another moment, so that some hear of a claim and others do not. */
-  private void coordinatorDiesAmidHandovers() {
+  private void coordinatorDiesAmidHandovers(Crowd crowd) {
+    letIn(crowd);
     world.story.tell("trial", () -> "the coordinator dies amid handovers");
     for (ShardRecord record : cluster.coordinator().records()) {
       NodeId successor = dice.pick(record.electors());
@@ -69,10 +73,14 @@ final class Trials {
   }
 
   /** All other links are sound, so the owner's voters have no reason to replace it. */
-  private void oneNodeLosesAnOwner() {
+  private void oneNodeLosesAnOwner(Crowd crowd) {
     BoxOffice office = world.offices.getFirst();
     Machine owner = cluster.claimantOf(cluster.shardOf(office.show().address())).orElseThrow();
     Machine stranger = dice.pick(running().stream().filter(other -> other != owner).toList());
+    // It joins while all is quiet: one that an overload turned away would try another node.
+    Watcher watcher = world.addWatcher(office, stranger);
+    world.scheduler.runUntil(() -> watcher.version() >= 0, PATIENCE);
+    letIn(crowd);
     world.story.tell("trial", () -> "the link between " + stranger + " and " + owner + " fails");
     Cut how = dice.pick(List.of(Cut.values()));
     int directions = dice.between(1, 3);
@@ -82,13 +90,17 @@ final class Trials {
     if ((directions & 2) != 0) {
       cluster.network().cut(owner.id(), stranger.id(), how);
     }
-    Watcher watcher = world.addWatcher(office, stranger);
     demandAnswers(stranger, "without its link to " + owner);
     long newest = office.show().newest();
     SERVICE_GOES_ON.check(
         world.scheduler.runUntil(() -> watcher.version() >= newest, PATIENCE),
         () -> "a watcher on " + stranger + " is stuck, without its link to " + owner);
     cluster.network().healAll();
+  }
+
+  private void letIn(Crowd crowd) {
+    crowd.comeBack();
+    world.scheduler.runFor(dice.between(0, millis(100)));
   }
 
   private void demandAnswers(Machine through, String when) {
