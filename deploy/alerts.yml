@@ -1,0 +1,136 @@
+# Prometheus rules for a cluster whose nodes are scraped under the job name "holdfast".
+# Each has a section of the same name in docs/runbook.md. A page needs someone now; a ticket can wait for the morning.
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastShardsShut
+        expr: max by (job) (holdfast_shards) - sum by (job) (holdfast_owned_shards - holdfast_sealed_shards) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have no owner that serves them."
+          runbook: docs/runbook.md#holdfastshardsshut
+
+      - alert: HoldfastRequestsUnanswered
+        expr: sum by (job) (rate(holdfast_unavailable_requests_total[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Clients are getting 503."
+          runbook: docs/runbook.md#holdfastrequestsunanswered
+
+      - alert: HoldfastNodeDown
+        expr: up{job="holdfast"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          runbook: docs/runbook.md#holdfastnodedown
+
+      - alert: HoldfastShardsShortOfACopy
+        expr: sum by (job) (holdfast_under_replicated_shards) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards are short of a copy, and repair has not finished."
+          runbook: docs/runbook.md#holdfastshardsshortofacopy
+
+      - alert: HoldfastCoordinatorUnreachable
+        expr: holdfast_coordinator_connected == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the coordinator."
+          runbook: docs/runbook.md#holdfastcoordinatorunreachable
+
+      - alert: HoldfastOwnersChanging
+        expr: sum by (job) (increase(holdfast_takeovers_total[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards have kept changing owners for a quarter of an hour."
+          runbook: docs/runbook.md#holdfastownerschanging
+
+      - alert: HoldfastGateWaitHigh
+        expr: >-
+          sum by (job, instance) (rate(holdfast_gate_wait_seconds_bucket{le="0.025"}[2m]))
+          / sum by (job, instance) (rate(holdfast_gate_wait_seconds_count[2m])) < 0.99
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 1% of turns on {{ $labels.instance }} wait more than 25 ms for a majority."
+          runbook: docs/runbook.md#holdfastgatewaithigh
+
+      - alert: HoldfastDiskSlow
+        expr: rate(holdfast_log_sync_seconds_total[5m]) / rate(holdfast_log_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#holdfastdiskslow
+
+      - alert: HoldfastDiskFilling
+        expr: holdfast_disk_free_bytes / holdfast_disk_bytes < 0.15
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
+          runbook: docs/runbook.md#holdfastdiskfilling
+
+      - alert: HoldfastOverloaded
+        expr: sum by (job) (rate(holdfast_overloaded_requests_total[1m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanize }} requests a second are refused with 429."
+          runbook: docs/runbook.md#holdfastoverloaded
+
+      - alert: HoldfastTurnsStuck
+        expr: holdfast_stuck_turns > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A handler on {{ $labels.instance }} blocks or loops."
+          runbook: docs/runbook.md#holdfastturnsstuck
+
+      - alert: HoldfastHandlersThrowing
+        expr: sum by (job) (rate(holdfast_failed_turns_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The application's handlers keep throwing."
+          runbook: docs/runbook.md#holdfasthandlersthrowing
+
+      - alert: HoldfastMessagesParked
+        expr: sum by (job) (holdfast_parked_messages) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} messages between objects are parked."
+          runbook: docs/runbook.md#holdfastmessagesparked
+
+      - alert: HoldfastCallsFailing
+        expr: >-
+          sum by (job) (rate(holdfast_failed_call_attempts_total[2m]))
+          / sum by (job) (rate(holdfast_call_attempts_total[2m])) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Most calls to an outside service fail."
+          runbook: docs/runbook.md#holdfastcallsfailing
+
+      - alert: HoldfastOutOfSockets
+        expr: process_open_fds{job="holdfast"} / process_max_fds > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit of open files."
+          runbook: docs/runbook.md#holdfastoutofsockets
+
+      - alert: HoldfastCertificateExpiring
+        expr: holdfast_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#holdfastcertificateexpiring
