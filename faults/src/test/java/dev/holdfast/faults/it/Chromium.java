@@ -37,6 +37,7 @@ final class Chromium implements AutoCloseable {
             .setBinary(onPath("chromium", "chromium-browser", "google-chrome"))
             .addArguments("--headless", "--disable-gpu", "--window-size=1280,900")
             .addArguments("--disable-background-networking", "--disable-component-update");
+    options.setAcceptInsecureCerts(true); // A cluster is its own certificate authority.
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium does not start as root without it.
     }

@@ -75,6 +75,7 @@ public final class CallOutbox {
   /** Within a turn of the caller: handles an answer, unless an earlier one has been. */
   void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
     if (turn.state().get(key) != null) {
+      turn.join(call.trace());
       writeRow(turn, key, null);
       turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
     }
@@ -93,7 +94,7 @@ public final class CallOutbox {
       throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
     }
     long number = made.incrementAndGet();
-    var call = new StoredCall(turn.address(), handler, series, number, path, body);
+    var call = new StoredCall(turn.address(), handler, series, number, path, body, turn.trace());
     writeRow(turn, tenurePrefix.number(number), call.encode());
   }
 

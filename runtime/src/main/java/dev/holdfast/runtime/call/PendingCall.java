@@ -45,7 +45,7 @@ final class PendingCall extends Row {
   }
 
   Attempt attempt(Destination destination) {
-    return new Attempt(destination, call.path(), call.idempotencyKey(), call.body());
+    return new Attempt(destination, call.path(), call.idempotencyKey(), call.body(), call.trace());
   }
 
   void retry() {

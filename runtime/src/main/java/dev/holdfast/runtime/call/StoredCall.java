@@ -3,6 +3,8 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Trace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call as its outbox stores it.
@@ -13,18 +15,31 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * @param number counts the calls of that series
  */
 record StoredCall(
-    ObjectAddress caller, String handler, long series, long number, String path, byte[] body) {
+    ObjectAddress caller,
+    String handler,
+    long series,
+    long number,
+    String path,
+    byte[] body,
+    @Nullable Trace trace) {
 
   static StoredCall decode(byte[] stored) {
     var in = new Decoder(stored);
     return new StoredCall(
-        ObjectAddress.read(in), in.text(), in.number(), in.number(), in.text(), in.bytes());
+        ObjectAddress.read(in),
+        in.text(),
+        in.number(),
+        in.number(),
+        in.text(),
+        in.bytes(),
+        Trace.readIfAny(in));
   }
 
   byte[] encode() {
     var out = new Encoder(128 + body.length);
     caller.write(out);
-    return out.text(handler).number(series).number(number).text(path).bytes(body).toBytes();
+    out.text(handler).number(series).number(number).text(path).bytes(body);
+    return Trace.write(trace, out).toBytes();
   }
 
   String idempotencyKey() {

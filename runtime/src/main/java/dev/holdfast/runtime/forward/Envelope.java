@@ -3,6 +3,8 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Trace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message from one object to another, as it is stored and sent.
@@ -16,7 +18,8 @@ public record Envelope(
     long sequence,
     Kind kind,
     String handler,
-    byte[] payload) {
+    byte[] payload,
+    @Nullable Trace trace) {
 
   /** What the receiver does with the payload. Stored by position. */
   public enum Kind {
@@ -34,7 +37,8 @@ public record Envelope(
         in.number(),
         in.choice(Kind.values()),
         in.text(),
-        in.bytes());
+        in.bytes(),
+        Trace.readIfAny(in));
   }
 
   /** Returns the envelope's binary form. */
@@ -42,6 +46,7 @@ public record Envelope(
     var out = new Encoder(128 + payload.length);
     sender.write(out);
     receiver.write(out);
-    return out.number(sequence).tag(kind.ordinal()).text(handler).bytes(payload).toBytes();
+    out.number(sequence).tag(kind.ordinal()).text(handler).bytes(payload);
+    return Trace.write(trace, out).toBytes();
   }
 }

@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Trace;
 
 /** Something to take to an object's owner. It has its effect once, however often it is taken. */
 public sealed interface Errand {
@@ -36,7 +37,8 @@ public sealed interface Errand {
               in.bytes(),
               in.flag() ? in.text() : null,
               in.flag(),
-              in.flag() ? in.text() : null);
+              in.flag() ? in.text() : null,
+              in.flag() ? Trace.read(in) : null);
       String key = request.idempotencyKey();
       if (key == null ? !request.readOnly() : key.length() > ObjectRequest.KEY_LENGTH_MAX) {
         throw new MalformedException("a forwarded request lacks a proper key");
@@ -74,6 +76,7 @@ public sealed interface Errand {
       if (caller != null) {
         out.text(caller);
       }
+      Trace.write(request.trace(), out.flag(request.trace() != null));
     }
   }
 

@@ -76,6 +76,7 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
 
   /** Within a turn of the receiver: runs the handler of a message. */
   static void handle(Turn turn, Envelope envelope) {
+    turn.join(envelope.trace());
     String name = qualified(envelope.kind(), envelope.handler());
     turn.instance().handler(Handler.class, name).body.accept(envelope);
   }

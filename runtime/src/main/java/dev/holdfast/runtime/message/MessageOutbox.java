@@ -113,7 +113,8 @@ public final class MessageOutbox {
     turn.state().write(sentKey, new Encoder(10).number(sequence + 1).toBytes());
 
     Key key = tenurePrefix.number(made.incrementAndGet());
-    byte[] envelope = new Envelope(turn.address(), to, sequence, kind, handler, payload).encode();
+    byte[] envelope =
+        new Envelope(turn.address(), to, sequence, kind, handler, payload, turn.trace()).encode();
     turn.state().writeUnread(key, envelope);
     turn.emit(index.changed(key, envelope));
   }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.port;
 
 import dev.holdfast.api.Destination;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes single attempts at calls to outside services. The runtime does the retrying, and keeps to
@@ -19,7 +20,12 @@ public interface CallTransport {
   default void flush() {}
 
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */
-  record Attempt(Destination destination, String path, String idempotencyKey, byte[] body) {}
+  record Attempt(
+      Destination destination,
+      String path,
+      String idempotencyKey,
+      byte[] body,
+      @Nullable Trace trace) {}
 
   /** How an attempt ended. */
   sealed interface Outcome {}

@@ -17,7 +17,8 @@ public record ObjectRequest(
     byte[] body,
     @Nullable String idempotencyKey,
     boolean repeat,
-    @Nullable String caller) {
+    @Nullable String caller,
+    @Nullable Trace trace) {
 
   /** No idempotency key is longer. */
   public static final int KEY_LENGTH_MAX = 256;
@@ -36,7 +37,7 @@ public record ObjectRequest(
       byte[] body,
       @Nullable String idempotencyKey,
       boolean repeat) {
-    this(object, method, target, body, idempotencyKey, repeat, null);
+    this(object, method, target, body, idempotencyKey, repeat, null, null);
   }
 
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
@@ -51,16 +52,21 @@ public record ObjectRequest(
 
   /** Returns this request under a key, as a first attempt or a repeat. */
   public ObjectRequest withKey(String key, boolean repeat) {
-    return new ObjectRequest(object, method, target, body, key, repeat, caller);
+    return new ObjectRequest(object, method, target, body, key, repeat, caller, trace);
   }
 
   /** Returns this request as one from a known caller. */
   public ObjectRequest withCaller(String name) {
-    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, name);
+    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, name, trace);
+  }
+
+  /** Returns this request as part of a trace, or of none. */
+  public ObjectRequest withTrace(@Nullable Trace context) {
+    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, caller, context);
   }
 
   /** Returns roughly how much memory the request takes while it waits. */
   public int weightBytes() {
-    return 256 + target.length() + body.length;
+    return 256 + target.length() + body.length + (trace == null ? 0 : 1024);
   }
 }

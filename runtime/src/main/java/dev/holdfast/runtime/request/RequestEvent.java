@@ -28,6 +28,7 @@ public record RequestEvent(
 
   @Override
   public void run(Turn turn) {
+    turn.join(request.trace());
     String key = request.idempotencyKey();
     Response kept = key == null ? null : keys.find(turn, request, key);
     if (kept != null) {

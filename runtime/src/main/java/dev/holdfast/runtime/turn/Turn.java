@@ -1,17 +1,23 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.state.ObjectState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 
 /**
  * Whichever turn one object is now running: all that a handler can see or do. Only the worker that
  * is running the object may use it.
  */
 public final class Turn {
+  private static final Logger LOG = LoggerFactory.getLogger(Turn.class);
+
   private final ObjectAddress address;
   private final ObjectState state;
   private final Function<Turn, Instance> loader;
@@ -19,6 +25,7 @@ public final class Turn {
   private @Nullable Instance instance;
   private long instanceBytes;
   private long wallMillis;
+  private @Nullable Trace trace;
 
   Turn(ObjectAddress address, ObjectState state, Function<Turn, Instance> loader) {
     this.address = address;
@@ -54,6 +61,24 @@ public final class Turn {
     return instance;
   }
 
+  /** Makes the turn part of a trace, if its event has one: so are its messages, calls and logs. */
+  public void join(@Nullable Trace context) {
+    if (context != null) {
+      trace = context;
+      MDC.put("trace_id", context.id());
+      MDC.put("parent_id", context.parentId());
+      MDC.put("object", address.toString());
+      if (context.isSampled()) {
+        LOG.debug("A turn of {} begins", address);
+      }
+    }
+  }
+
+  /** Returns the trace that the turn is part of, if any. */
+  public @Nullable Trace trace() {
+    return trace;
+  }
+
   /** Puts an effect behind the output gate. */
   public void emit(Output output) {
     state.requireTurn();
@@ -71,6 +96,13 @@ public final class Turn {
 
   void begin(long wallMillis) {
     this.wallMillis = wallMillis;
+  }
+
+  void leaveTrace() {
+    if (trace != null) {
+      trace = null;
+      MDC.clear();
+    }
   }
 
   void discardInstance() {

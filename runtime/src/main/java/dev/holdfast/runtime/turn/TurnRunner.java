@@ -70,6 +70,7 @@ final class TurnRunner implements Runnable {
       event.failed(turn, failure);
       entry = turn.state().commit();
     }
+    turn.leaveTrace();
     long endedAtNanos = ports.clock().nanos();
     return new TurnResult(
         event, entry, turn.takeOutputs(), failed, queuedNanos, endedAtNanos, turn.weightBytes());

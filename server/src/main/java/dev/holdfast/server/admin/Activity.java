@@ -29,13 +29,13 @@ public record Activity(
       long pendingCalls,
       double gateWaitP50Millis,
       double gateWaitP99Millis) {
-    static Load of(Collection<Pulse> pulses) {
-      Waits waits = pulses.stream().map(Pulse::gateWaits).reduce(Waits.NONE, Waits::plus);
+    static Load of(Collection<Vitals> vitals) {
+      Waits waits = vitals.stream().map(Vitals::gateWaits).reduce(Waits.NONE, Waits::plus);
       return new Load(
-          pulses.stream().mapToLong(Pulse::turns).sum(),
-          pulses.stream().mapToLong(Pulse::refused).sum(),
-          pulses.stream().mapToLong(Pulse::objects).sum(),
-          pulses.stream().mapToLong(Pulse::pendingCalls).sum(),
+          vitals.stream().mapToLong(Vitals::turns).sum(),
+          vitals.stream().mapToLong(Vitals::refused).sum(),
+          vitals.stream().mapToLong(Vitals::objects).sum(),
+          vitals.stream().mapToLong(Vitals::pendingCalls).sum(),
           waits.millisUnder(0.5),
           waits.millisUnder(0.99));
     }
@@ -44,20 +44,20 @@ public record Activity(
   /** One of the busiest objects. */
   public record Hot(String object, String owner, long turnsPerSecond) {}
 
-  static Activity of(Canvass.Heard<Pulse> heard) {
+  static Activity of(Canvass.Heard<Vitals> heard) {
     var nodes = new TreeMap<String, Load>();
     var hot = new ArrayList<Hot>();
     heard
         .answers()
-        .forEach((node, pulse) -> {
-          nodes.put(node.name(), Load.of(List.of(pulse)));
-          pulse.hottest().forEach(it -> hot.add(new Hot(it.object(), node.name(), it.turns())));
+        .forEach((node, reading) -> {
+          nodes.put(node.name(), Load.of(List.of(reading)));
+          reading.hottest().forEach(it -> hot.add(new Hot(it.object(), node.name(), it.turns())));
         });
     hot.sort(Comparator.comparingLong(Hot::turnsPerSecond).reversed());
     return new Activity(
         Load.of(heard.answers().values()),
         nodes,
-        hot.stream().limit(PulseTaker.HOTTEST).toList(),
+        hot.stream().limit(VitalsMeter.HOTTEST).toList(),
         heard.silent());
   }
 }

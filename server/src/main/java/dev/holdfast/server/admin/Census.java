@@ -9,6 +9,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Asks every node how its replicas are doing. */
@@ -28,7 +29,8 @@ public final class Census {
       Peer self,
       ShardMap map,
       Supplier<List<Member>> members,
-      Supplier<List<ShardStatus>> replicas) {
+      Supplier<List<ShardStatus>> replicas,
+      IntPredicate sealed) {
     this.map = map;
     canvass =
         new Canvass<>(
@@ -36,7 +38,9 @@ public final class Census {
             new Canvass.Question<>(
                 PROTOCOL,
                 ASKINGS_MAX,
-                done -> done.accept(replicas.get().stream().map(ReplicaReport::of).toList()),
+                done ->
+                    done.accept(
+                        replicas.get().stream().map(it -> ReplicaReport.of(it, sealed)).toList()),
                 (reports, out) -> out.list(reports, ReplicaReport::write),
                 in -> in.list(ReplicaReport::read)));
   }

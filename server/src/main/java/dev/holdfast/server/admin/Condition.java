@@ -10,6 +10,10 @@ enum Condition {
       true,
       "They cannot be sure of having every confirmed write without %s.",
       "Bring %s back. If that will never be, run holdfast declare-lost."),
+  AWAITING_RESTORE(
+      true,
+      "The cluster was made for a backup, and their data is not all there.",
+      "Run holdfast restore, unless it is running."),
   RESEEDING(true, "Their owner is copying them to %s, and has no majority until then.", "Wait."),
   CHANGING_OWNER(
       true,

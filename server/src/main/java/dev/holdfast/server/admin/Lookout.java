@@ -17,25 +17,25 @@ import java.util.function.Supplier;
 
 /** Lets any node tell an operator what the objects of all nodes are doing. */
 public final class Lookout {
-  private static final byte PULSE = (byte) 254;
+  private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
   private static final byte RETRY = (byte) 252;
   private static final int ASKINGS_MAX = 6;
 
   private final Canvass.Reach reach;
   private final Node node;
-  private final Canvass<Pulse> pulses;
+  private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
 
   public Lookout(
       Loop loop, Network network, Node node, Supplier<List<Member>> members, Metrics metrics) {
     this.node = node;
     reach = new Canvass.Reach(loop, network, node.replicator().self(), members);
-    var taker = new PulseTaker(loop, node, metrics);
-    pulses =
+    var meter = new VitalsMeter(loop, node, metrics);
+    vitals =
         new Canvass<>(
             reach,
-            new Canvass.Question<>(PULSE, ASKINGS_MAX, taker::take, Pulse::write, Pulse::read));
+            new Canvass.Question<>(VITALS, ASKINGS_MAX, meter::take, Vitals::write, Vitals::read));
     parked =
         new Canvass<>(
             reach,
@@ -45,13 +45,13 @@ public final class Lookout {
 
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
-    return protocol >= RETRY && protocol <= PULSE;
+    return protocol >= RETRY && protocol <= VITALS;
   }
 
   /** Call it on the loop. */
   public void onFrame(Peer from, byte[] frame) {
     switch (frame[0]) {
-      case PULSE -> pulses.onFrame(from, frame);
+      case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
       default -> {
         var in = new Decoder(frame);
@@ -63,12 +63,12 @@ public final class Lookout {
 
   /** Call it on the loop. */
   public void onLinkClosed(NodeId peer) {
-    pulses.onLinkClosed(peer);
+    vitals.onLinkClosed(peer);
     parked.onLinkClosed(peer);
   }
 
   CompletableFuture<Activity> activity() {
-    return pulses.take().thenApply(Activity::of);
+    return vitals.take().thenApply(Activity::of);
   }
 
   CompletableFuture<Parked> parked() {

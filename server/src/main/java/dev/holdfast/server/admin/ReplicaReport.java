@@ -6,6 +6,7 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.function.IntPredicate;
 
 /** What one node tells a {@link Census} about one of its replicas. */
 record ReplicaReport(
@@ -14,15 +15,17 @@ record ReplicaReport(
     LogPoint end,
     boolean serving,
     boolean atFullStrength,
-    boolean hearsOwner) {
-  static ReplicaReport of(ShardStatus status) {
+    boolean hearsOwner,
+    boolean sealed) {
+  static ReplicaReport of(ShardStatus status, IntPredicate sealed) {
     return new ReplicaReport(
         status.record(),
         status.trust(),
         status.end(),
         status.serving(),
         status.isAtFullStrength(),
-        status.hearsOwner());
+        status.hearsOwner(),
+        sealed.test(status.record().shard()));
   }
 
   static ReplicaReport read(Decoder in) {
@@ -32,6 +35,7 @@ record ReplicaReport(
         LogPoint.read(in),
         in.flag(),
         in.flag(),
+        in.flag(),
         in.flag());
   }
 
@@ -39,6 +43,6 @@ record ReplicaReport(
     record.write(out);
     out.tag(trust.ordinal());
     end.write(out);
-    out.flag(serving).flag(atFullStrength).flag(hearsOwner);
+    out.flag(serving).flag(atFullStrength).flag(hearsOwner).flag(sealed);
   }
 }

@@ -46,6 +46,9 @@ record ShardHealth(
     if (!hasOwner() || !isMajority(Seat.TRUSTED)) {
       return Optional.of(whyShut());
     }
+    if (anyCurrent(ReplicaReport::sealed)) {
+      return Optional.of(new Diagnosis(Condition.AWAITING_RESTORE, List.of()));
+    }
     // The owner may not have noticed a voter's death or wiped disk yet, so each voter must agree.
     boolean whole =
         anyCurrent(ReplicaReport::atFullStrength)

@@ -3,6 +3,7 @@ package dev.holdfast.server.call;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -63,12 +64,22 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
             + endpoint.authority()
             + "\r\nContent-Type: application/json\r\nIdempotency-Key: "
             + Endpoint.headerValue(attempt.idempotencyKey())
+            + traceHeaders(attempt.trace())
             + "\r\nContent-Length: "
             + attempt.body().length
             + "\r\n\r\n";
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
     request.writeCharSequence(head, US_ASCII);
     channel.write(request.writeBytes(attempt.body()), channel.voidPromise());
+  }
+
+  private static String traceHeaders(@Nullable Trace trace) {
+    if (trace == null) {
+      return "";
+    }
+    return "\r\ntraceparent: "
+        + trace.parent()
+        + (trace.state().isEmpty() ? "" : "\r\ntracestate: " + trace.state());
   }
 
   @Override

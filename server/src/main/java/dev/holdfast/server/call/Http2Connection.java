@@ -1,6 +1,7 @@
 package dev.holdfast.server.call;
 
 import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -144,14 +145,23 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
 
   private Http2Headers headers(Attempt attempt) {
     boolean secure = endpoint.scheme() == Endpoint.Scheme.HTTPS;
-    return new DefaultHttp2Headers(false)
-        .method(HttpMethod.POST.asciiName())
-        .scheme((secure ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
-        .authority(endpoint.authority())
-        .path(endpoint.target(attempt.path()))
-        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
-        .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
+    Http2Headers headers =
+        new DefaultHttp2Headers(false)
+            .method(HttpMethod.POST.asciiName())
+            .scheme((secure ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
+            .authority(endpoint.authority())
+            .path(endpoint.target(attempt.path()))
+            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+            .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
+            .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
+    Trace trace = attempt.trace();
+    if (trace != null) {
+      headers.add("traceparent", trace.parent());
+      if (!trace.state().isEmpty()) {
+        headers.add("tracestate", trace.state());
+      }
+    }
+    return headers;
   }
 
   private void abort(int id, long readsWhenSent) {

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements Service {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString ATTEMPT = AsciiString.cached("attempt");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
   /** The node refuses sooner, by finer measures. This bounds the queue to a loop that is stuck. */
   private static final int TRIPS_MAX = 65_536;
@@ -65,7 +68,7 @@ public final class Gateway implements Service {
       routed = doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::header);
     }
     switch (routed) {
-      case Routed.ToObject(ObjectRequest request) -> submit(exchange, request);
+      case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(new Answer(200, type, content));
@@ -73,6 +76,13 @@ public final class Gateway implements Service {
       case Routed.WrongMethod(var allowed) -> exchange.respond(Answer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);
     }
+  }
+
+  private static ObjectRequest traced(Exchange exchange, ObjectRequest request) {
+    String parent = exchange.header(TRACEPARENT);
+    return parent == null
+        ? request
+        : request.withTrace(Trace.parse(parent, exchange.header(TRACESTATE)));
   }
 
   private void submit(Exchange exchange, ObjectRequest request) {

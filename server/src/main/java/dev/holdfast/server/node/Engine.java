@@ -60,7 +60,8 @@ final class Engine implements Links.Receiver {
             registration.self(),
             node.replicator().map(),
             coordinator::members,
-            node.replicator()::status);
+            node.replicator()::status,
+            shard -> node.shards().sealed().containsKey(shard));
   }
 
   /** Completes once the node may answer peers and clients. */

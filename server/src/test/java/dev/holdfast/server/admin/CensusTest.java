@@ -10,6 +10,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.Mutations;
@@ -116,6 +117,12 @@ class CensusTest {
         new ShardStatus(
             RECORD, Trust.TRUSTED, LogPoint.ORIGIN, 0, true, List.of(OWNER.node()), false);
     return new Census(
-        loop, network, self, new ShardMap(1), () -> List.of(member), () -> List.of(status));
+        loop,
+        network,
+        self,
+        new ShardMap(1),
+        () -> List.of(member),
+        () -> List.of(status),
+        _ -> false);
   }
 }

@@ -33,7 +33,7 @@ class ClusterHealthTest {
   @BeforeEach
   void allIsWell() {
     Stream.of("a", "b", "c").forEach(this::join);
-    reports("a", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false));
+    reports("a", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false, false));
     follows("b", TRUSTED);
     follows("c", TRUSTED);
   }
@@ -75,7 +75,7 @@ class ClusterHealthTest {
   @Test
   void aDeposedOwnersWordCountsForNothing() {
     ShardRecord newer = RECORD.claimedBy(new Peer(new NodeId("b"), 1, 1));
-    reports("b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false, false));
+    reports("b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false, false, false));
 
     assertThat(health(1).underReplicatedShards()).isOne();
     assertThat(health(1).unservedShards()).isOne();
@@ -87,7 +87,7 @@ class ClusterHealthTest {
     silence("a");
     assertThat(health(1).unservedShards()).isOne();
 
-    reports("b", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, false, false, true));
+    reports("b", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, false, false, true, false));
 
     assertThat(health(1).unservedShards()).isZero();
     assertThat(trouble()).isEqualTo("owner_out_of_reach [a]");
@@ -152,7 +152,8 @@ class ClusterHealthTest {
     follows("b", LOST);
     follows("c", LOST);
     ShardRecord moving = RECORD.planning(seats("a", "b", "d"));
-    reports("d", new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false, false));
+    reports(
+        "d", new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false, false, false));
 
     assertThat(survivors()).contains(seats("d", "a", "b"));
   }
@@ -176,7 +177,7 @@ class ClusterHealthTest {
   }
 
   private void follows(String name, Trust trust) {
-    reports(name, new ReplicaReport(RECORD, trust, LogPoint.ORIGIN, false, false, false));
+    reports(name, new ReplicaReport(RECORD, trust, LogPoint.ORIGIN, false, false, false, false));
   }
 
   private void reports(String name, ReplicaReport... reports) {

@@ -39,11 +39,13 @@ final class Caller implements AutoCloseable {
   }
 
   CompletableFuture<String> start(Destination destination, String path, String key, String body) {
+    return start(new Attempt(destination, path, key, body.getBytes(UTF_8), null));
+  }
+
+  CompletableFuture<String> start(Attempt attempt) {
     var told = new CompletableFuture<String>();
     loop.execute(() -> {
-      calls.send(
-          new Attempt(destination, path, key, body.getBytes(UTF_8)),
-          outcome -> reportedTwice.addAndGet(told.complete(tell(outcome)) ? 0 : 1));
+      calls.send(attempt, outcome -> reportedTwice.addAndGet(told.complete(tell(outcome)) ? 0 : 1));
       loop.execute(calls::flush);
     });
     return told.orTimeout(60, SECONDS);

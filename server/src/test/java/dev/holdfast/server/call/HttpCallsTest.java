@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.call.Provider.Wire;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -39,6 +41,19 @@ class HttpCallsTest {
       assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
 
       assertThat(provider.accepted).hasValue(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyATracedCallHasTraceHeaders(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var trace = new Trace(1, 2, 3, (byte) 1, "a=1");
+      var traced = new Attempt(provider.destination(), "/trace", "key", new byte[0], trace);
+
+      assertThat(caller.start(traced).join()).isEqualTo("200 " + trace.parent() + " a=1");
+      assertThat(caller.call(provider.destination(), "/trace")).isEqualTo("200 null null");
     }
   }
 

@@ -166,6 +166,11 @@ final class Provider implements AutoCloseable {
       String echo = String.join(" ", request.method().name(), request.uri(), key, body);
       switch (request.uri()) {
         case "/v1/held" -> held.add(() -> answer(context, 200, echo));
+        case "/v1/trace" ->
+            answer(
+                context,
+                200,
+                request.headers().get("traceparent") + " " + request.headers().get("tracestate"));
         case "/v1/drop" -> context.close();
         case "/v1/busy" -> answer(context, 503, "later");
         case "/v1/size" -> answer(context, 200, "x".repeat(Integer.parseInt(body)));

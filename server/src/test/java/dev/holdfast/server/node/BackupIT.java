@@ -73,6 +73,7 @@ class BackupIT {
 
     assertThat(cluster.admin(0, "POST", "/restore/any/shards/0", "junk").statusCode())
         .isEqualTo(400);
+    await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
     for (int node = 0; node < TestCluster.NODES; node++) {
       assertThat(cluster.admin(node, "GET", "/restore", "").body()).contains("\"open\":[]");
     }

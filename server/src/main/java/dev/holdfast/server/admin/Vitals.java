@@ -6,12 +6,12 @@ import dev.holdfast.server.metrics.Waits;
 import java.util.List;
 
 /** What one node did in half a second, as rates for a whole one. */
-record Pulse(
+record Vitals(
     long turns, long refused, int objects, long pendingCalls, Waits gateWaits, List<Heat> hottest) {
   record Heat(String object, long turns) {}
 
-  static Pulse read(Decoder in) {
-    return new Pulse(
+  static Vitals read(Decoder in) {
+    return new Vitals(
         in.number(),
         in.number(),
         in.count(),

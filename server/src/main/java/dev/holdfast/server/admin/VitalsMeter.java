@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Measures this node when it is asked to, and costs nothing otherwise. For the loop only. */
-final class PulseTaker {
+final class VitalsMeter {
   static final int HOTTEST = 10;
   private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
   private static final int OBJECTS_WATCHED = 1024;
@@ -25,16 +25,16 @@ final class PulseTaker {
   private final Loop loop;
   private final Node node;
   private final Metrics metrics;
-  private final List<Consumer<Pulse>> askers = new ArrayList<>();
+  private final List<Consumer<Vitals>> askers = new ArrayList<>();
 
-  PulseTaker(Loop loop, Node node, Metrics metrics) {
+  VitalsMeter(Loop loop, Node node, Metrics metrics) {
     this.loop = loop;
     this.node = node;
     this.metrics = metrics;
   }
 
   /** Those who ask during a measurement share it. */
-  void take(Consumer<Pulse> done) {
+  void take(Consumer<Vitals> done) {
     if (askers.isEmpty()) {
       loop.after(WINDOW_NANOS, new Window()::end);
     }
@@ -61,24 +61,24 @@ final class PulseTaker {
 
     void end() {
       double perSecond = 1e9 / (System.nanoTime() - beganAtNanos);
-      List<Pulse.Heat> hottest =
+      List<Vitals.Heat> hottest =
           events.get().entrySet().stream()
               .filter(it -> it.getValue() > 0)
               .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
               .limit(HOTTEST)
               .map(it ->
-                  new Pulse.Heat(it.getKey().toString(), Math.round(it.getValue() * perSecond)))
+                  new Vitals.Heat(it.getKey().toString(), Math.round(it.getValue() * perSecond)))
               .toList();
       RuntimeStats stats = node.stats();
-      var pulse =
-          new Pulse(
+      var reading =
+          new Vitals(
               Math.round((turns() - turnsBefore) * perSecond),
               Math.round((refused() - refusedBefore) * perSecond),
               stats.objects(),
               stats.pendingCalls(),
               metrics.gateWaits().minus(waitsBefore),
               hottest);
-      askers.forEach(asker -> asker.accept(pulse));
+      askers.forEach(asker -> asker.accept(reading));
       askers.clear();
     }
   }

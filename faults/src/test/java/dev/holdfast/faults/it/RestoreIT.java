@@ -14,28 +14,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an operator uses every day, against one real cluster. */
+/** Larkfield, backed up during a sale and restored into a new cluster. */
 @Timeout(600)
-class OperatingIT {
+class RestoreIT {
   private static final int BUYERS = 8;
 
-  @AutoClose private static Site site;
-
-  @BeforeAll
-  static void open() {
-    site = new Site("operating", "--nodes=3");
-  }
-
-  @BeforeEach
-  void restore() {
-    site.restore();
-  }
+  @AutoClose private final Site site = new Site("backed-up", "--nodes=3");
 
   @Test
   void aRestoredBackupHoldsEveryHoldSavedBeforeItBegan(@TempDir Path folder) throws Exception {
@@ -72,7 +60,7 @@ class OperatingIT {
       }
     }
 
-    try (var copy = new Site("operating-restored", "--nodes=3", "--restore=" + folder)) {
+    try (var copy = new Site("restored", "--nodes=3", "--restore=" + folder)) {
       Node node = copy.node(1);
       savedBefore.forEach((seat, hold) -> Site.expectHolder(node, show, seat, hold));
       int anySeat = savedBefore.keySet().iterator().next();
