@@ -108,8 +108,11 @@ abstract class Workload implements Callable<Integer> {
     require(target.clusterFile == null || target.urls == null, "give --cluster or --url, not both");
     require(
         target.isOwn()
-            || (target.nodes == null && target.events == null && target.clusterOptions == null),
-        "--nodes, --at and cluster options are for a cluster of the benchmark's own");
+            || (target.nodes == null && target.clusterOptions == null),
+        "--nodes and cluster options are for a cluster of the benchmark's own");
+    require(
+        target.events == null || target.urls == null || target.adminUrls != null,
+        "--at needs --admin-url");
     require(
         target.adminUrls == null
             || target.adminUrls.size() == TargetOptions.orNone(target.urls).size(),

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -104,6 +105,12 @@ public final class Report {
                 event.path("nodes").asString(),
                 Text.number(event.path("atSecond")),
                 Text.number(event.path("fullStrengthAfterSeconds"))));
+    for (var kind : List.of("replicas", "owned")) {
+      var held =
+          event.path("shares").valueStream().mapToInt(share -> share.path(kind).asInt()).summaryStatistics();
+      if (held.getCount() > 0)
+        line(kind + " a node, then", String.format(Locale.ROOT, "%d to %d, mean %.1f", held.getMin(), held.getMax(), held.getAverage()));
+    }
     text.append(ROW.formatted("milliseconds", "p99", "max", "stall", "gate p99"));
     for (var label : labels()) {
       for (var name : List.of("before", "during", "after")) {

@@ -71,6 +71,7 @@ public record Results(
         json,
         "fullStrengthAfterSeconds",
         event.wholeSeconds().orElse(Double.NaN) - event.startSeconds());
+    json.set("shares", JsonMapper.shared().valueToTree(event.shares()));
     int next = index + 1 < events.size() ? startOf(events.get(index + 1)) : plan.measuredSeconds();
     json.set("before", period(index == 0 ? 0 : endOf(events.get(index - 1)), startOf(event)));
     json.set("during", period(startOf(event), endOf(event)));

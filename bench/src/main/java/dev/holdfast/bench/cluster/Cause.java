@@ -1,0 +1,30 @@
+package dev.holdfast.bench.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** How an event comes about: the benchmark does it, or watches somebody else do it. */
+sealed interface Cause permits Culprit, Witness {
+  /** Returns as the event begins. */
+  Begun begin(Event event) throws IOException, InterruptedException;
+
+  /**
+   * An event that is under way.
+   *
+   * @param ago the most that can have passed since it began
+   */
+  record Begun(String nodes, Duration ago, Rest rest) {}
+
+  /** The remainder of an event, until every node that is to come back is ready. */
+  interface Rest {
+    void await() throws IOException, InterruptedException;
+  }
+
+  static String describe(List<Node> nodes) {
+    return nodes.stream()
+        .map(node -> node.name() + " " + node.http().getRawAuthority())
+        .collect(Collectors.joining(", "));
+  }
+}
