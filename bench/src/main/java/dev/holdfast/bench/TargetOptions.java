@@ -88,7 +88,7 @@ final class TargetOptions {
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
               + " kill-follower, lose-node, rolling-restart or add-nodes=N. May be repeated."
- + " With a running cluster, you do it after that time, and the benchmark watches.")
+              + " With a running cluster, you do it after that time, and the benchmark watches.")
   @Nullable List<Event> events;
 
   @Option(

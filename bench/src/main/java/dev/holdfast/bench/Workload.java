@@ -107,8 +107,7 @@ abstract class Workload implements Callable<Integer> {
     require(run.workers == 1 || run.first != null, "--workers needs --first");
     require(target.clusterFile == null || target.urls == null, "give --cluster or --url, not both");
     require(
-        target.isOwn()
-            || (target.nodes == null && target.clusterOptions == null),
+        target.isOwn() || (target.nodes == null && target.clusterOptions == null),
         "--nodes and cluster options are for a cluster of the benchmark's own");
     require(
         target.events == null || target.urls == null || target.adminUrls != null,

@@ -35,6 +35,9 @@ public record Settings(
   /** How often {@code Replicator.tick} should be called. */
   public static final long TICK_NANOS = 10 * MILLIS;
 
+  /** The whole node may hold this many times what one shard may, unfolded. */
+  public static final int FULL_SHARDS_MAX = 4;
+
   public static final Settings DEFAULTS =
       new Settings(
           100 * MILLIS,
@@ -43,14 +46,14 @@ public record Settings(
           400 * MILLIS,
           20 * MILLIS,
           30_000 * MILLIS,
-          12 << 20,
+          40 << 20,
           256 << 10,
           4 << 20,
           64 << 20,
           128 << 20,
           64 << 20);
 
-  public Settings withRepair(long graceNanos, long bytesPerSecond, long retainedBytes) {
+  public Settings withRepair(long graceNanos, long bytesPerSecond) {
     return new Settings(
         heartbeatNanos,
         silenceNanos,
@@ -62,6 +65,23 @@ public record Settings(
         batchBytes,
         windowBytes,
         unfoldedBytesMax,
+        retainedBytesMax,
+        checkpointBytes);
+  }
+
+  /** Both are for the whole node. A shard's own bound only ever comes down. */
+  public Settings withMemory(long unfoldedBytes, long retainedBytes) {
+    return new Settings(
+        heartbeatNanos,
+        silenceNanos,
+        retryNanos,
+        deferenceNanos,
+        foldNanos,
+        repairGraceNanos,
+        repairBytesPerSecond,
+        batchBytes,
+        windowBytes,
+        Math.min(unfoldedBytesMax, unfoldedBytes / FULL_SHARDS_MAX),
         retainedBytes,
         checkpointBytes);
   }

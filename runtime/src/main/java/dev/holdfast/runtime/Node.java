@@ -66,7 +66,8 @@ public final class Node {
             replicator.map(),
             detours,
             runtimePorts.clock(),
-            this::submit);
+            this::submit,
+            limits.nodeViewBytes());
     shards =
         new Shards(
             replicator.self(),

@@ -15,7 +15,8 @@ record Culprit(OwnCluster cluster, Lookout lookout, Duration outage, String hotS
     Rest rest =
         () -> {
           for (var node : victims) strike(event.kind(), node);
-          if (event.kind() != Event.Kind.LOSE_NODE) for (var node : victims) Lookout.awaitReady(node);
+          if (event.kind() != Event.Kind.LOSE_NODE)
+            for (var node : victims) Lookout.awaitReady(node);
         };
     return new Begun(Cause.describe(victims), Duration.ZERO, rest);
   }

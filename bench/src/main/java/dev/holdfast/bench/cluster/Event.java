@@ -25,8 +25,8 @@ public record Event(Duration at, Kind kind, int count) {
    * What came of an event, in seconds after the warm-up.
    *
    * @param doneSeconds when the last node concerned was ready again, or lost
-   * @param wholeSeconds when no shard was short of a replica any more, or after growing when
-   *     the last shard had moved, if that time came
+   * @param wholeSeconds when no shard was short of a replica any more, or after growing when the
+   *     last shard had moved, if that time came
    * @param shares what each node held by then
    */
   public record Outcome(
@@ -35,5 +35,5 @@ public record Event(Duration at, Kind kind, int count) {
       double startSeconds,
       double doneSeconds,
       OptionalDouble wholeSeconds,
- Map<String, Usage.Share> shares) {}
+      Map<String, Usage.Share> shares) {}
 }

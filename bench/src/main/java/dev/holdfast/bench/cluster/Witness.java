@@ -20,7 +20,7 @@ final class Witness implements Cause {
   private long calmAtNanos;
 
   Witness(RunningCluster cluster, Lookout lookout, String hotShow) {
- this.hotShow = hotShow;
+    this.hotShow = hotShow;
     this.cluster = cluster;
     this.lookout = lookout;
   }
@@ -35,7 +35,8 @@ final class Witness implements Cause {
     var first = List.copyOf(gone);
     return switch (event.kind()) {
       case LOSE_NODE -> new Begun(Cause.describe(first), ago, () -> {});
-      case ROLLING_RESTART -> new Begun(Cause.describe(present), ago, () -> awaitTurns(present, gone));
+      case ROLLING_RESTART ->
+          new Begun(Cause.describe(present), ago, () -> awaitTurns(present, gone));
       default -> new Begun(Cause.describe(first), ago, () -> awaitTurns(first, gone));
     };
   }

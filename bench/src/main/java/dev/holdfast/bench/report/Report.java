@@ -107,9 +107,20 @@ public final class Report {
                 Text.number(event.path("fullStrengthAfterSeconds"))));
     for (var kind : List.of("replicas", "owned")) {
       var held =
-          event.path("shares").valueStream().mapToInt(share -> share.path(kind).asInt()).summaryStatistics();
+          event
+              .path("shares")
+              .valueStream()
+              .mapToInt(share -> share.path(kind).asInt())
+              .summaryStatistics();
       if (held.getCount() > 0)
-        line(kind + " a node, then", String.format(Locale.ROOT, "%d to %d, mean %.1f", held.getMin(), held.getMax(), held.getAverage()));
+        line(
+            kind + " a node, then",
+            String.format(
+                Locale.ROOT,
+                "%d to %d, mean %.1f",
+                held.getMin(),
+                held.getMax(),
+                held.getAverage()));
     }
     text.append(ROW.formatted("milliseconds", "p99", "max", "stall", "gate p99"));
     for (var label : labels()) {

@@ -12,6 +12,7 @@ import dev.holdfast.bench.record.Measure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,9 @@ class ReportTest {
     }
     var json =
         results(
-            total, new Event.Outcome(Event.Kind.KILL_OWNER, "n1", 2.5, 3, OptionalDouble.of(3.7)));
+            total,
+            new Event.Outcome(
+                Event.Kind.KILL_OWNER, "n1", 2.5, 3, OptionalDouble.of(3.7), Map.of()));
 
     assertThat(json.at("/measured/hot/grantedPerSecond").asDouble()).isEqualTo(100);
     assertThat(json.at("/measured/hot/waitMs/p50").asDouble()).isEqualTo(0.2);

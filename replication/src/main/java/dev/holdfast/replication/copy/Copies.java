@@ -14,9 +14,6 @@ import java.util.function.LongSupplier;
  * store, lets go of them in memory, and takes the checkpoints that free the write-ahead log.
  */
 public final class Copies {
-  /** The whole node may hold this many times what one shard may, unfolded. */
-  private static final int FULL_SHARDS_MAX = 4;
-
   /** A shard that holds no more than this part of its bound is not what has filled the node. */
   private static final int MODEST_SHARE = 64;
 
@@ -106,7 +103,7 @@ public final class Copies {
   private boolean allows(long shardBytes) {
     long bytesMax = settings.unfoldedBytesMax();
     return shardBytes <= bytesMax / MODEST_SHARE
-        || (shardBytes < bytesMax && unfoldedBytes < FULL_SHARDS_MAX * bytesMax);
+        || (shardBytes < bytesMax && unfoldedBytes < Settings.FULL_SHARDS_MAX * bytesMax);
   }
 
   private void fold() {

@@ -14,7 +14,7 @@ final class RepairCredit {
 
   private final double bytesPerNano;
 
-  /** At most one for each transfer, since each waits here before it goes on. */
+  /** A few for each transfer at most, since each waits for these before it goes on. */
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
 
   private double balance;

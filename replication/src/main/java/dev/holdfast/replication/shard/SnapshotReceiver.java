@@ -5,6 +5,8 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.port.Store;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Stages a snapshot's parts beside the copy, which stays whole, and stays a witness to all that it
@@ -16,8 +18,10 @@ final class SnapshotReceiver {
 
   private long transfer;
   private long expected;
-  private boolean busy;
   private boolean staging;
+
+  /** The parts that are being staged or paid for. The sender has only a few under way. */
+  private final Set<Long> inHand = new HashSet<>();
 
   SnapshotReceiver(Replica replica) {
     this.replica = replica;
@@ -25,23 +29,24 @@ final class SnapshotReceiver {
   }
 
   void onPart(NodeId owner, Message.SnapshotPart part) {
-    if (busy || replica.copy.isInstalling() || !replica.isAddressee(part.to())) {
+    if (replica.copy.isInstalling() || !replica.isAddressee(part.to())) {
       return;
     }
     if (part.transfer() > transfer && part.sequence() == 0) {
       transfer = part.transfer();
       expected = 0;
+      inHand.clear();
       staging = true;
       store.clearStaging(replica.shard());
     }
-    if (part.transfer() != transfer) {
+    if (part.transfer() != transfer || inHand.contains(part.sequence())) {
       return;
     }
     if (part.sequence() < expected) {
       confirm(owner, part);
     } else if (part.sequence() == expected) {
       expected++;
-      busy = true;
+      inHand.add(part.sequence());
       store.stage(replica.shard(), part.changes(), () -> onStaged(owner, part));
     }
   }
@@ -55,8 +60,8 @@ final class SnapshotReceiver {
   }
 
   private void onStaged(NodeId owner, Message.SnapshotPart part) {
-    if (!staging) {
-      return;
+    if (!staging || part.transfer() != transfer) {
+      return; // What is staged now is another transfer's beginning, or nothing.
     }
     LogPoint last = part.last();
     if (last == null && part.chunkBytes() == 0) {
@@ -78,7 +83,9 @@ final class SnapshotReceiver {
   }
 
   private void confirm(NodeId owner, Message.SnapshotPart part) {
-    busy = false;
+    if (part.transfer() == transfer) {
+      inHand.remove(part.sequence());
+    }
     replica.host.send(
         owner,
         new Message.SnapshotReceipt(part.shard(), part.epoch(), part.transfer(), part.sequence()));

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing is frozen. Each part holds the entries folded since the part before, and then the next
  * range of keys as it stands after them. No change depends on what it replaces, so the keys sent so
  * far are always exact at the receiver, and after the last range all are. The entries held back for
- * it are one part's worth, however large or hot the shard is.
+ * it are one part's worth, however large or hot the shard is. A few parts are under way at once, so
+ * that reading, sending and staging overlap.
  */
 final class SnapshotSender {
   /** A part takes longer than other messages, so it is given this many times their patience. */
@@ -26,6 +27,8 @@ final class SnapshotSender {
    * of a round trip would leave no part with room for keys, and the copy would never end.
    */
   private static final int ENTRY_BATCHES_MAX = 8;
+
+  private static final int UNCONFIRMED_MAX = 4;
 
   private final Replica replica;
   private final Host host;
@@ -41,8 +44,12 @@ final class SnapshotSender {
   /** Bytes of keys that the entries sent so far have paid for. */
   private long prepaidBytes;
 
-  private Message.@Nullable SnapshotPart unconfirmed;
-  private long sentAt;
+  private final List<Message.SnapshotPart> unconfirmed = new ArrayList<>();
+
+  /** A part is being read or paid for, or the last one has been made. */
+  private boolean preparing;
+
+  private long activeAt;
   private boolean stopped;
 
   /** {@code onEnd} runs when the snapshot is installed, or when it cannot go on. */
@@ -71,30 +78,45 @@ final class SnapshotSender {
   }
 
   void onReceipt(Message.SnapshotReceipt receipt) {
-    Message.SnapshotPart part = unconfirmed;
-    if (part == null || receipt.transfer() != transfer || receipt.sequence() != part.sequence()) {
+    for (Message.SnapshotPart part : unconfirmed) {
+      if (receipt.transfer() == transfer && receipt.sequence() == part.sequence()) {
+        onConfirmed(part);
+        return;
+      }
+    }
+  }
+
+  void tick() {
+    if (unconfirmed.isEmpty() || !host.hasPassed(PATIENCE * host.settings.retryNanos(), activeAt)) {
       return;
     }
-    unconfirmed = null;
-    if (part.last() != null || position < replica.copy.log().base().position()) {
+    if (host.liveness.isUp(node)) {
+      activeAt = host.now();
+      unconfirmed.forEach(part -> host.send(node, part));
+    } else {
+      onEnd.run();
+    }
+  }
+
+  private void onConfirmed(Message.SnapshotPart part) {
+    unconfirmed.remove(part);
+    activeAt = host.now();
+    if (part.last() != null) {
       onEnd.run();
     } else {
       prepareNext();
     }
   }
 
-  void tick() {
-    if (unconfirmed == null || !host.hasPassed(PATIENCE * host.settings.retryNanos(), sentAt)) {
+  private void prepareNext() {
+    if (preparing || unconfirmed.size() == UNCONFIRMED_MAX) {
       return;
     }
-    if (host.liveness.isUp(node)) {
-      send(unconfirmed);
-    } else {
+    if (position < replica.copy.log().base().position()) {
       onEnd.run();
+      return;
     }
-  }
-
-  private void prepareNext() {
+    preparing = true;
     ShardLog log = replica.copy.log();
     int batchBytes = host.settings.batchBytes();
     long folding = replica.copy.folding();
@@ -145,23 +167,18 @@ final class SnapshotSender {
   }
 
   private void sendNext(List<byte[]> changes, int chunkBytes, @Nullable LogPoint last) {
-    if (!stopped) {
-      send(
-          new Message.SnapshotPart(
-              replica.shard(),
-              replica.epoch(),
-              to,
-              transfer,
-              sequence++,
-              changes,
-              chunkBytes,
-              last));
+    if (stopped) {
+      return;
     }
-  }
-
-  private void send(Message.SnapshotPart part) {
-    unconfirmed = part;
-    sentAt = host.now();
+    var part =
+        new Message.SnapshotPart(
+            replica.shard(), replica.epoch(), to, transfer, sequence++, changes, chunkBytes, last);
+    if (unconfirmed.isEmpty()) {
+      activeAt = host.now();
+    }
+    unconfirmed.add(part);
     host.send(node, part);
+    preparing = last != null;
+    prepareNext();
   }
 }

@@ -27,9 +27,6 @@ public final class Feeds {
 
   private static final long SWEEP_NANOS = 100_000_000;
 
-  /** Beyond this much in views, no further topic is taken on. */
-  private static final long VIEW_BYTES_MAX = 256 << 20;
-
   private final NodeId self;
   private final ShardMap map;
   private final Network network;
@@ -43,17 +40,11 @@ public final class Feeds {
   private long sweepAtNanos;
   private long viewBytes;
 
-  /** {@code submit} carries a request to its object's owner, wherever that is. */
+  /**
+   * {@code submit} carries a request to its object's owner, wherever that is. Beyond {@code
+   * viewBytesMax} in views, no further topic is taken on.
+   */
   public Feeds(
-      NodeId self,
-      ShardMap map,
-      Network network,
-      Clock clock,
-      BiConsumer<ObjectRequest, Consumer<Response>> submit) {
-    this(self, map, network, clock, submit, VIEW_BYTES_MAX);
-  }
-
-  Feeds(
       NodeId self,
       ShardMap map,
       Network network,

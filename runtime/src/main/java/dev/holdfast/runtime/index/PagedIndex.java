@@ -56,7 +56,7 @@ public final class PagedIndex<R extends Row> {
     Optional<Decoder> saved = head.recordOf(prefix);
     floor = saved.map(in -> new Key(in.bytes())).orElse(prefix);
     size = saved.map(Decoder::number).orElse(0L);
-    window = new Window<>(floor, prefix.end(), windowBytes);
+    window = new Window<>(host, floor, prefix.end(), windowBytes);
     reviewAtNanos = host.ports().clock().nanos();
   }
 

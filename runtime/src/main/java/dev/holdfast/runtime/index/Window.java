@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.index;
 
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -9,8 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of an index that are in memory: all those below the <em>horizon</em>, but for any that
  * have been set aside. When they outgrow their bound, the horizon comes down.
+ *
+ * <p>A node may own any number of shards, and a dead service fills a window in each. So once they
+ * are large together, only modest ones grow.
  */
 final class Window<R extends Row> {
+  private static final int MODEST_SHARE = 32;
+
+  private final ObjectHost host;
   private final TreeMap<Key, R> rows = new TreeMap<>();
   private final Key end;
   private final long bytesMax;
@@ -19,7 +26,8 @@ final class Window<R extends Row> {
   private @Nullable Key firstAside;
   private boolean gainedSinceAside;
 
-  Window(Key horizon, Key end, long bytesMax) {
+  Window(ObjectHost host, Key horizon, Key end, long bytesMax) {
+    this.host = host;
     this.horizon = horizon;
     this.end = end;
     this.bytesMax = bytesMax;
@@ -39,9 +47,11 @@ final class Window<R extends Row> {
   }
 
   void add(R row) {
+    // Rows that are here may be under way, so a full node stops the growth and evicts no more.
+    long bound = Math.max(bytes, bound());
     rows.put(row.key(), row);
-    bytes += row.weightBytes();
-    while (bytes > bytesMax && rows.size() > 1) {
+    account(row.weightBytes());
+    while (bytes > bound && rows.size() > 1) {
       horizon = rows.lastKey();
       remove(horizon);
     }
@@ -56,17 +66,26 @@ final class Window<R extends Row> {
   private void remove(Key key) {
     R row = rows.remove(key);
     if (row != null) {
-      bytes -= row.weightBytes();
+      account(-row.weightBytes());
       row.leave();
     }
   }
 
   boolean wantsPage() {
-    return horizon.isBelow(end) && bytes <= bytesMax / 2;
+    return horizon.isBelow(end) && bytes <= bound() / 2;
   }
 
   long pageBytes() {
-    return bytesMax / 4;
+    return bound() / 4;
+  }
+
+  private long bound() {
+    return host.windowsMayGrow() ? bytesMax : bytesMax / MODEST_SHARE;
+  }
+
+  private void account(long change) {
+    bytes += change;
+    host.addWindowBytes(change);
   }
 
   /** Drops the stuck rows if they keep others out of memory, and returns whether it dropped any. */

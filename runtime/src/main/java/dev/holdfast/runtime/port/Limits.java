@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  * @param idleNanos how long an unused object stays in memory
  * @param windowBytes what a shard keeps in memory of its calls to one destination; it keeps a
  *     quarter as much of its timers, and of its messages
+ * @param nodeWindowBytes the size of all those windows, past which only small ones grow
+ * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param messageBacklog how many undelivered messages a shard may have before senders refuse writes
  * @param keyLifeNanos the least time for which an idempotency key is remembered
  */
@@ -28,6 +30,8 @@ public record Limits(
     long nodeCacheBytes,
     long idleNanos,
     long windowBytes,
+    long nodeWindowBytes,
+    long nodeViewBytes,
     long messageBacklog,
     long keyLifeNanos) {
 
@@ -43,6 +47,26 @@ public record Limits(
           256 << 20,
           TimeUnit.MINUTES.toNanos(10),
           8 << 20,
+          128 << 20,
+          128 << 20,
           1_000_000,
           TimeUnit.MINUTES.toNanos(65));
+
+  /** Returns these limits with other bounds for the node. An object's own only ever come down. */
+  public Limits withMemory(long waiting, long caches, long windows, long views) {
+    return new Limits(
+        deadlineNanos,
+        burstNanos,
+        queueDelayNanos,
+        Math.min(objectWaitingBytes, waiting / 4),
+        waiting,
+        Math.min(objectCacheBytes, caches / 4),
+        caches,
+        idleNanos,
+        windowBytes,
+        windows,
+        views,
+        messageBacklog,
+        keyLifeNanos);
+  }
 }

@@ -25,6 +25,7 @@ public final class ObjectHost {
   private final ArrayDeque<Resident> waitingAtGates = new ArrayDeque<>();
   private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
   private volatile boolean logHasRoom = true;
+  private long windowBytes;
   private boolean fenced;
 
   private record Unfolded(long position, Resident author) {}
@@ -95,10 +96,24 @@ public final class ObjectHost {
 
   /** G4: fails all that is waiting, and throws the objects away. */
   public void fence() {
+    addWindowBytes(-windowBytes);
     fenced = true;
     waitingAtGates.clear();
     unfolded.clear();
     residents.removeAllOf(this).forEach(Resident::fence);
+  }
+
+  /** Counts rows that the shard's indexes take into memory, or let go of. */
+  public void addWindowBytes(long change) {
+    if (!fenced) {
+      windowBytes += change;
+      residents.addWindowBytes(change);
+    }
+  }
+
+  /** Returns whether all the node's indexes together have room for more rows. */
+  public boolean windowsMayGrow() {
+    return residents.windowsMayGrow();
   }
 
   /** Returns whether the tenure is over. */

@@ -26,6 +26,7 @@ public final class Residents {
       new LinkedHashMap<>(16, 0.75f, true);
   private long waitingBytes;
   private long cachedBytes;
+  private long windowBytes;
   private volatile long objectCacheBytesMax;
 
   /** Makes an empty set. */
@@ -118,6 +119,14 @@ public final class Residents {
 
   void addWaitingBytes(long change) {
     waitingBytes += change;
+  }
+
+  void addWindowBytes(long change) {
+    windowBytes += change;
+  }
+
+  boolean windowsMayGrow() {
+    return windowBytes < limits.nodeWindowBytes();
   }
 
   void addCachedBytes(long change) {

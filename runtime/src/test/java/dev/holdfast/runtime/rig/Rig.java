@@ -135,6 +135,8 @@ public final class Rig implements Clock {
         nodeCacheBytes,
         usual.idleNanos(),
         windowBytes,
+        usual.nodeWindowBytes(),
+        usual.nodeViewBytes(),
         usual.messageBacklog(),
         usual.keyLifeNanos());
   }
@@ -270,12 +272,12 @@ public final class Rig implements Clock {
       CallTransport transport = (attempt, done) -> service.accept(new Call(attempt, done));
       var ports =
           new RuntimePorts(tasks::add, work::add, Rig.this, random, transport, RuntimeMetrics.NONE);
-      var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {});
+      var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {}, limits.nodeViewBytes());
       shards =
           new Shards(
               self,
               map,
-              new Detours(self.node(), this, Rig.this, (_, _) -> {}),
+              new Detours(self.node(), this, Rig.this, (_, _) -> {}, limits.nodeViewBytes()),
               store,
               application,
               feeds.subscribers(),

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.loop.Logs;
+import dev.holdfast.server.node.HeapBudget;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.security.Security;
@@ -33,12 +34,6 @@ final class NodeCommand implements Callable<Integer> {
 
   /** As much as leaves a restart under ten seconds. */
   static final Duration REHEARSAL = Duration.ofSeconds(7);
-
-  /**
-   * One part in this many of the heap may keep entries for a replica that is away, to spare it a
-   * snapshot.
-   */
-  private static final int RETAINED_HEAP_SHARE = 5;
 
   @Option(
       names = "--coordinator",
@@ -131,15 +126,17 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeServer node = NodeServer.start(config());
+    NodeServer.start(config(), NodeCommand::closeOnSignal).awaitStopped();
+    return 0;
+  }
+
+  private static void closeOnSignal(NodeServer node) {
     Runnable stop =
         () -> {
           node.close();
           Logs.finish();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
-    node.awaitStopped();
-    return 0;
   }
 
   private NodeConfig config() throws IOException {
@@ -160,6 +157,7 @@ final class NodeCommand implements Callable<Integer> {
     String advertised = host != null ? host : defaultHost(security);
     InetAddress local = Ports.resolve(bind != null ? bind : advertised);
     guard.check(security, local, advertised);
+    var heap = HeapBudget.ofThisProcess();
     return new NodeConfig(
         new NodeId(nodeName),
         zone,
@@ -174,11 +172,8 @@ final class NodeCommand implements Callable<Integer> {
         security,
         application.jar(),
         application.settingsWithSecrets(),
-        Settings.DEFAULTS.withRepair(
-            repairGrace.toNanos(),
-            (long) repairRate << 20,
-            Runtime.getRuntime().maxMemory() / RETAINED_HEAP_SHARE),
-        Limits.DEFAULTS,
+        heap.fit(Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20)),
+        heap.fit(Limits.DEFAULTS),
         rehearsal);
   }
 

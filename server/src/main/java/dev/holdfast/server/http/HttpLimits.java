@@ -25,13 +25,13 @@ public record HttpLimits(
     Duration idle) {
 
   /** For the port that the public reaches. */
-  public static HttpLimits forClients(SocketBudget sockets) {
+  public static HttpLimits forClients(SocketBudget sockets, long heldBytesMax) {
     return new HttpLimits(
         sockets,
         16 << 10,
         1 << 20,
         1024,
-        Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
+        heldBytesMax,
         Duration.ofSeconds(15),
         Duration.ofMinutes(5));
   }

@@ -129,7 +129,8 @@ final class Assembly {
     Node node = engine.node();
     var atlas =
         new Atlas(node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
-    var limits = HttpLimits.forClients(sockets);
+    var limits =
+        HttpLimits.forClients(sockets, HeapBudget.ofThisProcess().bytes(HeapBudget.Share.HTTP));
     var watchers =
         keep(
             new Watchers(

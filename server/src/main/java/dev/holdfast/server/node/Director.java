@@ -3,12 +3,17 @@ package dev.holdfast.server.node;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.loop.Halt;
+import dev.holdfast.server.loop.Niceness;
 import dev.holdfast.server.rehearsal.Crowd;
 import dev.holdfast.server.rehearsal.Understudy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,28 +28,57 @@ final class Director {
   private static final Logger log = LoggerFactory.getLogger(Director.class);
   private static final Duration ACT_MAX = Duration.ofSeconds(3);
 
+  /** For the last act to be cleared away. */
+  private static final Duration END_PATIENCE = Duration.ofSeconds(5);
+
   private final NodeConfig config;
   private final Path folder;
+  private final CountDownLatch curtain = new CountDownLatch(1);
+  private final AtomicBoolean failed = new AtomicBoolean();
   private long answered;
 
-  /** The caller must hold the data folder's lock. */
   Director(NodeConfig config) {
     this.config = config;
     folder = config.data().resolve("rehearsal");
   }
 
-  /** A failure only leaves the node cold. */
+  /** A failure only leaves the node cold. The caller must hold the data folder's lock. */
   void rehearse(Blueprint application) throws InterruptedException {
+    Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(application));
+    curtain.await();
+    // A throw-away node that has failed may never finish starting, or stopping.
+    if (!stage.join(END_PATIENCE)) {
+      stage.interrupt();
+    }
+  }
+
+  /** Ends the rehearsal now, or keeps it from beginning. Any thread may ask. */
+  void cutShort() {
+    curtain.countDown();
+  }
+
+  /** All the rehearsal's threads descend from this one, and inherit what it sets first. */
+  private void run(Blueprint application) {
+    Halt.confine(this::fail);
+    // The real node is a replica already, and live writes wait for it.
+    Niceness.yieldToRequests();
     try {
       Folders.deleteTree(folder);
       if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
         playActs(application, application.rehearsal().get());
       }
-    } catch (InterruptedException e) {
-      throw e;
     } catch (Exception failure) {
-      log.warn("The rehearsal failed, so this node's first requests will be slow", failure);
+      fail(failure);
+    } finally {
+      cutShort();
     }
+  }
+
+  private void fail(Throwable cause) {
+    if (failed.compareAndSet(false, true)) {
+      log.warn("The rehearsal failed, so this node's first requests will be slow", cause);
+    }
+    cutShort();
   }
 
   private void playActs(Blueprint application, Rehearsal script) throws Exception {
@@ -54,7 +88,7 @@ final class Director {
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
     try (var understudy = new Understudy(script)) {
       Blueprint sealed = application.forRehearsal(understudy::replace);
-      for (long act = 1; act <= acts; act++) {
+      for (long act = 1; act <= acts && curtain.getCount() > 0; act++) {
         long end = start + length / acts * act;
         // On a slow machine, one act may use up the next one's time.
         if (end - System.nanoTime() > 0) {
@@ -89,7 +123,7 @@ final class Director {
   }
 
   /** Sleeps for one of so many parts of the time that is left. */
-  private static void sleepPart(long endNanos, int parts) throws InterruptedException {
-    Thread.sleep(Duration.ofNanos((endNanos - System.nanoTime()) / parts));
+  private void sleepPart(long endNanos, int parts) throws InterruptedException {
+    var _ = curtain.await((endNanos - System.nanoTime()) / parts, TimeUnit.NANOSECONDS);
   }
 }

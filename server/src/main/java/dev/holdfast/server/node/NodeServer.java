@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,21 +44,25 @@ public final class NodeServer implements AutoCloseable {
   private final Blueprint blueprint;
   private final Assembly assembly;
   private final Loop loop;
+  private final Director director;
 
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
   private final AtomicBoolean stopping = new AtomicBoolean();
+  private final CountDownLatch opened = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
+  private volatile @Nullable Replicator joined;
   private volatile @Nullable Running running;
 
-  private record Running(Replicator replicator, HttpServer http, Desk desk) {}
+  private record Running(HttpServer http, Desk desk) {}
 
   private NodeServer(NodeConfig config) throws IOException {
     this.config = config;
     blueprint = Blueprint.of(ApplicationJar.load(config.application()), config.settings());
     assembly = new Assembly(config, blueprint, metrics);
     loop = assembly.loop();
+    director = new Director(config);
     if (blueprint.doorkeeper().isEmpty() && !config.http().getAddress().isLoopbackAddress()) {
       log.warn("The application declares no authenticator, so anybody may call its routes");
     }
@@ -75,9 +80,22 @@ public final class NodeServer implements AutoCloseable {
    * operator what to change.
    */
   public static NodeServer start(NodeConfig config) throws IOException, InterruptedException {
+    return start(config, _ -> {});
+  }
+
+  /**
+   * The same, and gives {@code onJoined} the node as soon as it may own shards. That is before its
+   * rehearsal, which closing it ends.
+   */
+  public static NodeServer start(NodeConfig config, Consumer<NodeServer> onJoined)
+      throws IOException, InterruptedException {
     var server = new NodeServer(config);
     try {
-      server.open();
+      try {
+        server.open(onJoined);
+      } finally {
+        server.opened.countDown();
+      }
       return server;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       server.close();
@@ -108,7 +126,7 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private void open() throws IOException, InterruptedException {
+  private void open(Consumer<NodeServer> onJoined) throws IOException, InterruptedException {
     keep(
         new HttpServer(
             "admin",
@@ -128,8 +146,13 @@ public final class NodeServer implements AutoCloseable {
     loop.execute(() -> node.shards().requireRestoreOf(backup));
     var exports = keep(new Exports(loop, node.shards(), assembly.store()::pin));
     assembly.servePeers(engine, new ShardMonitor(metrics));
+    joined = node.replicator();
+    onJoined.accept(this);
     // The node is a replica again by now, so only its own clients wait for this.
-    new Director(config).rehearse(blueprint);
+    director.rehearse(blueprint);
+    if (stopping.get()) {
+      return;
+    }
     HttpServer http = assembly.serveClients(engine, config.security().clients());
 
     var inspector =
@@ -137,7 +160,7 @@ public final class NodeServer implements AutoCloseable {
             blueprint, node.replicator().map(), engine.census(), engine.lookout(), coordinator);
     var orders = new Orders(engine.census(), coordinator);
     var desk = new Desk(inspector, orders, exports, new Imports(loop, node.shards(), backup));
-    running = new Running(node.replicator(), http, desk);
+    running = new Running(http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }
 
@@ -156,9 +179,14 @@ public final class NodeServer implements AutoCloseable {
 
   private void stop() {
     try {
+      director.cutShort();
+      Replicator replicator = joined;
+      if (replicator != null) {
+        handOver(replicator);
+      }
+      opened.await();
       Running now = running;
       if (now != null) {
-        handOver(now.replicator());
         now.http().drain(DRAIN_PATIENCE);
       }
       // The admin port goes first, since a scrape reads the store.

@@ -183,7 +183,8 @@ class WatchersTest {
             new ShardMap(1),
             null, // A node's pushes to itself need no network.
             new RealClock(),
-            (probe, reply) -> reply.accept(sign.answer(probe)));
+            (probe, reply) -> reply.accept(sign.answer(probe)),
+            256 << 20);
     sign =
         new ObjectFeed<>(
             OBJECT,
@@ -204,7 +205,7 @@ class WatchersTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Tls.OFF,
             1,
-            HttpLimits.forClients(SocketBudget.ofThisProcess()),
+            HttpLimits.forClients(SocketBudget.ofThisProcess(), 256 << 20),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
     opened.push(server);
   }

@@ -11,6 +11,7 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.api.Reply;
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A node joins two that are serving, and rehearses writes and calls on an object of theirs. */
 @Timeout(180)
 class RehearsalIT {
+  private static volatile boolean breakThrowAwayNodes;
   private static final int NODES = 3;
   private static final Set<String> understudied = ConcurrentHashMap.newKeySet();
 
@@ -54,6 +56,7 @@ class RehearsalIT {
   private final AtomicInteger realCalls = new AtomicInteger();
   private @TempDir Path folder;
   private TestEnsemble ensemble;
+  private final Map<Integer, NodeServer> joined = new ConcurrentHashMap<>();
   private HttpServer service;
   private int basePort;
 
@@ -95,6 +98,7 @@ class RehearsalIT {
     }
 
     Reply ring() {
+      Invariant.check(!breakThrowAwayNodes, "a bug that would halt a real node");
       long count = rings.next();
       lines.forEach(line -> line.post("/rang", count));
       return Reply.ok(count);
@@ -103,6 +107,8 @@ class RehearsalIT {
 
   @BeforeEach
   void startTheWorld() throws Exception {
+    understudied.clear();
+    realCalls.set(0);
     Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), Bells.class.getName());
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
@@ -151,12 +157,50 @@ class RehearsalIT {
     Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> realCalls.get() > 0);
   }
 
+  @Test
+  void aNodeThatIsStoppedWhileItRehearsesHandsItsShardsOver() throws Exception {
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> !understudied.isEmpty() && count(0, "holdfast_owned_shards") == 2);
+
+    joined.get(0).close();
+
+    assertThat(nodes.getFirst()).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(count(1, "holdfast_shard_owner_doubted_total")).isZero();
+    assertThat(count(1, "holdfast_shard_claimed_total") + count(2, "holdfast_shard_claimed_total"))
+        .isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void aFailureInAThrowAwayNodeEndsTheRehearsalAndNotTheProcess() throws Exception {
+    breakThrowAwayNodes = true;
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+
+    assertThat(nodes.getFirst()).succeedsWithin(Duration.ofMinutes(1));
+    breakThrowAwayNodes = false;
+    assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
+  }
+
+  private double count(int node, String metric) throws IOException, InterruptedException {
+    return call("GET", basePort + 3 * node + 1, "/metrics")
+        .lines()
+        .filter(line -> line.startsWith(metric + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(metric.length())))
+        .sum();
+  }
+
   private void start(int node, Duration rehearsal) {
     var destinations = Map.of("service", "127.0.0.1:" + service.getAddress().getPort());
     var config =
         new TestConfigs(folder, ensemble.connectString(), basePort)
             .of(node, "app", destinations, rehearsal);
-    nodes.add(threads.submit(() -> NodeServer.start(config)));
+    nodes.add(threads.submit(() -> NodeServer.start(config, it -> joined.put(node, it))));
   }
 
   private String call(String method, int port, String path)

@@ -75,6 +75,8 @@ public record Layout(
         dice.scaled(4 << 10, 4 << 20),
         dice.scaled(millis(20), seconds(10)),
         dice.scaled(1 << 10, 1 << 20),
+        objectWaitingBytes * 2,
+        Limits.DEFAULTS.nodeViewBytes(),
         dice.scaled(4, 10_000),
         dice.scaled(seconds(40), seconds(3900)));
   }

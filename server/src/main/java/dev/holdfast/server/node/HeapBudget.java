@@ -1,0 +1,59 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.runtime.port.Limits;
+
+/**
+ * Divides the heap among all that clients, watchers, peers and outside services can make a node
+ * hold. Any of them may be full at once, so the shares are in one place, where they can be added
+ * up. The rest, about a third, is for the node itself and for the collector to work in.
+ */
+public record HeapBudget(long heapBytes) {
+  private static final int PARTS = 32;
+
+  /** What the heap is for, in parts of it. */
+  public enum Share {
+    /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
+    RETAINED_ENTRIES(6),
+    /** Entries that the store does not have yet. */
+    UNFOLDED_ENTRIES(3),
+    /** Objects, and their caches. */
+    OBJECTS(3),
+    /** Requests in mailboxes, and outputs behind gates. */
+    WAITING_REQUESTS(1),
+    /** Requests on their way to an owner. */
+    FORWARDED_REQUESTS(1),
+    /** Requests being read, and answers that clients have yet to take. */
+    HTTP(2),
+    /** The views of feeds that are being watched. */
+    VIEWS(2),
+    /** The calls, messages and timers that are next in line. */
+    INDEX_WINDOWS(2);
+
+    private final int parts;
+
+    Share(int parts) {
+      this.parts = parts;
+    }
+  }
+
+  public static HeapBudget ofThisProcess() {
+    return new HeapBudget(Runtime.getRuntime().maxMemory());
+  }
+
+  public long bytes(Share share) {
+    return heapBytes / PARTS * share.parts;
+  }
+
+  public Settings fit(Settings settings) {
+    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES), bytes(Share.RETAINED_ENTRIES));
+  }
+
+  public Limits fit(Limits limits) {
+    return limits.withMemory(
+        Math.min(bytes(Share.WAITING_REQUESTS), bytes(Share.FORWARDED_REQUESTS)),
+        bytes(Share.OBJECTS),
+        bytes(Share.INDEX_WINDOWS),
+        bytes(Share.VIEWS));
+  }
+}

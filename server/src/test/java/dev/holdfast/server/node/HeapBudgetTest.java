@@ -1,0 +1,29 @@
+package dev.holdfast.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.runtime.port.Limits;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeapBudgetTest {
+  @ParameterizedTest
+  @ValueSource(longs = {256, 2048, 32_768})
+  void allBoundsTogetherLeaveAThirdOfTheHeapFree(long mebibytes) {
+    var heap = new HeapBudget(mebibytes << 20);
+    Settings settings = heap.fit(Settings.DEFAULTS);
+    Limits limits = heap.fit(Limits.DEFAULTS);
+
+    long bounds =
+        settings.retainedBytesMax()
+            + Settings.FULL_SHARDS_MAX * settings.unfoldedBytesMax()
+            + limits.nodeCacheBytes()
+            + 2 * limits.nodeWaitingBytes()
+            + limits.nodeWindowBytes()
+            + limits.nodeViewBytes()
+            + heap.bytes(HeapBudget.Share.HTTP);
+
+    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);
+  }
+}
