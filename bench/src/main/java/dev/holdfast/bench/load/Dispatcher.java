@@ -21,6 +21,9 @@ final class Dispatcher implements Pool.Listener {
   private static final int BACK_OFF_MILLIS = 20;
   private static final int BACK_OFF_MILLIS_MAX = 1000;
 
+  /** Answers slower than this are counted for the node that gave them. */
+  private static final long STALL_MILLIS = 250;
+
   private final Loop loop;
   private final RunClock clock;
   private final ClientSettings settings;
@@ -90,7 +93,8 @@ final class Dispatcher implements Pool.Listener {
       loop.thread().schedule(Fatal.guard(() -> retry(call)), delay, TimeUnit.MILLISECONDS);
     } else {
       if (!call.lostConnection) record(call, Measure.STAYED);
-
+      if (call.timed && clock.micros() - call.dueMicros > STALL_MILLIS * 1000)
+        findings().count("over " + STALL_MILLIS + " ms at " + node.getRawAuthority(), 1);
       finish(call, judge.answered(call, status, body));
     }
   }

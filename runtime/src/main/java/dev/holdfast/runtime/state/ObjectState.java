@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectState {
   private static final int READS_UNTIL_BUSY = 16;
 
+  /** An array's header, an object around it, a boxed key and a map's node. */
+  private static final int KEPT_VALUE_OVERHEAD_BYTES = 112;
+
   private final ShardStore store;
   private final KeyHash hash;
   private final Overlay overlay;
@@ -60,7 +63,7 @@ public final class ObjectState {
       return known.value();
     }
     byte[] stored = store.get(key);
-    storeBytesRead += stored == null ? 0 : stored.length;
+    storeBytesRead += stored == null ? 0 : KEPT_VALUE_OVERHEAD_BYTES + stored.length;
     if (isRequestKey) {
       // Nearly every one is new, and is never asked for again, so it is not worth keeping.
       requestKeyReads++;
@@ -92,7 +95,7 @@ public final class ObjectState {
         from,
         to,
         (key, value) -> {
-          storeBytesRead += value.length;
+          storeBytesRead += KEPT_VALUE_OVERHEAD_BYTES + value.length;
           newer.putIfAbsent(key, new Version(key, value));
           takeRows(newer, key, rows, limit);
           return rows.size() < limit;
@@ -186,7 +189,7 @@ public final class ObjectState {
     return overlay.weightBytes() + (requestKeys == null ? 0 : requestKeys.weightBytes());
   }
 
-  /** Returns the size of all values that were ever read from the store. */
+  /** Returns the memory that all values ever read from the store would take, if they were kept. */
   public long storeBytesRead() {
     return storeBytesRead;
   }

@@ -12,7 +12,8 @@ import java.util.List;
  * and accounts for both. A worker calls only the three methods that say so.
  */
 final class Resident {
-  private static final int EMPTY_BYTES = 2048;
+  /** The runtime's parts of an object, and ten or so declarations, as a heap histogram shows. */
+  private static final int EMPTY_BYTES = 4096;
 
   private final ObjectHost host;
   private final ObjectAddress address;

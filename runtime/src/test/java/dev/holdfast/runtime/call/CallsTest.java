@@ -104,6 +104,22 @@ class CallsTest {
   }
 
   @Test
+  void onceANodesWindowsAreFullFurtherCallsWaitOnDiskAndAreAllSentLater() {
+    rig =
+        new Rig(
+            Limits.DEFAULTS.withMemory(4 << 20, 4 << 20, 400 << 10, 0),
+            Rig.SERVICE.withConcurrency(5000));
+    call("x", 2500);
+    assertThat(rig.calls).hasSizeBetween(1000, (400 << 10) / 256);
+
+    rig.service = call -> call.answer(200, "ok");
+    List.copyOf(rig.calls).forEach(rig.service);
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).hasSize(2500).doesNotHaveDuplicates();
+  }
+
+  @Test
   void theSizeOfABacklogSurvivesATakeover() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     for (int i = 0; i < 100; i++) {
