@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * are large together, only modest ones grow.
  */
 final class Window<R extends Row> {
-  private static final int MODEST_SHARE = 32;
+  private static final int MODEST_SHARE = 96;
+
+  /** The loop takes a page in at once. */
+  private static final long PAGE_BYTES_MAX = 512 << 10;
 
   private final ObjectHost host;
   private final TreeMap<Key, R> rows = new TreeMap<>();
@@ -76,7 +79,7 @@ final class Window<R extends Row> {
   }
 
   long pageBytes() {
-    return bound() / 4;
+    return Math.min(bound() / 4, PAGE_BYTES_MAX);
   }
 
   private long bound() {
