@@ -22,6 +22,7 @@ import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Halt;
+import dev.holdfast.server.loop.HeapBudget;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Niceness;
 import dev.holdfast.server.loop.Pulse;

@@ -2,6 +2,7 @@ package dev.holdfast.server.store;
 
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.loop.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Generation {
   /** The longer that a generation lasts, the less is left of it. */
   private static final long BYTES_MAX =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 4 << 20, 96 << 20);
+      Math.min(HeapBudget.ofThisProcess().bytes(HeapBudget.Share.STORE_GENERATIONS) / 2, 96 << 20);
 
   /** Once scans have spent about as long on the sieves as a full drain takes, one is cheaper. */
   private static final long SCAN_COST_MAX = 1 << 20;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.node;
+package dev.holdfast.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +22,7 @@ class HeapBudgetTest {
             + 2 * limits.nodeWaitingBytes()
             + limits.nodeWindowBytes()
             + limits.nodeViewBytes()
+            + heap.bytes(HeapBudget.Share.STORE_GENERATIONS)
             + heap.bytes(HeapBudget.Share.HTTP);
 
     assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);

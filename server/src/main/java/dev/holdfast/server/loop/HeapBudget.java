@@ -1,4 +1,4 @@
-package dev.holdfast.server.node;
+package dev.holdfast.server.loop;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.port.Limits;
@@ -16,7 +16,9 @@ public record HeapBudget(long heapBytes) {
     /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
     RETAINED_ENTRIES(6),
     /** Entries that the store does not have yet. */
-    UNFOLDED_ENTRIES(3),
+    UNFOLDED_ENTRIES(2),
+    /** Folded changes that the store has yet to write out: a generation filling, one draining. */
+    STORE_GENERATIONS(2),
     /** Objects, and their caches. */
     OBJECTS(3),
     /** Requests in mailboxes, and outputs behind gates. */
