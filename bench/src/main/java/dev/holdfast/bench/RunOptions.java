@@ -22,6 +22,7 @@ final class RunOptions {
   /** Where a buyer sends a request. */
   enum Route {
     ANY,
+    SPARE,
     OWNER
   }
 
@@ -40,8 +41,10 @@ final class RunOptions {
 
   @Option(
       names = "--route",
-      paramLabel = "any|owner",
-      description = "To any node, as a balancer would, or by the map, as Holdfast's client does.")
+      paramLabel = "any|spare|owner",
+      description =
+          "To any node, as a balancer would; to any that /health/spare allows; or by the map,"
+              + " as Holdfast's client does.")
   Route route = Route.ANY;
 
   @Option(

@@ -14,6 +14,8 @@ import dev.holdfast.bench.team.Hub;
 import dev.holdfast.bench.team.Team;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 
 /** Runs a workload as one of its workers. Unless told otherwise there is just one, the first. */
@@ -49,7 +51,9 @@ final class Worker {
   private Results conduct(Target target, Plan plan) throws IOException, InterruptedException {
     var urls = target.nodes().stream().map(Node::http).toList();
     var names = new ShowNames("bench-" + Long.toString(System.currentTimeMillis(), 36) + "-");
-    var briefing = new Briefing(names.prefix(), urls, workload.describe(plan));
+    var admins = new HashMap<URI, URI>();
+    for (var node : target.nodes()) if (node.admin() != null) admins.put(node.http(), node.admin());
+    var briefing = new Briefing(names.prefix(), urls, admins, workload.describe(plan));
     var progress = new Progress(plan);
     int processes = plan.workers() * (1 + Role.allFor(plan).size());
     try (var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);

@@ -8,6 +8,7 @@ import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.team.Team;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -96,6 +97,7 @@ abstract class Workload implements Callable<Integer> {
         run.client(),
         new ShowNames(briefing.showPrefix()),
         briefing.nodes(),
+        run.route == RunOptions.Route.SPARE ? briefing.admins() : Map.of(),
         run.worker,
         team.clock());
   }
@@ -110,8 +112,10 @@ abstract class Workload implements Callable<Integer> {
         target.isOwn() || (target.nodes == null && target.clusterOptions == null),
         "--nodes and cluster options are for a cluster of the benchmark's own");
     require(
-        target.events == null || target.urls == null || target.adminUrls != null,
-        "--at needs --admin-url");
+        (target.events == null && run.route != RunOptions.Route.SPARE)
+            || target.urls == null
+            || target.adminUrls != null,
+        "--at and --route spare need --admin-url");
     require(
         target.adminUrls == null
             || target.adminUrls.size() == TargetOptions.orNone(target.urls).size(),

@@ -19,6 +19,7 @@ public final class Buyers implements AutoCloseable {
   private final Setup setup;
   private final Seating seating;
   private final @Nullable Owners owners;
+  private final HealthChecks checks;
   private final List<Loop> loops = new ArrayList<>();
   private final Map<Traffic, List<Lane>> lanes = new EnumMap<>(Traffic.class);
 
@@ -28,11 +29,13 @@ public final class Buyers implements AutoCloseable {
     var plan = setup.plan();
     this.seating = new Seating(plan);
     this.owners = setup.client().toOwners() ? new Owners(setup) : null;
+    this.checks = new HealthChecks(setup.checked());
     for (var traffic : plan.traffic()) {
       for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
         var loop = new Loop("buyers-" + traffic.label(), plan);
         var lane =
-            new Lane(setup, seating, traffic, i * plan.workers() + setup.worker(), loop, owners);
+            new Lane(
+                setup, seating, traffic, i * plan.workers() + setup.worker(), loop, owners, checks);
         lane.open();
         loops.add(loop);
         lanes.computeIfAbsent(traffic, _ -> new ArrayList<>()).add(lane);
@@ -90,6 +93,7 @@ public final class Buyers implements AutoCloseable {
   @Override
   public void close() {
     if (owners != null) owners.close();
+    checks.close();
     loops.forEach(Loop::close);
   }
 }

@@ -33,6 +33,7 @@ final class Dispatcher implements Pool.Listener {
   private final Runnable onFinished;
   private final Rations rations;
   private final @Nullable Owners owners;
+  private final HealthChecks checks;
   private int unfinished;
 
   Dispatcher(
@@ -41,6 +42,7 @@ final class Dispatcher implements Pool.Listener {
       Judge judge,
       Rations rations,
       @Nullable Owners owners,
+      HealthChecks checks,
       Runnable onFinished) {
     this.loop = loop;
     this.clock = setup.clock();
@@ -50,6 +52,7 @@ final class Dispatcher implements Pool.Listener {
     this.pool = new Pool(loop, setup.nodes(), owners != null, this);
     this.rations = rations;
     this.owners = owners;
+    this.checks = checks;
     this.onFinished = onFinished;
   }
 
@@ -73,7 +76,7 @@ final class Dispatcher implements Pool.Listener {
   @Override
   public void connectionFree(Line line) {
     while (!line.waiting.isEmpty()) {
-      var connection = line.take();
+      var connection = line.take(checks);
       if (connection == null) return;
       var call = line.waiting.remove();
       if (call.attempts++ == 0) record(call, Measure.FIRST_SEND);
@@ -154,6 +157,8 @@ final class Dispatcher implements Pool.Listener {
         giveUp(call);
       }
       if (owners != null && !line.answering) sendElsewhere(line);
+      line.reconsider();
+      connectionFree(line);
     }
   }
 

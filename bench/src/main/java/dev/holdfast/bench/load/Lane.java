@@ -37,7 +37,8 @@ final class Lane {
       Traffic traffic,
       int index,
       Loop loop,
-      @Nullable Owners owners) {
+      @Nullable Owners owners,
+      HealthChecks checks) {
     var plan = setup.plan();
     this.setup = setup;
     this.traffic = traffic;
@@ -48,7 +49,7 @@ final class Lane {
     int shows = traffic == Traffic.HOT ? 1 : plan.others().shows() + 1;
     var judge = new Judge(shows, loop.recorder(), crowd::granted);
     var rations = new Rations(shows, setup.client().callsPerShow(plan, traffic));
-    this.dispatcher = new Dispatcher(loop, setup, judge, rations, owners, this::advance);
+    this.dispatcher = new Dispatcher(loop, setup, judge, rations, owners, checks, this::advance);
     this.connections = setup.client().connectionsPerLane(plan, traffic);
   }
 

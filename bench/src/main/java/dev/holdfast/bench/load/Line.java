@@ -17,6 +17,8 @@ final class Line {
 
   final ArrayDeque<Connection> idle = new ArrayDeque<>();
 
+  private final ArrayDeque<Connection> shunned = new ArrayDeque<>();
+
   /** How many connections it keeps, whether they are open or being opened. */
   int size;
 
@@ -27,9 +29,18 @@ final class Line {
     this.nodes = nodes;
   }
 
-  @Nullable Connection take() {
-    var connection = idle.poll();
-    while (connection != null && !connection.isOpen()) connection = idle.poll();
-    return connection;
+  @Nullable Connection take(HealthChecks checks) {
+    for (var connection = idle.poll(); connection != null; connection = idle.poll()) {
+      if (!connection.isOpen()) continue;
+      if (!checks.shuns(connection.node())) return connection;
+      shunned.add(connection);
+    }
+    return null;
+  }
+
+  /** Gives the connections to nodes that were busy another chance. */
+  void reconsider() {
+    idle.addAll(shunned);
+    shunned.clear();
   }
 }

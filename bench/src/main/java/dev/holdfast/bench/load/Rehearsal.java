@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
@@ -66,7 +67,8 @@ public final class Rehearsal extends SimpleChannelInboundHandler<FullHttpRequest
       for (int round = 0; round < ROUNDS; round++) {
         var clock = new RunClock(0);
         try (var buyers =
-            new Buyers(new Setup(plan, hasty, real.names(), nodes, real.worker(), clock))) {
+            new Buyers(
+                new Setup(plan, hasty, real.names(), nodes, Map.of(), real.worker(), clock))) {
           clock.startAt(clock.sharedNanos());
           buyers.run();
           for (var loop : buyers.loops()) loop.ask(loop.recorder()::takeFindings).encode();

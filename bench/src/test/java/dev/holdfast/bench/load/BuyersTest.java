@@ -109,7 +109,8 @@ class BuyersTest {
     var nodes = List.of(URI.create("http://127.0.0.1:" + address.getPort()));
     var client = new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, false);
     var clock = new RunClock(0);
-    try (var buyers = new Buyers(new Setup(PLAN, client, new ShowNames("s"), nodes, 0, clock))) {
+    try (var buyers =
+        new Buyers(new Setup(PLAN, client, new ShowNames("s"), nodes, Map.of(), 0, clock))) {
       clock.startAt(clock.sharedNanos());
       buyers.run();
       var loop = buyers.loops().getFirst();

@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +36,7 @@ class ProviderTest {
           new ClientSettings(0, 0, 0, true, false),
           new ShowNames("s"),
           List.of(),
+          Map.of(),
           0,
           new RunClock(0));
   private final Provider provider =

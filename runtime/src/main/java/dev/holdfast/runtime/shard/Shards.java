@@ -174,6 +174,11 @@ public final class Shards implements Tenant.Factory, Reception {
         dispatchers.stream().mapToInt(Dispatcher::inFlight).sum());
   }
 
+  /** Returns whether one of this node's objects is overloaded, or was a moment ago. */
+  public boolean hasCrowd() {
+    return residents.hasCrowd(ports.clock().nanos());
+  }
+
   /** Returns the way to any object, on this node or another. */
   public Forwarder forwarder() {
     return forwarder;

@@ -59,10 +59,15 @@ final class Resident {
   }
 
   boolean admits(long nowNanos) {
-    return hasRoom()
-        && node.hasRoomBeside(mailboxBytes + gateBytes)
-        && !mailbox.isCongested(nowNanos, node.limits())
-        && backlog.admits(nowNanos, node.limits());
+    if (!hasRoom() || !node.hasRoomBeside(mailboxBytes + gateBytes)) {
+      return false;
+    }
+    boolean keepsUp =
+        !mailbox.isCongested(nowNanos, node.limits()) && backlog.admits(nowNanos, node.limits());
+    if (!keepsUp) {
+      node.shed(nowNanos);
+    }
+    return keepsUp;
   }
 
   void post(Event event, long nowNanos) {

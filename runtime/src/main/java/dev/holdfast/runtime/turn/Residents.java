@@ -21,12 +21,16 @@ public final class Residents {
   /** An object that holds no more than this part of its bound is not what has filled the node. */
   private static final int MODEST_SHARE = 256;
 
+  /** Long enough for a load balancer's checks to see. */
+  private static final int CROWD_BURSTS = 5;
+
   private final Limits limits;
   private final SequencedMap<ObjectAddress, Resident> leastUsedFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private long waitingBytes;
   private long cachedBytes;
   private long windowBytes;
+  private @Nullable Long shedAtNanos;
   private volatile long objectCacheBytesMax;
 
   /** Makes an empty set. */
@@ -71,6 +75,11 @@ public final class Residents {
       before.forEach((it, events) -> since.put(it.address(), it.events() - events));
       return since;
     };
+  }
+
+  /** Returns whether some object has lately turned requests away because it could not keep up. */
+  public boolean hasCrowd(long nowNanos) {
+    return shedAtNanos != null && nowNanos - shedAtNanos < CROWD_BURSTS * limits.burstNanos();
   }
 
   /** Returns how many objects are in memory. */
@@ -119,6 +128,10 @@ public final class Residents {
 
   void addWaitingBytes(long change) {
     waitingBytes += change;
+  }
+
+  void shed(long nowNanos) {
+    shedAtNanos = nowNanos;
   }
 
   void addWindowBytes(long change) {

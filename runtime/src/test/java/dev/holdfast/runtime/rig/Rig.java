@@ -277,7 +277,7 @@ public final class Rig implements Clock {
           new Shards(
               self,
               map,
-              new Detours(self.node(), this, Rig.this, (_, _) -> {}, limits.nodeViewBytes()),
+              new Detours(self.node(), this, Rig.this, (_, _) -> {}),
               store,
               application,
               feeds.subscribers(),

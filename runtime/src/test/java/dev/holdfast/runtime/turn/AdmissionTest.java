@@ -28,6 +28,7 @@ class AdmissionTest {
     rig.passMillis(500);
     Answer patient = rig.turn("x", thing -> thing.count.next());
     rig.passMillis(600);
+    assertThat(rig.a.shards.hasCrowd()).isFalse();
 
     assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(429);
     assertThat(rig.turn("y", thing -> thing.count.next()).status).isEqualTo(200);
@@ -36,6 +37,9 @@ class AdmissionTest {
     rig.settle();
     assertThat(List.of(blocked.status, patient.status)).containsOnly(200);
     assertThat(rig.a.send(rig.get("x", thing -> thing.count.get())).body).isEqualTo("2");
+    assertThat(rig.a.shards.hasCrowd()).isTrue();
+    rig.passMillis(5000);
+    assertThat(rig.a.shards.hasCrowd()).isFalse();
   }
 
   @Test

@@ -70,6 +70,10 @@ public final class Inspector {
                 .orElse(Problems.of(404, "not_found", "No shard of that number is known.")));
   }
 
+  CompletableFuture<Boolean> hasCrowd() {
+    return lookout.hasCrowd();
+  }
+
   CompletableFuture<Activity> activity() {
     return lookout.activity();
   }

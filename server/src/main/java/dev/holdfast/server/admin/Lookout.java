@@ -67,6 +67,10 @@ public final class Lookout {
     parked.onLinkClosed(peer);
   }
 
+  CompletableFuture<Boolean> hasCrowd() {
+    return reach.loop().ask(node.shards()::hasCrowd);
+  }
+
   CompletableFuture<Activity> activity() {
     return vitals.take().thenApply(Activity::of);
   }

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 /** Stands before the whole admin port, so that a new route is shut unless it is listed here. */
 public final class TokenGuard implements Service {
   /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
-  private static final Pattern OPEN = Pattern.compile("/health/ready|/|/console\\.(js|css)");
+  private static final Pattern OPEN =
+      Pattern.compile("/health/(ready|spare)|/|/console\\.(js|css)");
 
   private static final String SCHEME = "Bearer ";
   private static final Response NO_TOKEN =
