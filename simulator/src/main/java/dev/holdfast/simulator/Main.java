@@ -58,6 +58,8 @@ public final class Main implements Callable<Integer> {
   private long progressAt = System.nanoTime();
 
   public static void main(String[] arguments) {
+    // Not logback.xml, which would also silence the tests of whoever uses the testkit.
+    System.setProperty("logback.configurationFile", "logback-silent.xml");
     System.exit(new CommandLine(new Main()).execute(arguments));
   }
 

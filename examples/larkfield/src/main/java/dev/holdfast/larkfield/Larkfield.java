@@ -11,7 +11,7 @@ public final class Larkfield implements Application {
           "style.css",
           "main.js",
           "camera.js",
-          "http.js",
+          "holdfast.js",
           "orders.js",
           "painter.js",
           "seat-feed.js",

@@ -25,10 +25,10 @@ public final class Cluster {
   final Story story;
   final Blueprint application;
   final CallTransport outside;
-  final long startMillis;
   Witness witness = new Witness() {};
   int workersBlocked;
 
+  private final long startMillis;
   private final FakeNetwork network;
   private final FakeCoordinator coordinator;
   private final List<Machine> machines = new ArrayList<>();
@@ -78,6 +78,11 @@ public final class Cluster {
 
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /** What a clock with no error says. */
+  public long wallMillis() {
+    return startMillis + scheduler.now() / 1_000_000;
   }
 
   public Story story() {

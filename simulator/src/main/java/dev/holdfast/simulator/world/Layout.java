@@ -28,6 +28,21 @@ public record Layout(
     Settings settings,
     Limits limits) {
 
+  /** Three quick nodes with the settings of production. */
+  public static Layout ordinary(int shards) {
+    return new Layout(
+        3,
+        3,
+        0,
+        3,
+        shards,
+        micros(200),
+        micros(300),
+        millis(1),
+        Settings.DEFAULTS,
+        Limits.DEFAULTS);
+  }
+
   /** Bounds are tiny, so that a few hundred writes reach what millions do in production. */
   public static Layout draw(Dice dice) {
     int replicas = dice.chance(0.7) ? 3 : 5;

@@ -142,8 +142,7 @@ public final class NodeProcess {
           @Override
           public long wallMillis() {
             workers.mayBlock();
-            long elapsedMillis = cluster.scheduler.now() / Time.millis(1);
-            return cluster.startMillis + elapsedMillis + machine.clockErrorMillis();
+            return cluster.wallMillis() + machine.clockErrorMillis();
           }
         };
     CallTransport calls =

@@ -1,7 +1,7 @@
 // Joins the feed, the buyer's orders and the map to the page.
 
 import { Camera } from "./camera.js";
-import { backOff, request } from "./http.js";
+import { Holdfast } from "./holdfast.js";
 import { Orders } from "./orders.js";
 import { DETAIL_SCALE, Painter } from "./painter.js";
 import { FREE, STATE_NAMES, SeatFeed } from "./seat-feed.js";
@@ -16,6 +16,7 @@ const ORDER_TEXTS = {
   declined: "Card declined",
   expired: "Hold expired",
   taken: "Someone was quicker",
+  unknown: "No answer yet. Reload to ask again.",
   failed: "Something went wrong",
 };
 
@@ -27,9 +28,10 @@ const showPath = `/shows/${encodeURIComponent(show)}`;
 element("show").textContent = show;
 document.title = `${show} · Larkfield Seats`;
 
+const holdfast = new Holdfast({ patienceMillis: 30 * 60_000 });
 const venue = new Venue(await seatCount());
 const feed = new SeatFeed(venue.seats);
-const orders = new Orders(showPath);
+const orders = new Orders(holdfast, showPath);
 const [map, overview] = [element("map"), element("overview")];
 const camera = new Camera(map, venue);
 const painter = new Painter({ map, overview, venue, camera, feed, orders });
@@ -47,8 +49,10 @@ feed.onMessage = (isWhole) => {
   }
   redraw();
 };
-feed.onDisconnect = () => showConnection("reconnecting", "Reconnecting");
-feed.watch(`${showPath}/watch`);
+holdfast.watch(`${showPath}/watch`, {
+  onMessage: (bytes) => feed.apply(bytes),
+  onDisconnect: () => showConnection("reconnecting", "Reconnecting"),
+});
 
 orders.onChange = showOrders;
 showOrders();
@@ -83,12 +87,16 @@ new ResizeObserver(redraw).observe(map);
 
 /** Waits until the show exists. */
 async function seatCount() {
-  for (let failures = 0; ; failures++) {
-    const { status, body } = await request("GET", showPath);
-    element("notice").hidden = status === 200;
-    if (status === 200) return body.seats;
-    element("notice").textContent = status === 404 ? `“${show}” is not on sale yet.` : body.detail;
-    await backOff(failures);
+  for (;;) {
+    try {
+      const { seats } = await holdfast.get(showPath);
+      element("notice").hidden = true;
+      return seats;
+    } catch (error) {
+      element("notice").hidden = false;
+      element("notice").textContent = error.status === 404 ? `“${show}” is not on sale yet.` : error.message;
+      await new Promise((resolve) => setTimeout(resolve, 500 + 2000 * Math.random()));
+    }
   }
 }
 

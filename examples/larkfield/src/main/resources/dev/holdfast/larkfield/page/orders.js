@@ -1,72 +1,75 @@
 // This buyer's seats. They are kept in the tab's storage, so that a reload loses none, and repeats
 // an unanswered request under its old key.
 
-import { randomId, request } from "./http.js";
+import { OutcomeUnknown, newKey } from "./holdfast.js";
 
-const OPEN = new Set(["holding", "held", "paid", "releasing"]);
+const OPEN = new Set(["holding", "unknown", "held", "paid", "releasing"]);
 
 export class Orders {
   onChange = () => {};
 
+  #holdfast;
   #path;
   #buyer;
 
-  constructor(showPath) {
+  constructor(holdfast, showPath) {
+    this.#holdfast = holdfast;
     this.#path = showPath;
     const saved = JSON.parse(sessionStorage.getItem(showPath));
-    this.#buyer = saved?.buyer ?? `guest-${randomId().slice(0, 8)}`;
+    this.#buyer = saved?.buyer ?? `guest-${newKey().slice(0, 8)}`;
     /** Newest first: `{seat, key, state, hold, version}`. */
     this.all = saved?.all ?? [];
     this.#index();
     for (const order of this.all) {
-      if (order.state === "holding") this.#hold(order, 2);
+      if (order.state === "holding" || order.state === "unknown") this.#hold(order, true);
       if (order.state === "releasing") this.release(order);
     }
   }
 
   buy(seat) {
     if (this.openBySeat.has(seat)) return;
-    const order = { seat, key: randomId(), state: "holding", version: 0 };
+    const order = { seat, key: newKey(), state: "holding", version: 0 };
     this.all = [order, ...this.all.filter((old) => OPEN.has(old.state))];
     this.#changed();
-    this.#hold(order, 1);
+    this.#hold(order, false);
   }
 
   async release(order) {
     order.state = "releasing";
     this.#changed();
-    const key = `${order.key}-release`;
-    this.#learn(order, await request("DELETE", this.#holdPath(order), { key }));
+    try {
+      this.#learn(order, await this.#holdfast.delete(this.#holdPath(order), { key: `${order.key}-release` }));
+    } catch {
+      order.state = "failed";
+    }
+    this.#changed();
   }
 
   /** The feed says that a seat has changed, but not for whom. The hold's record does. */
   async refresh(order) {
     const isSettled = () => order.state === "held" || order.state === "paid";
     if (!isSettled()) return;
-    const answer = await request("GET", this.#holdPath(order));
-    if (isSettled()) this.#learn(order, answer);
+    // If this fails, the next whole map brings another try.
+    const record = await this.#holdfast.get(this.#holdPath(order)).catch(() => null);
+    if (record && isSettled()) this.#learn(order, record);
+    this.#changed();
   }
 
-  async #hold(order, firstAttempt) {
+  async #hold(order, repeat) {
     const body = { buyer: this.#buyer, seats: [order.seat] };
-    const options = { body, key: order.key, firstAttempt };
-    const answer = await request("POST", `${this.#path}/holds`, options);
-    if (answer.status === 201) {
-      Object.assign(order, { state: "held", hold: answer.body.hold, version: answer.body.version });
+    try {
+      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, repeat });
+      Object.assign(order, { state: "held", hold, version });
       this.refresh(order); // The feed may have run ahead of this answer.
-    } else {
-      order.state = answer.body.code === "seat_taken" ? "taken" : "failed";
+    } catch (error) {
+      if (error instanceof OutcomeUnknown) order.state = "unknown";
+      else order.state = error.code === "seat_taken" ? "taken" : "failed";
     }
     this.#changed();
   }
 
-  #learn(order, { status, body }) {
-    if (status !== 200) {
-      order.state = "failed";
-    } else if (body.version >= order.version) {
-      Object.assign(order, { state: body.state, version: body.version });
-    }
-    this.#changed();
+  #learn(order, { state, version }) {
+    if (version >= order.version) Object.assign(order, { state, version });
   }
 
   #holdPath(order) {

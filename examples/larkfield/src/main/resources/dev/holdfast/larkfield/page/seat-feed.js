@@ -1,7 +1,5 @@
 // Keeps a copy of a show's seat map from its WebSocket. SeatFeed.java describes the messages.
 
-import { backOff } from "./http.js";
-
 export const [FREE, HELD, SOLD] = [0, 1, 2];
 export const STATE_NAMES = ["free", "held", "sold"];
 
@@ -13,7 +11,6 @@ export class SeatFeed {
   onSeat = () => {};
   /** Called after each message, with whether it was a whole map. */
   onMessage = () => {};
-  onDisconnect = () => {};
 
   #bytes;
   #offset;
@@ -23,22 +20,7 @@ export class SeatFeed {
     this.counts = [seats, 0, 0];
   }
 
-  /** Watches for good. Each connection starts with a whole map, so there is nothing to resume. */
-  async watch(path) {
-    for (let failures = 0; ; failures++) {
-      const socket = new WebSocket(location.origin.replace(/^http/, "ws") + path);
-      socket.binaryType = "arraybuffer";
-      socket.onmessage = ({ data }) => {
-        failures = 0;
-        this.#apply(new Uint8Array(data));
-      };
-      await new Promise((resolve) => (socket.onclose = resolve));
-      this.onDisconnect();
-      await backOff(failures);
-    }
-  }
-
-  #apply(bytes) {
+  apply(bytes) {
     [this.#bytes, this.#offset] = [bytes, 1];
     const kind = bytes[0];
     if (kind === TOUCHED) {

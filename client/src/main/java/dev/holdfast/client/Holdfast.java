@@ -1,0 +1,152 @@
+package dev.holdfast.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A client of one cluster. It sends each call straight to its object's owner, under an idempotency
+ * key, and repeats it through failures until it has an answer or runs out of patience. Make one and
+ * share it: any thread may use it, and its methods block, which suits virtual threads.
+ */
+public final class Holdfast implements AutoCloseable {
+  /** Lenient, so that an answer may gain or lack a field while the cluster is being upgraded. */
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private final Wire wire;
+  private final Guide guide;
+  private final Duration patience;
+
+  record Page(List<String> ids, @Nullable String next) {}
+
+  private Holdfast(Builder options) {
+    wire = new Wire(options.http.build(), options.credentials);
+    guide = new Guide(wire, options.nodes, options.direct);
+    patience = options.patience;
+  }
+
+  /** Starts from the public addresses of one or more nodes, {@code http} or {@code https}. */
+  public static Builder at(String... nodes) {
+    return new Builder(Stream.of(nodes).map(URI::create).toList());
+  }
+
+  /**
+   * Sends a call, and returns the body of its success, or null if the route's is {@code Void}. If
+   * the thread is interrupted, it gives up as if time had run out.
+   *
+   * @throws HoldfastException that says whether it was refused, was not run, or may have been
+   */
+  public <A> A send(Call<?, A> call) {
+    byte[] body = new Delivery(call, wire, guide, patience).run();
+    boolean wanted = call.route.answerType() != Void.class && body.length > 0;
+    return JSON.readValue(wanted ? body : JSON.writeValueAsBytes(null), call.route.answerType());
+  }
+
+  /** Returns the ids that a listing route gives, fetching a page whenever one is needed. */
+  public Stream<String> list(String path) {
+    Call<Void, Page> first = Route.get(path, Page.class).at();
+    return Stream.<@Nullable Page>iterate(send(first), Objects::nonNull, page -> next(first, page))
+        .flatMap(page -> Objects.requireNonNull(page).ids().stream());
+  }
+
+  /** Watches a JSON feed until the watch is closed. Every connection begins with a whole view. */
+  public <V, C> Watch watch(
+      String path, Class<V> viewType, Class<C> changeType, Watch.Listener<V, C> listener) {
+    return watch(
+        path,
+        bytes -> {
+          JsonNode message = JSON.readTree(bytes);
+          long version = message.required("version").longValue();
+          if (message.has("view")) {
+            listener.view(version, JSON.treeToValue(message.get("view"), viewType));
+            return;
+          }
+          long made = message.required("from").longValue();
+          for (JsonNode change : message.required("changes")) {
+            listener.change(++made, JSON.treeToValue(change, changeType));
+          }
+        });
+  }
+
+  /** Watches any feed, and gives {@code listener} each message as it came, one at a time. */
+  public Watch watch(String path, Consumer<byte[]> listener) {
+    return new Watch(wire, guide, path, listener);
+  }
+
+  /** Closes every connection, and ends the calls and watches that are under way. */
+  @Override
+  public void close() {
+    wire.close();
+  }
+
+  private @Nullable Page next(Call<Void, Page> first, @Nullable Page page) {
+    return page == null || page.next() == null ? null : send(first.query("after", page.next()));
+  }
+
+  /** How to reach a cluster. */
+  public static final class Builder {
+    private final List<URI> nodes;
+    private final HttpClient.Builder http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofMillis(1_500));
+    private Supplier<Map<String, String>> credentials = Map::of;
+    private Duration patience = Duration.ofSeconds(30);
+    private boolean direct = true;
+
+    private Builder(List<URI> nodes) {
+      if (nodes.isEmpty()
+          || !nodes.stream().allMatch(it -> it.toString().matches("https?://[^/]+/?"))) {
+        throw new IllegalArgumentException("nodes are like http://host:port, not " + nodes);
+      }
+      this.nodes = nodes;
+    }
+
+    /** Sets whom to trust over {@code https}, in place of the JDK's authorities. */
+    public Builder tls(SSLContext context) {
+      http.sslContext(context);
+      return this;
+    }
+
+    /** Sets the headers that say who is calling. It is asked before every attempt. */
+    public Builder credentials(Supplier<Map<String, String>> headers) {
+      credentials = headers;
+      return this;
+    }
+
+    /** Sets how long a call keeps trying: 30 seconds, and at most 30 minutes, as keys expire. */
+    public Builder patience(Duration time) {
+      if (!time.isPositive() || time.compareTo(Duration.ofMinutes(30)) > 0) {
+        throw new IllegalArgumentException("patience is up to 30 minutes, not " + time);
+      }
+      patience = time;
+      return this;
+    }
+
+    /** Uses only the addresses given, as when they are a load balancer's. Nodes then forward. */
+    public Builder onlyTheseNodes() {
+      direct = false;
+      return this;
+    }
+
+    /** Returns the client, which connects when it is first used. */
+    public Holdfast build() {
+      return new Holdfast(this);
+    }
+  }
+}

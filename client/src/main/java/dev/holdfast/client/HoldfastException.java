@@ -1,0 +1,71 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Why a call has no success to return. Which of the three it is says what you may do next. */
+public abstract sealed class HoldfastException extends RuntimeException {
+  private HoldfastException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
+
+  /** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
+  public static final class Refused extends HoldfastException {
+    private final int status;
+    private final transient JsonNode problem;
+
+    Refused(int status, byte[] body) {
+      super(status + " " + new String(body, UTF_8), null);
+      this.status = status;
+      problem = parse(body);
+    }
+
+    /** Returns the HTTP status. It is 500 if the handler threw, which changes nothing. */
+    public int status() {
+      return status;
+    }
+
+    /** Returns the problem's {@code code}, such as {@code seat_taken}, or else "". */
+    public String code() {
+      return problem.path("code").asString("");
+    }
+
+    /** Reads the whole problem, with whatever fields the application added. */
+    public <T> T as(Class<T> type) {
+      return Holdfast.JSON.treeToValue(problem, type);
+    }
+
+    private static JsonNode parse(byte[] body) {
+      try {
+        return Holdfast.JSON.readTree(body);
+      } catch (JacksonException notOurs) {
+        return Holdfast.JSON.missingNode();
+      }
+    }
+  }
+
+  /** Time ran out, and the call has had no effect and never will. It is safe to send anew. */
+  public static final class NotRun extends HoldfastException {
+    NotRun(Call<?, ?> call, Throwable cause) {
+      super(call + " was not run: " + cause, cause);
+    }
+  }
+
+  /** The call may have taken effect, or may yet. To find out, send it {@link Call#repeating}. */
+  public static final class OutcomeUnknown extends HoldfastException {
+    private final String key;
+
+    OutcomeUnknown(Call<?, ?> call, String key, Throwable cause) {
+      super(call + " may or may not take effect: " + cause, cause);
+      this.key = key;
+    }
+
+    /** Returns the idempotency key that the call went out under. */
+    public String key() {
+      return key;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.holdfast.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a node serves at {@code /.holdfast/map}. It is a hint: a stale one only costs a hop. */
+record OwnerMap(List<String> nodes, int[] owners, Map<String, String> types) {
+  static final OwnerMap EMPTY = new OwnerMap(List.of(), new int[0], Map.of());
+
+  /** Returns the host and port of the node that owns the object of a call. */
+  Optional<String> ownerOf(Call<?, ?> call) {
+    String type = types.get(call.route.shape());
+    int node = type == null || call.id == null ? -1 : owners[shardOf(type, call.id, owners.length)];
+    return node < 0 ? Optional.empty() : Optional.of(nodes.get(node));
+  }
+
+  /** The cluster's own function, which can never change: FNV-1a, stirred, and cut into ranges. */
+  static int shardOf(String type, String id, int shards) {
+    long hash = 0xcbf29ce484222325L;
+    String name = type + "/" + id;
+    for (int i = 0; i < name.length(); i++) {
+      hash = (hash ^ name.charAt(i)) * 0x100000001b3L;
+    }
+    hash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;
+    return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L, shards);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A feed that is being watched, on a thread of its own. When its node dies or falls silent, it
+ * connects to another, whose first message is a whole view at least as new as all that came before.
+ */
+public final class Watch implements AutoCloseable {
+  /** After this much silence it pings, and after as much again it gives the node up. */
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private final Wire wire;
+  private final Guide guide;
+  private final String path;
+  private final Consumer<byte[]> listener;
+  private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+  private final Thread thread;
+  private int failures;
+
+  /** Hears a JSON feed. */
+  public interface Listener<V, C> {
+    /** Takes the whole view, in place of all before it. It may come at any time. */
+    void view(long version, V view);
+
+    /** Takes the change that made {@code version}. */
+    void change(long version, C change);
+  }
+
+  Watch(Wire wire, Guide guide, String path, Consumer<byte[]> listener) {
+    this.wire = wire;
+    this.guide = guide;
+    this.path = path;
+    this.listener = listener;
+    thread = Thread.ofVirtual().name("watch " + path).unstarted(this::run);
+    thread.start();
+  }
+
+  /**
+   * Completes once the watch is closed. It fails with {@link HoldfastException.Refused} if there is
+   * nothing to watch or the caller may not, and with whatever the listener throws.
+   */
+  public CompletableFuture<@Nullable Void> ended() {
+    return ended.copy();
+  }
+
+  @Override
+  public void close() {
+    ended.complete(null);
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (!ended.isDone() && !wire.isClosed()) {
+        guide.refresh();
+        URI node = guide.anyNode();
+        follow(node);
+        guide.failed(node);
+        Thread.sleep(Wire.backOff(failures++));
+      }
+      ended.complete(null);
+    } catch (InterruptedException closed) {
+      ended.complete(null);
+    } catch (RuntimeException | Error failure) {
+      ended.completeExceptionally(failure);
+    }
+  }
+
+  private void follow(URI node) throws InterruptedException {
+    var connection = new Connection();
+    CompletableFuture<WebSocket> opening = wire.open(node.resolve(path), SILENCE, connection);
+    try {
+      read(opening.get(), connection.events);
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof WebSocketHandshakeException refusal) {
+        int status = refusal.getResponse().statusCode();
+        if (status < 500 && status != 429 && status != 408) {
+          String body = String.valueOf(refusal.getResponse().body());
+          throw new HoldfastException.Refused(status, body.getBytes(UTF_8));
+        }
+      }
+    } finally {
+      opening.thenAccept(WebSocket::abort);
+    }
+  }
+
+  private void read(WebSocket socket, BlockingQueue<Event> events) throws InterruptedException {
+    for (boolean pinged = false; !ended.isDone() && !wire.isClosed(); ) {
+      Event event = events.poll(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+      if (event == null ? pinged : event.last) {
+        return;
+      }
+      pinged = event == null;
+      if (event == null) {
+        socket.sendPing(ByteBuffer.allocate(0));
+      } else {
+        failures = 0;
+        event.message.ifPresent(listener);
+        socket.request(1);
+      }
+    }
+  }
+
+  /** A sign of life, which may complete a message, or else the end of the connection. */
+  private record Event(Optional<byte[]> message, boolean last) {}
+
+  /** The next frame is asked for only once the last is handled, which bounds the queue. */
+  private static final class Connection implements WebSocket.Listener {
+    final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private final StringBuilder text = new StringBuilder();
+
+    @Override
+    public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean whole) {
+      text.append(part);
+      if (whole) {
+        bytes.writeBytes(text.toString().getBytes(UTF_8));
+        text.setLength(0);
+      }
+      return heard(whole);
+    }
+
+    @Override
+    public @Nullable CompletionStage<?> onBinary(WebSocket socket, ByteBuffer part, boolean whole) {
+      var copy = new byte[part.remaining()];
+      part.get(copy);
+      bytes.writeBytes(copy);
+      return heard(whole);
+    }
+
+    @Override
+    public @Nullable CompletionStage<?> onPong(WebSocket socket, ByteBuffer message) {
+      return heard(false);
+    }
+
+    @Override
+    public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+      events.add(new Event(Optional.empty(), true));
+      return null;
+    }
+
+    @Override
+    public void onError(WebSocket socket, Throwable error) {
+      events.add(new Event(Optional.empty(), true));
+    }
+
+    private @Nullable CompletionStage<?> heard(boolean whole) {
+      events.add(new Event(whole ? Optional.of(bytes.toByteArray()) : Optional.empty(), false));
+      if (whole) {
+        bytes.reset();
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.holdfast.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The connections, and what goes with every attempt on them. */
+final class Wire {
+  private final HttpClient http;
+  private final Supplier<Map<String, String>> credentials;
+  private volatile boolean closed;
+
+  Wire(HttpClient http, Supplier<Map<String, String>> credentials) {
+    this.http = http;
+    this.credentials = credentials;
+  }
+
+  /**
+   * Waits longer after each failure, and at random, so that a crowd does not return all at once.
+   */
+  static Duration backOff(int failures) {
+    long millis = Math.min(2_000, 25L << Math.min(failures, 10));
+    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(millis / 2, millis));
+  }
+
+  /** The time-out covers the body too, which {@link HttpRequest#timeout} does not. */
+  CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request, Duration timeout) {
+    credentials.get().forEach(request::header);
+    var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    return response
+        .copy()
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((_, _) -> response.cancel(true));
+  }
+
+  CompletableFuture<WebSocket> open(URI uri, Duration timeout, WebSocket.Listener listener) {
+    WebSocket.Builder socket = http.newWebSocketBuilder().connectTimeout(timeout);
+    credentials.get().forEach(socket::header);
+    return socket.buildAsync(URI.create(uri.toString().replaceFirst("^http", "ws")), listener);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    http.shutdownNow();
+  }
+}

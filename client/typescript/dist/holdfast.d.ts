@@ -1,0 +1,74 @@
+export interface Options {
+    /** Public addresses of nodes, `http` or `https`. In a browser, the page's own by default. */
+    nodes?: string[];
+    /** The headers that say who is calling. It is asked before every attempt. */
+    credentials?: () => Record<string, string> | Promise<Record<string, string>>;
+    /** How long a call keeps trying: 30 seconds, and at most 30 minutes, as keys expire. */
+    patienceMillis?: number;
+    /** In place of the global `fetch`, as for a private certificate authority. */
+    fetch?: typeof fetch;
+    /** In place of the global `WebSocket`, which Node 20 lacks and which cannot send headers. */
+    openSocket?: (url: string, headers: Record<string, string>) => WebSocket;
+}
+export interface CallOptions {
+    /** An idempotency key of your own, which you can store before you send. */
+    key?: string;
+    /** Says that this call may have been sent under `key` before, as before a reload. */
+    repeat?: boolean;
+    /** Gives up, as if time had run out. */
+    signal?: AbortSignal;
+}
+export interface Listener {
+    /** Takes each message: text of a JSON feed, or else bytes. A connection's first is a whole view. */
+    onMessage(message: string | Uint8Array): void;
+    /** The connection is lost, or could not be made. Another is on its way. */
+    onDisconnect?(): void;
+}
+/** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
+export declare class Refused extends Error {
+    readonly status: number;
+    readonly problem: {
+        code?: string;
+        detail?: string;
+        [field: string]: unknown;
+    };
+    readonly name = "Refused";
+    readonly code: string | undefined;
+    constructor(status: number, problem: {
+        code?: string;
+        detail?: string;
+        [field: string]: unknown;
+    });
+}
+/** Time ran out, and the call has had no effect and never will. It is safe to send anew. */
+export declare class NotRun extends Error {
+    readonly name = "NotRun";
+}
+/** The call may have taken effect, or may yet. To find out, send it with `{ key, repeat: true }`. */
+export declare class OutcomeUnknown extends Error {
+    readonly key: string;
+    readonly name = "OutcomeUnknown";
+    constructor(message: string, key: string, options: ErrorOptions);
+}
+/** Sends calls under idempotency keys, and repeats them through failures until it has an answer. */
+export declare class Holdfast {
+    #private;
+    constructor(options?: Options);
+    get<A>(path: string, options?: CallOptions): Promise<A>;
+    post<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
+    put<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
+    delete<A>(path: string, options?: CallOptions): Promise<A>;
+    /** Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`. */
+    send<A>(method: string, path: string, value: unknown, options?: CallOptions): Promise<A>;
+    /** Gives the ids that a listing route has, fetching a page whenever one is needed. */
+    list(path: string): AsyncGenerator<string>;
+    /**
+     * Watches a feed, through any failure, until the returned function is called. A WebSocket does
+     * not say why it was refused, so it also waits for an object that has nothing to watch yet.
+     */
+    watch(path: string, listener: Listener): () => void;
+    /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
+    watchView<V, C>(path: string, apply: (view: V, change: C) => V, onView: (view: V, version: number) => void): () => void;
+}
+/** Makes an idempotency key. Unlike `crypto.randomUUID`, it works on a page without TLS. */
+export declare function newKey(): string;

@@ -1,0 +1,82 @@
+package dev.holdfast.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Response;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request, which is repeated under one idempotency key until it is answered, as a client would.
+ */
+public final class Exchange {
+  private static final Duration REPEAT_AFTER = Duration.ofSeconds(1);
+
+  private final Stage stage;
+  private final String method;
+  private final String path;
+  private final byte[] body;
+  private final String key;
+  private int attempts;
+  private @Nullable ObjectAddress object;
+  private @Nullable Answer answer;
+
+  Exchange(Stage stage, String method, String path, Object body) {
+    this.stage = stage;
+    this.method = method;
+    this.path = path;
+    this.body = toJson(body);
+    key = stage.newKey();
+    attempt();
+  }
+
+  /** Lets time pass until there is an answer that is not "try again". */
+  public Answer await() {
+    stage.await(() -> answer != null, "an answer to " + method + " " + path);
+    return Objects.requireNonNull(answer);
+  }
+
+  /** Sends the request again under its key, as a client would that never got the answer. */
+  public Answer repeat() {
+    answer = null;
+    attempt();
+    return await();
+  }
+
+  static byte[] toJson(Object body) {
+    return body instanceof String json ? json.getBytes(UTF_8) : Json.write(body);
+  }
+
+  Optional<ObjectAddress> object() {
+    return Optional.ofNullable(object);
+  }
+
+  private void attempt() {
+    if (answer != null) {
+      return;
+    }
+    switch (stage.route(method, path, body, key, ++attempts)) {
+      case Routed.ToObject(var request) -> {
+        object = request.isListing() ? null : request.object();
+        stage.anyNode().post(node -> node.submit(request, this::onResponse));
+        stage.after(REPEAT_AFTER, this::attempt);
+      }
+      case Routed.Asset asset -> onResponse(new Response(200, asset.content()));
+      case Routed.Refused(var problem) -> onResponse(problem);
+      case Routed.WrongMethod _ -> onResponse(Problems.of(405, "method_not_allowed", method));
+      default -> throw new IllegalArgumentException(path + " is no route to an object");
+    }
+  }
+
+  private void onResponse(Response response) {
+    if (answer == null && !response.retryable()) {
+      answer = Answer.of(response);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.holdfast.testkit;
+
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The simulated cluster of one test. */
+final class Stage {
+  private static final int SHARDS = 6;
+  private static final int LEAPS_MAX = 1_000;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Long enough for a due timer to be noticed and its turn to be saved. */
+  private static final Duration BETWEEN_LEAPS = Duration.ofMillis(20);
+
+  private final Scheduler scheduler = new Scheduler();
+  private final Map<String, Service> services = new TreeMap<>();
+  private final Blueprint application;
+  private final Dice dice;
+  private final Cluster cluster;
+  private Duration leapt = Duration.ZERO;
+  private long keysMade;
+
+  Stage(Blueprint application, long seed) {
+    this.application = application;
+    dice = new Dice(seed);
+    application.destinations().forEach(to -> services.put(to.name(), new Service()));
+    var story = new Story(scheduler, null, false);
+    cluster =
+        new Cluster(
+            Layout.ordinary(SHARDS), scheduler, dice.fork(), story, application, this::call);
+    cluster.machines().forEach(Machine::start);
+    await(cluster::isAtFullStrength, "the cluster to start");
+  }
+
+  Routed route(String method, String path, byte[] body, @Nullable String key, int attempt) {
+    return application.router().route(method, path, body, key, Integer.toString(attempt));
+  }
+
+  String newKey() {
+    return "test-" + ++keysMade;
+  }
+
+  NodeProcess anyNode() {
+    List<NodeProcess> up = cluster.machines().stream().flatMap(m -> m.node().stream()).toList();
+    return dice.pick(up);
+  }
+
+  Service service(String destination) {
+    Service service = services.get(destination);
+    if (service == null) {
+      throw new IllegalArgumentException(destination + " is none of " + services.keySet());
+    }
+    return service;
+  }
+
+  void crashOwner(ObjectAddress object) {
+    int shard = cluster.shardOf(object);
+    await(cluster::isAtFullStrength, "every shard to have an owner");
+    Machine owner = cluster.claimantOf(shard).orElseThrow();
+    owner.cutPower();
+    await(() -> cluster.service(shard).isPresent(), "another node to take " + object + " over");
+    owner.start();
+    await(() -> owner.node().isPresent() && cluster.isAtFullStrength(), "its return");
+  }
+
+  void advance(Duration time) {
+    if (time.isNegative()) {
+      throw new IllegalArgumentException("time cannot go back: " + time);
+    }
+    Duration lived = BETWEEN_LEAPS.multipliedBy(LEAPS_MAX);
+    if (time.compareTo(lived) <= 0) {
+      scheduler.runFor(time.toNanos());
+      return;
+    }
+    Duration before = leapt;
+    for (int leap = 1; leap <= LEAPS_MAX; leap++) {
+      leapt = before.plus(time.minus(lived).multipliedBy(leap).dividedBy(LEAPS_MAX));
+      cluster.machines().forEach(machine -> machine.setClockError(leapt.toMillis()));
+      scheduler.runFor(BETWEEN_LEAPS.toNanos());
+    }
+  }
+
+  Instant now() {
+    return Instant.ofEpochMilli(cluster.wallMillis() + leapt.toMillis());
+  }
+
+  void after(Duration delay, Runnable action) {
+    scheduler.after(delay.toNanos(), action);
+  }
+
+  void await(BooleanSupplier done, String what) {
+    if (!scheduler.runUntil(done, PATIENCE.toNanos())) {
+      throw new AssertionError("waited " + PATIENCE.toSeconds() + " s in vain for " + what);
+    }
+  }
+
+  private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
+    Service service = service(attempt.destination().name());
+    after(
+        Service.DISTANCE,
+        () -> {
+          CallTransport.Outcome outcome = service.receive(attempt);
+          after(Service.DISTANCE, () -> done.accept(outcome));
+        });
+  }
+}

@@ -1,0 +1,138 @@
+package dev.holdfast.testkit;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * A JUnit extension that gives each test a fresh cluster of three nodes. Register it in a field:
+ * {@code @RegisterExtension final TestCluster cluster = TestCluster.of(new MyApplication());}
+ *
+ * <p>The nodes run the production code for turns, gates, replication and takeover. Their network,
+ * disks and clocks are simulated on the test's own thread, so time passes only within these
+ * methods, and a test does the same on every run. Requests go through the application's routes as
+ * JSON, but through no socket, and so are not authenticated.
+ *
+ * <p>A body is any value to send as JSON, or a {@code String} that already is JSON.
+ */
+public final class TestCluster implements BeforeEachCallback, AfterEachCallback {
+  private final Application application;
+  private final Map<String, String> settings = new TreeMap<>();
+  private long seed = 1;
+  private @Nullable Stage stage;
+  private @Nullable ObjectAddress lastAddressed;
+
+  private TestCluster(Application application) {
+    this.application = application;
+  }
+
+  /** Returns an extension that runs {@code application}. */
+  public static TestCluster of(Application application) {
+    return new TestCluster(application);
+  }
+
+  /** Gives the application a setting, as {@code --set} would. Call it before the test starts. */
+  public TestCluster withSetting(String name, String value) {
+    settings.put(name, value);
+    return this;
+  }
+
+  /** Chooses other delays and another order of events. Call it before the test starts. */
+  public TestCluster withSeed(long seed) {
+    this.seed = seed;
+    return this;
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    stage = new Stage(Blueprint.of(application, settings), seed);
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    stage = null;
+    lastAddressed = null;
+  }
+
+  /** Sends {@code GET}, and waits for the answer. */
+  public Answer get(String path) {
+    return start("GET", path, "").await();
+  }
+
+  /** Sends {@code POST}, and waits for the answer. */
+  public Answer post(String path, Object body) {
+    return start("POST", path, body).await();
+  }
+
+  /** Sends {@code PUT}, and waits for the answer. */
+  public Answer put(String path, Object body) {
+    return start("PUT", path, body).await();
+  }
+
+  /** Sends {@code DELETE}, and waits for the answer. */
+  public Answer delete(String path) {
+    return start("DELETE", path, "").await();
+  }
+
+  /** Sends a request and lets no time pass, so that the test can strike while it is under way. */
+  public Exchange start(String method, String path, Object body) {
+    var exchange = new Exchange(stage(), method, path, body);
+    exchange.object().ifPresent(object -> lastAddressed = object);
+    return exchange;
+  }
+
+  /** Starts to watch a feed, and goes on doing so through any crash. */
+  public Watcher watch(String path) {
+    return new Watcher(stage(), path);
+  }
+
+  /** Returns the stand-in for one of the application's destinations. */
+  public Service service(String destination) {
+    return stage().service(destination);
+  }
+
+  /** Like {@link #crashOwner(String, String)}, for the object of the latest request. */
+  public void crashOwner() {
+    if (lastAddressed == null) {
+      throw new IllegalStateException("no request has named an object yet");
+    }
+    stage().crashOwner(lastAddressed);
+  }
+
+  /**
+   * Cuts the power of the node that owns an object, which loses its memory and all that it had not
+   * synced. Returns once another node has taken over and the first has caught up again. That takes
+   * a second or two of the cluster's time.
+   */
+  public void crashOwner(String type, String id) {
+    stage().crashOwner(new ObjectAddress(type, id));
+  }
+
+  /**
+   * Lets time pass: timers fire, and calls and messages travel. A year costs no more than a minute,
+   * as the wall clock then moves in a thousand leaps. Idempotency keys do not age in a leap.
+   */
+  public void advance(Duration time) {
+    stage().advance(time);
+  }
+
+  /** Returns the time as objects see it. */
+  public Instant now() {
+    return stage().now();
+  }
+
+  private Stage stage() {
+    if (stage == null) {
+      throw new IllegalStateException("put the TestCluster in a @RegisterExtension field");
+    }
+    return stage;
+  }
+}
