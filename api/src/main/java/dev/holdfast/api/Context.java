@@ -23,7 +23,9 @@ import java.util.function.Supplier;
  *
  * <p>Components are stored by position. A later version may rename them, and may add more <em>at
  * the end</em>: an older value gives those as null, zero, false or empty, and older code skips
- * them. Enum constants are stored by name. Treat every value as immutable, arrays included.
+ * them. Older code that writes a value back drops what it skipped, so rely on a new component only
+ * once every node knows it. Enum constants are stored by name. Treat every value as immutable,
+ * arrays included.
  */
 public interface Context {
   /** Returns the object's id. */
@@ -34,6 +36,23 @@ public interface Context {
    * is set or the owner changes, so order things by a {@link Counter}.
    */
   Instant now();
+
+  /**
+   * Deletes this object as the turn ends, at about the same cost whatever its size. The next turn
+   * finds it as if new, with a new instance. Like any change, this is saved with its turn or not at
+   * all, and nobody hears of it before.
+   *
+   * <ul>
+   *   <li>Cells, counters, maps and timers go, with whatever this turn puts in them.
+   *   <li>Calls and messages that the object has sent are still delivered, this turn's too. The
+   *       answers to its calls and questions are dropped.
+   *   <li>Messages to the object are still handled once and in order, by the empty object.
+   *   <li>Idempotency keys and their replies last as long as ever, so a late repeat runs nothing.
+   *   <li>Watchers get the whole view again at a higher version, or are sent away if there is none.
+   *   <li>The id stays on disk, with a count for each object that it has exchanged messages with.
+   * </ul>
+   */
+  void delete();
 
   /** Declares a single value. */
   <V> Cell<V> cell(String name, Class<V> type);

@@ -6,7 +6,10 @@ package dev.holdfast.api;
  * @param <C> a change to the feed's view
  */
 public interface Publisher<C> {
-  /** Returns how many changes the object has ever published. The number is stored with it. */
+  /**
+   * Returns how many changes the object has published. The number is stored with it, and leaps
+   * ahead when the object is {@linkplain Context#delete deleted}: it never goes back.
+   */
   long version();
 
   /**

@@ -35,9 +35,16 @@
  *   <li>Nothing that a turn sends through this API leaves the object until all that the turn wrote,
  *       or could have read, is on the disks of a majority of the object's replicas. The object does
  *       not wait for that: its next turn starts at once.
+ *   <li>So whatever anyone has seen survives the loss of any minority of the replicas, and a
+ *       request sees every turn whose effect anyone had seen before it was sent. Reads, refusals
+ *       and errors wait like any other reply. Without a majority there is no answer but "try
+ *       again".
+ *   <li>A turn that nobody has heard of may be lost in a crash. Its message, timer or answer is
+ *       then handled again, and its request may be: "exactly once" counts the turns that are saved.
  *   <li>A turn that throws leaves no trace, and the instance is discarded and constructed again. So
  *       an object may keep fields that it derives from its state, such as an index.
- *   <li>Handlers are never replayed, so they need not be deterministic.
+ *   <li>A saved turn is never replayed, so handlers need not be deterministic.
+ *   <li>Nothing spans two objects: there is no transaction, snapshot or common order across them.
  * </ul>
  *
  * <h2>What is not gated</h2>

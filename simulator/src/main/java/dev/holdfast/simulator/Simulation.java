@@ -10,6 +10,7 @@ import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
+import dev.holdfast.simulator.users.Guest;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class Simulation {
   private Simulation(long seed, Options options) {
     dice = new Dice(seed);
     Layout layout = Layout.draw(dice.fork());
-    world = new World(layout, dice.fork(), options);
+    world = new World(layout, dice.fork(), options, seed % 4 == 0);
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
   }
@@ -72,6 +73,7 @@ final class Simulation {
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
     crowd.arrive();
+    world.guest.ifPresent(Guest::arrive);
 
     // Now and then the storm catches the cluster while it is still forming.
     world.scheduler.runFor(dice.chance(0.1) ? dice.between(0, millis(100)) : seconds(1));
@@ -84,11 +86,16 @@ final class Simulation {
 
     world.scheduler.runFor(dice.between(0, seconds(1)));
     crowd.leave();
+    world.guest.ifPresent(Guest::leave);
     world.scheduler.runFor(STRAGGLERS);
     reckoning.awaitFullStrength();
     reckoning.awaitServed(crowd);
     reckoning.await(
         PROGRESS, () -> onSale.size() == world.offices.size(), () -> "a show was never created");
+    reckoning.await(
+        Promise.DELETED_MEANS_GONE,
+        () -> world.guest.map(Guest::isDone).orElse(true),
+        () -> "the porter, the desk or a watcher never heard of all the guest's deposits");
     new Trials(world, dice.fork()).run(crowd);
     // A new connection would hide an old one that has stopped following.
     world.watchers.forEach(watcher -> watcher.setRestlessness(0));

@@ -2,15 +2,18 @@ package dev.holdfast.simulator;
 
 import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Insight;
 import dev.holdfast.simulator.check.Oracle;
 import dev.holdfast.simulator.check.ShowHistory;
+import dev.holdfast.simulator.cloakroom.Cloakroom;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.users.Account;
 import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Guest;
 import dev.holdfast.simulator.users.Internet;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.users.Watcher;
@@ -21,11 +24,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A cluster that runs Larkfield, the people around it, and the checks on both. */
 final class World {
-  private static final Blueprint LARKFIELD =
-      Blueprint.of(new Larkfield(), Map.of("payments", "http://provider.invalid"));
+  private static final Map<String, String> SETTINGS = Map.of("payments", "http://provider.invalid");
+  private static final Blueprint LARKFIELD = Blueprint.of(new Larkfield(), SETTINGS);
+  private static final Blueprint WITH_CLOAKROOM =
+      Blueprint.of(
+          app -> {
+            new Larkfield().define(app);
+            Cloakroom.define(app);
+          },
+          SETTINGS);
 
   final Scheduler scheduler = new Scheduler();
   final Story story;
@@ -33,6 +45,7 @@ final class World {
   final Cluster cluster;
   final Internet internet;
   final Clocks clocks;
+  final Optional<Guest> guest;
   final List<BoxOffice> offices = new ArrayList<>();
   final List<Account> accounts = new ArrayList<>();
   final List<Watcher> watchers = new ArrayList<>();
@@ -42,14 +55,25 @@ final class World {
   private final Insight insight;
 
   World(Layout layout, Dice dice, Options options) {
+    this(layout, dice, options, false);
+  }
+
+  World(Layout layout, Dice dice, Options options, boolean hasCloakroom) {
+    Blueprint application = hasCloakroom ? WITH_CLOAKROOM : LARKFIELD;
     this.dice = dice;
     story = new Story(scheduler, options.trace(), options.frames());
     provider = new Provider(scheduler, dice.fork(), story, shows);
-    cluster = new Cluster(layout, scheduler, dice.fork(), story, LARKFIELD, provider);
+    cluster = new Cluster(layout, scheduler, dice.fork(), story, application, this::call);
     insight = options.omniscient() ? new Oracle(cluster) : Insight.NONE;
     cluster.admit(insight);
-    internet = new Internet(cluster, LARKFIELD.router(), dice.fork());
+    internet = new Internet(cluster, application.router(), dice.fork());
     clocks = new Clocks(cluster);
+    guest = hasCloakroom ? Optional.of(new Guest(internet, story, dice.fork())) : Optional.empty();
+  }
+
+  private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
+    boolean toDesk = attempt.destination().name().equals(Cloakroom.DESK);
+    (toDesk ? guest.orElseThrow() : provider).send(attempt, done);
   }
 
   /** The show has yet to be created. */

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** Larkfield Seats: every show is an object, and so is every account. */
 public final class Larkfield implements Application {
+  private static final String PAGE = "/dev/holdfast/larkfield/page/";
   private static final List<String> PAGE_FILES =
       List.of(
           "style.css",
@@ -33,8 +34,8 @@ public final class Larkfield implements Application {
 
     app.type("account", Account::new).get("/accounts/{account}", Account::tickets);
 
-    app.asset("/", "page/index.html");
-    PAGE_FILES.forEach(file -> app.asset("/page/" + file, "page/" + file));
+    app.asset("/", PAGE + "index.html");
+    PAGE_FILES.forEach(file -> app.asset("/page/" + file, PAGE + file));
 
     app.rehearsal(new OpeningNight());
   }

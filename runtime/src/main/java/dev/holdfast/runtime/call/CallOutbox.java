@@ -54,12 +54,13 @@ public final class CallOutbox {
       Class<Q> requestType,
       Class<A> answerType,
       BiConsumer<Q, A> handler) {
+    String signed = turn.life().sign(name);
     instance.register(
         Handler.class,
-        name,
+        signed,
         new Handler((q, a) -> handler.accept(Json.read(q, requestType), Json.read(a, answerType))));
     instance.sendsTo(() -> index.size() >= dispatcher.destination().backlog());
-    return (path, request) -> post(turn, name, path, Json.write(request));
+    return (path, request) -> post(turn, signed, path, Json.write(request));
   }
 
   /** Loads more calls, if there is room. */
@@ -72,12 +73,14 @@ public final class CallOutbox {
     return index.size();
   }
 
-  /** Within a turn of the caller: handles an answer, unless an earlier one has been. */
+  /** Within a turn of the caller: handles an answer, unless one has been or it was deleted. */
   void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
     if (turn.state().get(key) != null) {
       turn.join(call.trace());
       writeRow(turn, key, null);
-      turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
+      if (turn.life().hasSigned(call.handler())) {
+        turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
+      }
     }
   }
 

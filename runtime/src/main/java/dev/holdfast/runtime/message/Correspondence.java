@@ -60,9 +60,10 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
   public <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler) {
     Codec<Q> questions = Codec.of(question.type());
     Codec<A> answers = Codec.of(question.answerType());
+    String signed = turn.life().sign(ObjectAddress.requireName(name));
     register(
         Kind.ANSWER,
-        name,
+        signed,
         got -> {
           var in = new Decoder(got.payload());
           handler.accept(questions.decode(in.bytes()), answers.decode(in.bytes()));
@@ -71,12 +72,15 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
         question.receiverType(),
         Kind.QUESTION,
         question.name(),
-        asked -> new Encoder().text(name).bytes(questions.encode(asked)).toBytes());
+        asked -> new Encoder().text(signed).bytes(questions.encode(asked)).toBytes());
   }
 
   /** Within a turn of the receiver: runs the handler of a message. */
   static void handle(Turn turn, Envelope envelope) {
     turn.join(envelope.trace());
+    if (envelope.kind() == Kind.ANSWER && !turn.life().hasSigned(envelope.handler())) {
+      return; // The asker has been deleted since.
+    }
     String name = qualified(envelope.kind(), envelope.handler());
     turn.instance().handler(Handler.class, name).body.accept(envelope);
   }
@@ -89,11 +93,11 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
   }
 
   private void register(Kind kind, String name, Consumer<Envelope> handler) {
-    String qualified = qualified(kind, ObjectAddress.requireName(name));
-    instance.register(Handler.class, qualified, new Handler(handler));
+    instance.register(Handler.class, qualified(kind, name), new Handler(handler));
   }
 
   private void requireOwnType(String type, String name) {
+    ObjectAddress.requireName(name);
     if (!type.equals(turn.address().type())) {
       throw new IllegalArgumentException(name + " is for " + type + ", not " + turn.address());
     }

@@ -55,13 +55,18 @@ final class ObjectContext implements Context {
   }
 
   @Override
+  public void delete() {
+    turn.delete();
+  }
+
+  @Override
   public <V> Cell<V> cell(String name, Class<V> type) {
     return new StoredCell<>(turn.state(), declareState(Part.CELL, name), type);
   }
 
   @Override
   public Counter counter(String name) {
-    return new StoredCounter(cell(name, Long.class));
+    return new StoredCounter(cell(name, Long.class), 0);
   }
 
   @Override
@@ -108,7 +113,8 @@ final class ObjectContext implements Context {
 
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
-    Counter version = counter(feed.name());
+    Counter version = new StoredCounter(cell(feed.name(), Long.class), turn.life().feedFloor());
+    instance.publishes(version::get);
     var recent = map(feed.name() + ".recent", Integer.class, RecentChanges.Run.class);
     var publisher =
         new ObjectFeed<>(
@@ -117,7 +123,7 @@ final class ObjectContext implements Context {
   }
 
   private Key declareState(Part part, String name) {
-    Key key = part.of(turn.address()).name(ObjectAddress.requireName(name));
+    Key key = turn.life().prefixOf(part).name(ObjectAddress.requireName(name));
     return instance.register(Key.class, name, key);
   }
 }

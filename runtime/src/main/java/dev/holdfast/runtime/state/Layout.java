@@ -32,6 +32,10 @@ public final class Layout {
     MAP('m'),
     /** family, name: when it is due. */
     TIMER('t'),
+    /** Nothing more: how often the object has been deleted. See {@link Life}. */
+    LIFE('l'),
+    /** number, and then one of the first three parts: those, after a deletion. */
+    LATER_LIVES('L'),
     /** receiver: how many messages were sent to it. */
     SENT('s'),
     /** sender: how many of its messages were accepted, and how many of those are parked. */
@@ -47,12 +51,16 @@ public final class Layout {
 
     /** Returns whether a part's tag is that of what an author stores, and not of bookkeeping. */
     public static boolean isOwnState(int tag) {
-      return tag == CELL.tag || tag == MAP.tag || tag == TIMER.tag;
+      return tag == CELL.tag || tag == MAP.tag || tag == TIMER.tag || tag == LATER_LIVES.tag;
     }
 
     /** Returns the prefix of this part of an object. */
     public Key of(ObjectAddress object) {
-      return OBJECTS.address(object).tag(tag);
+      return within(OBJECTS.address(object));
+    }
+
+    Key within(Key prefix) {
+      return prefix.tag(tag);
     }
   }
 

@@ -131,6 +131,12 @@ public final class ObjectState {
     written.putUnread(key, value);
   }
 
+  /** Deletes every key under a prefix, after this turn's writes. No turn may read there again. */
+  void abandon(Key prefix) {
+    requireWritable();
+    written.abandon(prefix);
+  }
+
   /** Makes writes fail, for the given reason, or allows them if it is null. Returns the old ban. */
   public @Nullable String banWrites(@Nullable String reason) {
     String before = writeBan;

@@ -3,11 +3,11 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Counter;
 
-/** A counter, which is a cell of a long. */
-public record StoredCounter(Cell<Long> cell) implements Counter {
+/** A counter, which is a cell of a long, and is {@code start} while that is empty. */
+public record StoredCounter(Cell<Long> cell, long start) implements Counter {
   @Override
   public long get() {
-    return cell.get().orElse(0L);
+    return cell.get().orElse(start);
   }
 
   @Override

@@ -3,8 +3,10 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.replication.log.Changes;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the present turn has written, in order. It is emptied for each turn. */
@@ -18,10 +20,11 @@ final class Writes {
   private byte[] @Nullable [] values = new byte[0][];
   private boolean[] readable = new boolean[0];
   private int count;
+  private List<Key> abandoned = List.of();
   private @Nullable Map<Key, Integer> index;
 
   boolean isEmpty() {
-    return count == 0;
+    return count == 0 && abandoned.isEmpty();
   }
 
   @Nullable Version get(Key key) {
@@ -44,6 +47,11 @@ final class Writes {
     append(key, value, false);
   }
 
+  /** Adds the deletion of all under a prefix, which only the log will see, and sees last. */
+  void abandon(Key prefix) {
+    abandoned = Stream.concat(abandoned.stream(), Stream.of(prefix)).toList();
+  }
+
   /** Visits the writes that turns may read. */
   void forEachReadable(BiConsumer<Key, byte @Nullable []> visitor) {
     for (int i = 0; i < count; i++) {
@@ -59,6 +67,9 @@ final class Writes {
     for (int i = 0; i < count; i++) {
       bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
     }
+    for (Key prefix : abandoned) {
+      bytes += Changes.sizeOf(prefix.bytes(), prefix.end().bytes());
+    }
     return bytes;
   }
 
@@ -72,6 +83,9 @@ final class Writes {
         entry.put(keys[i].bytes(), value);
       }
     }
+    for (Key prefix : abandoned) {
+      entry.deleteRange(prefix.bytes(), prefix.end().bytes());
+    }
     return entry.toBytes();
   }
 
@@ -82,6 +96,7 @@ final class Writes {
       resize(UNINDEXED_MAX);
       index = null;
     }
+    abandoned = List.of();
     count = 0;
   }
 

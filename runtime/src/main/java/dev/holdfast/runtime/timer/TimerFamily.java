@@ -28,7 +28,7 @@ final class TimerFamily implements Timers {
     this.turn = turn;
     this.index = index;
     this.family = family;
-    settings = Layout.Part.TIMER.of(turn.address()).name(family);
+    settings = turn.life().prefixOf(Layout.Part.TIMER).name(family);
     ownerAndFamily = TimerId.ownerAndFamily(turn.address(), family);
   }
 

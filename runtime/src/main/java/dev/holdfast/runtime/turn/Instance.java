@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An instance of an author's class, and what its constructor declared. */
 public final class Instance {
   private final Map<Name, Object> declared = new HashMap<>();
   private final List<BooleanSupplier> backlogs = new ArrayList<>();
+  private final List<LongSupplier> feedVersions = new ArrayList<>();
   private @Nullable Object object;
 
   private record Name(Class<?> kind, String name) {}
@@ -29,6 +31,16 @@ public final class Instance {
   /** Records that the object adds to an outbox, and how to tell whether that one is full. */
   public void sendsTo(BooleanSupplier backlogged) {
     backlogs.add(backlogged);
+  }
+
+  /** Records that the object publishes a feed, and how to tell its version. */
+  public void publishes(LongSupplier version) {
+    feedVersions.add(version);
+  }
+
+  /** Returns the highest version of any of the object's feeds, or 0. */
+  long feedVersion() {
+    return feedVersions.stream().mapToLong(LongSupplier::getAsLong).max().orElse(0);
   }
 
   /** Ends the declarations. */

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.state.Life;
 import dev.holdfast.runtime.state.ObjectState;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,8 @@ public final class Turn {
   private final Function<Turn, Instance> loader;
   private final List<Output> outputs = new ArrayList<>();
   private @Nullable Instance instance;
+  private @Nullable Life life;
+  private boolean deleting;
   private long instanceBytes;
   private long wallMillis;
   private @Nullable Trace trace;
@@ -46,6 +49,21 @@ public final class Turn {
   /** Returns the time at which the turn began. */
   public long wallMillis() {
     return wallMillis;
+  }
+
+  /** Returns the life that the object was in when the turn began. */
+  public Life life() {
+    if (life == null) {
+      life = Life.read(address, state);
+    }
+    return life;
+  }
+
+  /** Has the object deleted as the turn ends. */
+  public void delete() {
+    // Written now as well, so that from here on this counts as a turn that writes.
+    life().writeNext(state, 0);
+    deleting = true;
   }
 
   /** Returns the object's instance, running its constructor if need be. */
@@ -91,6 +109,7 @@ public final class Turn {
       discardInstance();
     }
     state.rollBack();
+    deleting = false;
     outputs.clear();
   }
 
@@ -102,6 +121,17 @@ public final class Turn {
     if (trace != null) {
       trace = null;
       MDC.clear();
+    }
+  }
+
+  /** Does what had to wait until the handler had returned. */
+  void end() {
+    if (deleting) {
+      life().writeNext(state, instance().feedVersion());
+      life().erase(state);
+      life = null;
+      deleting = false;
+      discardInstance();
     }
   }
 

@@ -59,6 +59,7 @@ final class TurnRunner implements Runnable {
     boolean failed = false;
     try {
       event.run(turn);
+      turn.end();
       entry = turn.state().commit();
     } catch (ShardStore.Failure | Invariant.Violation fatal) {
       throw fatal;

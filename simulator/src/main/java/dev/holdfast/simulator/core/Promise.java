@@ -33,6 +33,8 @@ public enum Promise {
   HOLDS_EXPIRE_ON_TIME,
   /** A watcher's map equals the show's at each version, and reaches the newest. */
   WATCHERS_FOLLOW,
+  /** Nothing of a deleted object reaches its successor, and nothing that it sent is lost. */
+  DELETED_MEANS_GONE,
 
   /** No node fails a check of its own, throws, or breaks the contract of a port. */
   NODES_STAY_SOUND,

@@ -1,0 +1,65 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Layout.Part;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An object from one deletion to the next. Each life keeps its state under a prefix of its own, so
+ * nothing that is cached or not yet folded of one life can ever be read in the next.
+ *
+ * @param number how often the object has been deleted
+ * @param feedFloor the version at which its feeds start, above all that watchers have seen
+ */
+public record Life(ObjectAddress object, long number, long feedFloor) {
+  /** Each range deletion slows the store's reads until it is compacted, so few keys go singly. */
+  private static final int SINGLE_DELETIONS_MAX = 32;
+
+  /** Reads an object's present life. Its first has no record. */
+  public static Life read(ObjectAddress object, ObjectState state) {
+    byte[] stored = state.get(Part.LIFE.of(object));
+    if (stored == null) {
+      return new Life(object, 0, 0);
+    }
+    var in = new Decoder(stored);
+    return new Life(object, in.number(), in.number());
+  }
+
+  /** Returns the prefix of this life's cells, maps or timers. */
+  public Key prefixOf(Part part) {
+    return number == 0 ? part.of(object) : part.within(Part.LATER_LIVES.of(object).number(number));
+  }
+
+  /** Returns a handler's name in a form that ties it to this life, to await an answer under. */
+  public String sign(String handler) {
+    return number == 0 ? handler : handler + "#" + number;
+  }
+
+  /** Returns whether an answer that was awaited under {@code signed} is this life's. */
+  public boolean hasSigned(String signed) {
+    return number == 0 || signed.endsWith("#" + number);
+  }
+
+  /** Within a turn: records the next life, whose feeds start above {@code feedVersion}. */
+  public void writeNext(ObjectState state, long feedVersion) {
+    var next = new Encoder().number(number + 1).number(Math.max(feedFloor, feedVersion) + 1);
+    state.write(Part.LIFE.of(object), next.toBytes());
+  }
+
+  /** At the very end of a turn: deletes all that this life has stored. */
+  public void erase(ObjectState state) {
+    for (Part part : List.of(Part.CELL, Part.MAP, Part.TIMER)) {
+      Key prefix = prefixOf(part);
+      List<Map.Entry<Key, byte[]>> first =
+          state.scan(prefix, prefix.end(), SINGLE_DELETIONS_MAX + 1);
+      if (first.size() > SINGLE_DELETIONS_MAX) {
+        state.abandon(prefix);
+      } else {
+        first.forEach(row -> state.write(row.getKey(), null));
+      }
+    }
+  }
+}
