@@ -65,10 +65,11 @@ export declare class Holdfast {
     /**
      * Watches a feed, through any failure, until the returned function is called. A WebSocket does
      * not say why it was refused, so it also waits for an object that has nothing to watch yet.
+     * A function gives the path anew for each connection, as with a token in its query.
      */
-    watch(path: string, listener: Listener): () => void;
+    watch(path: string | (() => string), listener: Listener): () => void;
     /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
-    watchView<V, C>(path: string, apply: (view: V, change: C) => V, onView: (view: V, version: number) => void): () => void;
+    watchView<V, C>(path: string | (() => string), apply: (view: V, change: C) => V, onView: (view: V, version: number) => void): () => void;
 }
 /** Makes an idempotency key. Unlike `crypto.randomUUID`, it works on a page without TLS. */
 export declare function newKey(): string;

@@ -119,7 +119,8 @@ export class Holdfast {
         }
         const signal = either(AbortSignal.timeout(timeoutMillis), over);
         inDoubt = true;
-        const response = await (this.#options.fetch ?? fetch)(new URL(path, node), { method, headers, body, signal });
+        const request = this.#options.fetch ?? fetch;
+        const response = await request(new URL(path, node), { method, headers, body, signal });
         const [status, text] = [response.status, await response.text()];
         if (response.ok) return text ? JSON.parse(text) : (undefined as A);
 
@@ -157,13 +158,15 @@ export class Holdfast {
   /**
    * Watches a feed, through any failure, until the returned function is called. A WebSocket does
    * not say why it was refused, so it also waits for an object that has nothing to watch yet.
+   * A function gives the path anew for each connection, as with a token in its query.
    */
-  watch(path: string, listener: Listener): () => void {
+  watch(path: string | (() => string), listener: Listener): () => void {
     const stop = new AbortController();
     (async () => {
       for (let failures = 0; !stop.signal.aborted; failures++) {
         const node = this.#node;
-        if (await this.#follow(new URL(path, node), listener, stop.signal)) failures = 0;
+        const url = new URL(typeof path === "string" ? path : path(), node);
+        if (await this.#follow(url, listener, stop.signal)) failures = 0;
         if (stop.signal.aborted) return;
         this.#leave(node);
         listener.onDisconnect?.();
@@ -174,7 +177,11 @@ export class Holdfast {
   }
 
   /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
-  watchView<V, C>(path: string, apply: (view: V, change: C) => V, onView: (view: V, version: number) => void) {
+  watchView<V, C>(
+    path: string | (() => string),
+    apply: (view: V, change: C) => V,
+    onView: (view: V, version: number) => void,
+  ): () => void {
     let view: V;
     return this.watch(path, {
       onMessage(text) {

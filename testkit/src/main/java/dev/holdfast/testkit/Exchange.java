@@ -8,6 +8,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class Exchange {
   private final String method;
   private final String path;
   private final byte[] body;
-  private final String key;
+  private final Map<String, String> headers;
   private int attempts;
   private @Nullable ObjectAddress object;
   private @Nullable Answer answer;
@@ -32,7 +33,8 @@ public final class Exchange {
     this.method = method;
     this.path = path;
     this.body = toJson(body);
-    key = stage.newKey();
+    headers = stage.headers();
+    headers.put("Idempotency-Key", stage.newKey());
     attempt();
   }
 
@@ -61,7 +63,8 @@ public final class Exchange {
     if (answer != null) {
       return;
     }
-    switch (stage.route(method, path, body, key, ++attempts)) {
+    headers.put("Attempt", Integer.toString(++attempts));
+    switch (stage.route(method, path, body, headers)) {
       case Routed.ToObject(var request) -> {
         object = request.isListing() ? null : request.object();
         stage.anyNode().post(node -> node.submit(request, this::onResponse));

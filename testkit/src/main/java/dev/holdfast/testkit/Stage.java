@@ -1,5 +1,6 @@
 package dev.holdfast.testkit;
 
+import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.CallTransport;
@@ -15,10 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The simulated cluster of one test. */
 final class Stage {
@@ -31,6 +32,7 @@ final class Stage {
 
   private final Scheduler scheduler = new Scheduler();
   private final Map<String, Service> services = new TreeMap<>();
+  private final SortedMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Blueprint application;
   private final Dice dice;
   private final Cluster cluster;
@@ -49,8 +51,24 @@ final class Stage {
     await(cluster::isAtFullStrength, "the cluster to start");
   }
 
-  Routed route(String method, String path, byte[] body, @Nullable String key, int attempt) {
-    return application.router().route(method, path, body, key, Integer.toString(attempt));
+  Routed route(String method, String path, byte[] body, Map<String, String> headers) {
+    Routed routed =
+        application
+            .router()
+            .route(method, path, body, headers.get("Idempotency-Key"), headers.get("Attempt"));
+    return application
+        .doorkeeper()
+        .map(keeper -> keeper.admit(routed, method, path, headers::get))
+        .orElse(routed);
+  }
+
+  void setHeader(String name, String value) {
+    headers.put(name, value);
+  }
+
+  /** Returns a copy of the headers that go with every request now. */
+  Map<String, String> headers() {
+    return new TreeMap<>(headers);
   }
 
   String newKey() {
@@ -92,7 +110,11 @@ final class Stage {
     Duration before = leapt;
     for (int leap = 1; leap <= LEAPS_MAX; leap++) {
       leapt = before.plus(time.minus(lived).multipliedBy(leap).dividedBy(LEAPS_MAX));
-      cluster.machines().forEach(machine -> machine.setClockError(leapt.toMillis()));
+      for (Machine machine : cluster.machines()) {
+        machine.setClockError(leapt.toMillis());
+        // An idle node looks at its timers only now and then, which would be many leaps later.
+        machine.node().ifPresent(process -> process.post(Node::tick));
+      }
       scheduler.runFor(BETWEEN_LEAPS.toNanos());
     }
   }

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  *
  * <p>The nodes run the production code for turns, gates, replication and takeover. Their network,
  * disks and clocks are simulated on the test's own thread, so time passes only within these
- * methods, and a test does the same on every run. Requests go through the application's routes as
- * JSON, but through no socket, and so are not authenticated.
+ * methods, and a test does the same on every run. Requests go through the application's routes and
+ * its authenticator, as JSON.
  *
  * <p>A body is any value to send as JSON, or a {@code String} that already is JSON.
  */
@@ -60,6 +60,11 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void afterEach(ExtensionContext context) {
     stage = null;
     lastAddressed = null;
+  }
+
+  /** Gives this test's later requests and watchers a header, for the authenticator to read. */
+  public void setHeader(String name, String value) {
+    stage().setHeader(name, value);
   }
 
   /** Sends {@code GET}, and waits for the answer. */

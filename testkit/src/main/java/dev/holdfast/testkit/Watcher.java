@@ -22,11 +22,14 @@ public final class Watcher {
   private boolean ended;
 
   Watcher(Stage stage, String path) {
-    if (!(stage.route("GET", path, new byte[0], null, 1) instanceof Routed.ToFeed routed)) {
-      throw new IllegalArgumentException(path + " is no route to a feed");
-    }
     this.stage = stage;
-    feed = routed;
+    feed =
+        switch (stage.route("GET", path, new byte[0], stage.headers())) {
+          case Routed.ToFeed routed -> routed;
+          case Routed.Refused(var problem) ->
+              throw new AssertionError("cannot watch " + path + ": " + Answer.of(problem));
+          default -> throw new IllegalArgumentException(path + " is no route to a feed");
+        };
     connection = new Connection(stage.anyNode());
     look();
   }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,7 +47,11 @@ class TestClusterTest {
 
   private void define(Definition app) {
     app.destination(Destination.at("office", URI.create("http://office.invalid")));
-    app.type("other", Tally::new).post("/others/{id}", (it, _) -> Reply.ok(it.count.next()));
+    app.authenticator(knock ->
+        knock.path().startsWith("/private") ? knock.header("x-user") : Optional.of("anyone"));
+    app.type("other", Tally::new)
+        .get("/private/{id}", (_, request) -> Reply.ok(request.caller().orElseThrow()))
+        .post("/others/{id}", (it, _) -> Reply.ok(it.count.next()));
     app.type("tally", Tally::new)
         .list("/tallies")
         .get("/tallies/{id}", (it, _) -> Reply.ok(it.count.get()))
@@ -149,6 +154,15 @@ class TestClusterTest {
       cluster.post("/tallies/t" + i, "");
       assertThat(cluster.get("/tallies").as(Page.class).ids()).contains("t" + i);
     }
+  }
+
+  @Test
+  void requestsPassTheAuthenticator() {
+    assertThat(cluster.get("/private/a").code()).isEqualTo("unauthorized");
+
+    cluster.setHeader("X-User", "guest");
+
+    assertThat(cluster.get("/private/a").as(String.class)).isEqualTo("guest");
   }
 
   @Test

@@ -18,8 +18,10 @@ import org.slf4j.LoggerFactory;
 final class HttpThread {
   private static final Logger log = LoggerFactory.getLogger(HttpThread.class);
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Not a handler's {@code internal_error}, which clients take as final for all attempts. */
   private static final Response SERVER_FAILED =
-      Problems.of(500, "internal_error", "The server failed. Its log says why.");
+      Problems.of(500, "node_error", "The server failed. Its log says why.");
 
   private final Loop loop;
   private final HttpLimits limits;
