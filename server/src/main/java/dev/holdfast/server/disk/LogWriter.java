@@ -5,6 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Writes and syncs one run's log, a batch of records at a time. One thread uses it. */
@@ -15,11 +18,12 @@ final class LogWriter implements AutoCloseable {
 
   private final LogId log;
   private final SegmentPool pool;
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES);
+  private final ByteBuffer buffer =
+      ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES);
   private final ByteBuffer header = ByteBuffer.allocate(RecordHeader.BYTES);
   private FileChannel file;
 
-  /** Where in the file the buffer's contents belong. */
+  /** Where in the file the buffer's contents belong. It is the start of a page. */
   private int position;
 
   private long offset;
@@ -78,10 +82,24 @@ final class LogWriter implements AutoCloseable {
   }
 
   private FileChannel beginSegment() throws IOException {
-    var next = FileChannel.open(pool.take(), WRITE);
+    var next = open(pool.take());
     position = 0;
     new Segment.Header(log, Segment.indexOf(offset)).write(buffer);
     return next;
+  }
+
+  /** Past the page cache, which costs a fifth of a sync's CPU, if the file system allows it. */
+  private static FileChannel open(Path file) throws IOException {
+    try {
+      if (PAGE_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+        // By name, since the option is the JDK's own and no part of the standard.
+        var options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+        return FileChannel.open(file, WRITE, (OpenOption) options.getField("DIRECT").get(null));
+      }
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException refused) {
+      // The same writes work through the cache, and any real trouble shows there too.
+    }
+    return FileChannel.open(file, WRITE);
   }
 
   private void sync() throws IOException {
@@ -89,14 +107,15 @@ final class LogWriter implements AutoCloseable {
     file.force(false);
   }
 
+  /** Writes whole pages. The last stays in the buffer until it is full, and is written again. */
   private void drain() throws IOException {
-    int end = position + buffer.position();
-    // To write part of a page that it has evicted, the kernel would first have to read it.
-    buffer.put(BLANK_PAGE, 0, Math.floorMod(-end, PAGE_BYTES)).flip();
+    int filled = buffer.position();
+    buffer.put(BLANK_PAGE, 0, Math.floorMod(-filled, PAGE_BYTES)).flip();
     while (buffer.hasRemaining()) {
       file.write(buffer, position + buffer.position());
     }
-    buffer.clear();
-    position = end;
+    int whole = filled - filled % PAGE_BYTES;
+    buffer.limit(filled).position(whole).compact();
+    position += whole;
   }
 }
