@@ -123,7 +123,9 @@ final class Shipper {
       return;
     }
     // An owner that falls idle still says how far the log is durable, so that followers can fold.
-    ackWanted |= (overdue && awaitsAck()) || (sent == log.end() && sentDurable < durable());
+    // That waits a little, since a shard's next write usually comes and carries the news for free.
+    boolean idle = sent == log.end() && host.hasPassed(host.settings.retryNanos(), activeAt);
+    ackWanted |= (overdue && awaitsAck()) || (idle && sentDurable < durable());
     if (ackWanted || sent < log.end()) {
       replica.flushSoon();
     }
