@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * One thread that never blocks. It works in bursts: it reads the sockets that are ready, runs what
  * was posted, and then flushes. Whatever arrives during one burst shares the next one's flush, so
- * batches grow with the load and no timer is involved.
+ * batches grow with the load. A {@link Napper} can make them grow sooner.
  *
  * <p>An exception that escapes from a task or a flush {@linkplain Halt halts} the process.
  */
@@ -32,6 +32,8 @@ public final class Loop implements Executor, AutoCloseable {
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
   private final SingleThreadIoEventLoop thread;
 
+  private volatile Napper napper = Napper.never();
+
   public Loop(String name) {
     this.name = name;
     RejectedExecutionHandler never = (_, _) -> {};
@@ -43,6 +45,14 @@ public final class Loop implements Executor, AutoCloseable {
             Integer.MAX_VALUE,
             never,
             TASK_QUANTUM_MILLIS) {
+          @Override
+          protected int runIo() {
+            napper.nap(this::hasTasks);
+            int events = super.runIo();
+            napper.onBurst();
+            return events;
+          }
+
           @Override
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
@@ -59,9 +69,15 @@ public final class Loop implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       thread.execute(() -> guard(task));
+      napper.onPosted();
     } catch (RejectedExecutionException closed) {
       // Disks and outside calls may still report while the node stops. Nobody waits for them.
     }
+  }
+
+  /** Has the loop nap between bursts when they come thick and fast. */
+  public void restBy(Napper rule) {
+    napper = rule;
   }
 
   /** Computes something on the loop, for a caller on another thread. */

@@ -26,6 +26,8 @@ import dev.holdfast.server.loop.HeapBudget;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Niceness;
 import dev.holdfast.server.loop.Pulse;
+import dev.holdfast.server.loop.Napper;
+import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
@@ -52,6 +54,13 @@ final class Assembly {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
   private static final int TURN_THREADS = Math.clamp(CORES / 2, 2, 8);
+
+  /** Under load, turns start this often, and so do appends, syncs and answers. */
+  private static final long TURN_BEAT_NANOS = Duration.ofMillis(1).toNanos() / 2;
+
+  /** A request passes the loops seven times, so only where cores are few is their nap worth it. */
+  private static final long LOOP_BEAT_NANOS = Duration.ofMillis(1).toNanos() / CORES;
+
   private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
 
   private final NodeConfig config;
@@ -72,7 +81,8 @@ final class Assembly {
     this.blueprint = blueprint;
     this.metrics = metrics;
     instruments = new Instruments(metrics);
-    workers = new Workers(TURN_THREADS, blueprint.classLoader());
+    workers = new Workers(TURN_THREADS, blueprint.classLoader(), loop, new Pace(TURN_BEAT_NANOS));
+    loop.restBy(Napper.deep(LOOP_BEAT_NANOS));
   }
 
   Loop loop() {
@@ -122,6 +132,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards).join();
     instruments.watch(engine.node(), loop, shards);
+    loop.afterEachBurst(workers::flush); // After the node's own flush, which may add tasks.
     instruments.watch(engine.links());
     return address;
   }
@@ -184,7 +195,12 @@ final class Assembly {
     new SecureRandom().nextBytes(seed);
     var random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
     return new RuntimePorts(
-        loop, workers, new SystemClock(), random, keep(new HttpCalls(loop, sockets)), metrics);
+        workers::handBack,
+        workers,
+        new SystemClock(),
+        random,
+        keep(new HttpCalls(loop, sockets)),
+        metrics);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

@@ -2,6 +2,7 @@ package dev.holdfast.server.turn;
 
 import dev.holdfast.server.loop.Halt;
 import dev.holdfast.server.loop.Niceness;
+import dev.holdfast.server.loop.Pace;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Queue;
@@ -24,6 +25,10 @@ import org.slf4j.LoggerFactory;
  * number of inspections that is logarithmic in its size. They are platform threads because only the
  * kernel can take a core away from an endless loop.
  *
+ * <p>At a brisk {@link Pace}, nobody is woken for a task. One worker gets up once a beat, runs all
+ * that has gathered, and hands the results to the loop together. Others join it only for tasks that
+ * are overdue. This is what sets the size of a busy node's appends and syncs.
+ *
  * <p>The queue has no bound of its own: the runtime gives it at most one task for each object.
  */
 public final class Workers implements Executor, AutoCloseable {
@@ -38,7 +43,11 @@ public final class Workers implements Executor, AutoCloseable {
 
   private final int parallelism;
   private final ClassLoader application;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Executor loop;
+  private final Pace pace;
+  private final long overdueNanos;
+  private final Handback handback;
+  private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final Set<Worker> all = ConcurrentHashMap.newKeySet();
 
   /** A stack, so that the warmest thread goes first and the rest can expire. */
@@ -53,6 +62,9 @@ public final class Workers implements Executor, AutoCloseable {
    */
   private final AtomicBoolean waking = new AtomicBoolean();
 
+  /** Set while a worker naps. It counts as awake. */
+  private final AtomicBoolean napping = new AtomicBoolean();
+
   private volatile int stuck;
   private volatile boolean closed;
 
@@ -60,19 +72,45 @@ public final class Workers implements Executor, AutoCloseable {
   private long inspections;
   private long nextReport;
 
+  private record Task(Runnable work, long queuedAtNanos) {}
+
   /**
    * @param parallelism how many threads run at once while none is stuck
    * @param application the threads' context class loader
+   * @param loop takes what is {@linkplain #handBack handed back}
    */
-  public Workers(int parallelism, ClassLoader application) {
+  public Workers(int parallelism, ClassLoader application, Executor loop, Pace pace) {
+    this.loop = loop;
+    this.pace = pace;
+    overdueNanos = pace.beatNanos() * 3 / 2;
+    handback = new Handback(loop);
     this.parallelism = parallelism;
     this.application = application;
   }
 
+  /** The task starts after the next {@link #flush}, or when a worker is done with its last. */
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
+    tasks.add(new Task(task, System.nanoTime()));
+  }
+
+  /** Posts to the loop. What a worker posts may wait for the rest of its batch. */
+  public void handBack(Runnable result) {
+    if (Thread.currentThread() instanceof WorkerThread) {
+      handback.add(result);
+      handback.sendIfOlderThan(pace.beatNanos());
+    } else {
+      loop.execute(result);
+    }
+  }
+
+  /**
+   * Sets the tasks of a burst going, and fetches results that a slow task is sitting on. Call it
+   * after each of the loop's bursts.
+   */
+  public void flush() {
     wakeOne();
+    handback.sendIfOlderThan(overdueNanos);
   }
 
   /** Looks for stuck threads. Call it every 10 ms or so, always from the same thread. */
@@ -91,7 +129,7 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Whether there is nothing to {@link #inspect}. */
   public boolean isIdle() {
-    return awake.get() == 0 && stuck == 0;
+    return awake.get() == 0 && stuck == 0 && tasks.isEmpty();
   }
 
   public int threads() {
@@ -123,15 +161,28 @@ public final class Workers implements Executor, AutoCloseable {
     return Math.min(parallelism + 2 * stuck, THREADS_MAX);
   }
 
+  private boolean needsAnother() {
+    Task oldest = tasks.peek();
+    int working = awake.get();
+    if (oldest == null || working >= allowance()) {
+      return false;
+    }
+    return working <= stuck
+        || !pace.isBrisk()
+        || System.nanoTime() - oldest.queuedAtNanos > overdueNanos;
+  }
+
+  private synchronized void began() {
+    pace.began(System.nanoTime());
+  }
+
   private void wakeOne() {
-    if (closed
-        || tasks.isEmpty()
-        || awake.get() >= allowance()
-        || waking.get()
-        || !waking.compareAndSet(false, true)) {
+    if (closed || !needsAnother() || waking.get() || !waking.compareAndSet(false, true)) {
       return;
     }
-    awake.incrementAndGet();
+    if (awake.getAndIncrement() <= stuck) {
+      began();
+    }
     Worker sleeper = idle.pollFirst();
     if (sleeper != null) {
       sleeper.called = true;
@@ -143,9 +194,15 @@ public final class Workers implements Executor, AutoCloseable {
     }
   }
 
+  private static final class WorkerThread extends Thread {
+    WorkerThread(Runnable work, String name) {
+      super(work, name);
+      setDaemon(true);
+    }
+  }
+
   private final class Worker {
-    private final Thread thread =
-        Thread.ofPlatform().daemon().name("turn-" + started.incrementAndGet()).unstarted(this::run);
+    private final Thread thread = new WorkerThread(this::run, "turn-" + started.incrementAndGet());
 
     /** Moves at each start and end of a task, so it is odd during one. */
     private final AtomicInteger progress = new AtomicInteger();
@@ -189,7 +246,10 @@ public final class Workers implements Executor, AutoCloseable {
         kernelId = Niceness.currentThreadId();
         do {
           waking.set(false);
-          runTasks();
+          do {
+            runTasks();
+            handback.send();
+          } while (nap());
         } while (rest());
         all.remove(this);
       } catch (Throwable unexpected) {
@@ -198,17 +258,36 @@ public final class Workers implements Executor, AutoCloseable {
     }
 
     private void runTasks() {
-      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
         wakeOne();
         progress.incrementAndGet();
-        task.run();
+        task.work.run();
         progress.incrementAndGet();
         // A handler's interrupt must not reach the next handler, or turn parking into spinning.
         Thread.interrupted();
-        if (closed || demoted || awake.get() > allowance()) {
+        if (isUnwanted()) {
           return;
         }
+        handback.sendIfOlderThan(pace.isBrisk() ? pace.beatNanos() : 0);
       }
+    }
+
+    private boolean isUnwanted() {
+      return closed || demoted || awake.get() > allowance();
+    }
+
+    /** Waits for the next beat, if that is this worker's part. Returns whether it brought work. */
+    private boolean nap() {
+      if (!pace.isBrisk() || isUnwanted() || !napping.compareAndSet(false, true)) {
+        return false;
+      }
+      LockSupport.parkNanos(pace.beatNanos() - Math.floorMod(System.nanoTime(), pace.beatNanos()));
+      napping.set(false);
+      if (tasks.isEmpty()) {
+        return false;
+      }
+      began();
+      return true;
     }
 
     /** Sleeps until called. Returns false if the thread should end instead. */

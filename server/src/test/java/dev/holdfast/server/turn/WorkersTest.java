@@ -3,17 +3,29 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.server.loop.Pace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkersTest {
-  private final Workers workers = new Workers(2, getClass().getClassLoader());
+  private static final long BEAT_NANOS = 200_000;
+
+  private final Pace pace = new Pace(BEAT_NANOS);
+  private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
+  private final Workers workers = new Workers(2, getClass().getClassLoader(), posted::add, pace);
   private final CompletableFuture<Void> testIsOver = new CompletableFuture<>();
 
   @AfterEach
@@ -28,7 +40,7 @@ class WorkersTest {
     for (int round = 0; round < 30_000; round++) {
       int burst = 1 + round % 4;
       for (int i = 0; i < burst; i++) {
-        workers.execute(done::release);
+        start(done::release);
       }
       done.acquireUninterruptibly(burst);
     }
@@ -40,13 +52,13 @@ class WorkersTest {
   void aCrowdOfBlockedTasksIsOutgrownInAFewInspections() throws Exception {
     var blocked = new AtomicInteger();
     for (int i = 0; i < 200; i++) {
-      workers.execute(() -> {
+      start(() -> {
         blocked.incrementAndGet();
         testIsOver.join();
       });
     }
     var innocent = new CountDownLatch(1);
-    workers.execute(innocent::countDown);
+    start(innocent::countDown);
 
     for (int allowed = 2; allowed < 200; allowed = 2 + 2 * allowed) {
       int expected = allowed;
@@ -63,7 +75,7 @@ class WorkersTest {
   void endlessLoopsHoldUpNoOtherTaskAndTheirThreadsAreNotUsedAgain() throws Exception {
     var looping = new CountDownLatch(2);
     for (int i = 0; i < 2; i++) {
-      workers.execute(() -> {
+      start(() -> {
         looping.countDown();
         while (!testIsOver.isDone()) {
           Thread.onSpinWait();
@@ -75,7 +87,7 @@ class WorkersTest {
       workers.inspect();
     }
 
-    CompletableFuture.runAsync(() -> {}, workers).get();
+    CompletableFuture.runAsync(() -> {}, this::start).get();
 
     assertThat(workers.stuck()).isEqualTo(2);
     testIsOver.complete(null);
@@ -85,8 +97,47 @@ class WorkersTest {
   @Test
   void oneTasksInterruptDoesNotReachTheNext() throws Exception {
     for (int i = 0; i < 100; i++) {
-      workers.execute(() -> Thread.currentThread().interrupt());
-      assertThat(CompletableFuture.supplyAsync(Thread::interrupted, workers).get()).isFalse();
+      start(() -> Thread.currentThread().interrupt());
+      assertThat(CompletableFuture.supplyAsync(Thread::interrupted, this::start).get()).isFalse();
     }
+  }
+
+  @Test
+  void whatOneTaskHandsBackReachesTheLoopInOrderAndTogether() throws Exception {
+    var slowBeat = new Pace(Duration.ofHours(1).toNanos());
+    try (var patient = new Workers(2, getClass().getClassLoader(), posted::add, slowBeat)) {
+      var results = new ArrayList<Integer>();
+      patient.execute(() -> List.of(1, 2, 3).forEach(n -> patient.handBack(() -> results.add(n))));
+      patient.flush();
+
+      posted.take().run();
+
+      assertThat(results).containsExactly(1, 2, 3);
+    }
+  }
+
+  @Test
+  void atABriskPaceABlockedTaskKeepsBackNeitherResultsNorOtherTasks() {
+    for (int i = 0; i < 100; i++) {
+      pace.began(i);
+    }
+    var delivered = new CountDownLatch(2);
+    start(() -> {
+      workers.handBack(delivered::countDown);
+      testIsOver.join();
+    });
+    start(() -> workers.handBack(delivered::countDown));
+
+    await()
+        .until(() -> {
+          workers.flush();
+          Stream.generate(posted::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+          return delivered.getCount() == 0;
+        });
+  }
+
+  private void start(Runnable task) {
+    workers.execute(task);
+    workers.flush();
   }
 }
