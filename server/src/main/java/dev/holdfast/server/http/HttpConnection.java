@@ -31,16 +31,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Response TOO_SLOW =
       Problems.of(408, "too_slow", "The request took too long to arrive.");
 
-  private final HttpThread thread;
   private final SocketChannel channel;
   private final HttpLimits limits;
-  private final MemoryBudget budget;
+  private final int serial;
   private final RequestReader reader;
   private final Deque<Exchange> serving = new ArrayDeque<>(4);
 
   /** Read, but beyond the pipeline's depth. Nothing more is read while there are any. */
   private final Deque<Exchange> waiting = new ArrayDeque<>(1);
 
+  private HttpThread thread;
+  private boolean detached;
   private long heldBytes;
   private boolean awaitingFlush;
   private boolean lastRequestRead;
@@ -51,12 +52,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean gone;
   private long waitedNanos;
 
-  HttpConnection(HttpThread thread, SocketChannel channel, HttpLimits limits, MemoryBudget budget) {
+  HttpConnection(HttpThread thread, SocketChannel channel, int serial, HttpLimits limits) {
     this.thread = thread;
     this.channel = channel;
     this.limits = limits;
-    this.budget = budget;
-    this.reader = new RequestReader(this, limits, budget);
+    this.serial = serial;
+    this.reader = new RequestReader(this, limits);
   }
 
   void open() {
@@ -66,7 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void onRequest(HttpRequest head, byte[] body, int weightBytes) {
     // Reading has been turned off by now, but one read can bring thousands of small requests.
-    if (budget.isSpent() && waiting.size() >= WAITING_MAX_WHEN_SPENT) {
+    if (budget().isSpent() && waiting.size() >= WAITING_MAX_WHEN_SPENT) {
       refuse(Problems.OVERLOADED);
       return;
     }
@@ -97,7 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns what will be sent: {@code answer}, unless there is no memory to keep it in. */
   Answer onAnswered(Answer answer) {
-    Answer kept = budget.allows(answer.body().length) ? answer : Answer.of(Problems.UNAVAILABLE);
+    Answer kept = budget().allows(answer.body().length) ? answer : Answer.of(Problems.UNAVAILABLE);
     hold(kept.body().length);
     flushLater();
     return kept;
@@ -131,7 +132,55 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.flush();
     if (lastRequestRead && isIdle() && !finished) {
       hangUp();
+    } else if (isAtRest()) {
+      thread.resettle(this);
     }
+  }
+
+  int serial() {
+    return serial;
+  }
+
+  MemoryBudget budget() {
+    return thread.budget();
+  }
+
+  /** Whether it may move to another thread. */
+  boolean isAtRest() {
+    return !detached && isUnused();
+  }
+
+  /** Whether it is open, and its thread holds nothing of it: no request, no answer, no flush. */
+  boolean isUnused() {
+    return isIdle()
+        && heldBytes == 0
+        && !reader.isMidRequest()
+        && !lastRequestRead
+        && !finished
+        && !awaitingFlush
+        && channel.isActive();
+  }
+
+  /** Takes the socket off its thread. A request may still come in before {@code done} runs. */
+  void detach(Runnable done) {
+    detached = true;
+    channel
+        .deregister()
+        .addListener(_ -> {
+          if (!gone) {
+            done.run();
+          }
+        });
+  }
+
+  /** Call it on {@code home}. */
+  void attach(HttpThread home) {
+    thread = home;
+    detached = false;
+    if (channel.isInputShutdown()) {
+      channel.config().setAutoRead(false);
+    }
+    home.loop().eventLoop().register(channel);
   }
 
   /** Only time spent waiting for the client counts against it. */
@@ -190,7 +239,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     finished = true;
     gone = true;
     reader.stop();
-    budget.giveBack(heldBytes);
+    budget().giveBack(heldBytes);
     thread.forget(this);
   }
 
@@ -225,7 +274,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private boolean hasRoom() {
     return channel.isWritable()
-        && serving.size() < (budget.isSpent() ? 1 : limits.pipelineDepthMax());
+        && serving.size() < (budget().isSpent() ? 1 : limits.pipelineDepthMax());
   }
 
   private void write(Exchange exchange, Answer answer) {
@@ -245,7 +294,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void hold(long bytes) {
     if (!gone) {
       heldBytes += bytes;
-      budget.take(bytes);
+      budget().take(bytes);
     }
   }
 

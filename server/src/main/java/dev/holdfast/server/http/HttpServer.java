@@ -27,7 +27,8 @@ public final class HttpServer implements AutoCloseable {
   private final SocketBudget sockets;
   private final Tls tls;
   private final Channel listener;
-  private int nextThread;
+  private final Crew crew;
+  private int accepted;
 
   /**
    * Starts to listen.
@@ -44,9 +45,10 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     sockets = limits.sockets();
     this.tls = tls;
+    crew = new Crew(threadCount, System.nanoTime());
     for (int i = 0; i < threadCount; i++) {
       var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
-      threads.add(new HttpThread(new Loop(name), limits, budget, services));
+      threads.add(new HttpThread(new Loop(name), limits, budget, services, crew, this::homeOf));
     }
     try {
       listener = Transport.listen(threads.getFirst().loop(), address, this::accept);
@@ -87,16 +89,20 @@ public final class HttpServer implements AutoCloseable {
     return drained;
   }
 
-  /** Deals new connections out to the threads in turn. It runs on the first of them. */
-  private void accept(SocketChannel channel) {
-    HttpThread thread = threads.get(nextThread);
-    nextThread = (nextThread + 1) % threads.size();
-    connections.incrementAndGet();
-    int excess = sockets.take();
-    thread.loop().execute(() -> open(channel, thread, excess));
+  private HttpThread homeOf(int serial) {
+    return threads.get(crew.threadFor(serial));
   }
 
-  private void open(SocketChannel channel, HttpThread thread, int excess) {
+  /** Deals new connections out to the threads in turn. It runs on the first of them. */
+  private void accept(SocketChannel channel) {
+    int serial = accepted++;
+    HttpThread thread = homeOf(serial);
+    connections.incrementAndGet();
+    int excess = sockets.take();
+    thread.loop().execute(() -> open(channel, serial, thread, excess));
+  }
+
+  private void open(SocketChannel channel, int serial, HttpThread thread, int excess) {
     thread.loop().eventLoop().register(channel);
     channel
         .closeFuture()
@@ -109,7 +115,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     tls.protect(channel);
-    HttpConnection connection = thread.adopt(channel);
+    HttpConnection connection = thread.adopt(channel, serial);
     if (excess > 0) {
       connection.refuse(Problems.OVERLOADED);
     }

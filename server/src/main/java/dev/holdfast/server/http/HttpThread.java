@@ -4,6 +4,8 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
 import io.netty.channel.socket.SocketChannel;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,15 +26,29 @@ final class HttpThread {
   private static final Response SERVER_FAILED =
       Problems.of(500, "node_error", "The server failed. Its log says why.");
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final Loop loop;
   private final HttpLimits limits;
   private final MemoryBudget budget;
   private final Service service;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
+  private final Crew crew;
+  private final IntFunction<HttpThread> homes;
+  private long reportedAtNanos = System.nanoTime();
+  private long reportedCpuNanos;
   private boolean draining;
 
-  HttpThread(Loop loop, HttpLimits limits, MemoryBudget budget, Function<Loop, Service> services) {
+  HttpThread(
+      Loop loop,
+      HttpLimits limits,
+      MemoryBudget budget,
+      Function<Loop, Service> services,
+      Crew crew,
+      IntFunction<HttpThread> homes) {
+    this.crew = crew;
+    this.homes = homes;
     this.loop = loop;
     this.limits = limits;
     this.budget = budget;
@@ -45,11 +62,42 @@ final class HttpThread {
     return loop;
   }
 
-  HttpConnection adopt(SocketChannel channel) {
-    var connection = new HttpConnection(this, channel, limits, budget);
+  HttpConnection adopt(SocketChannel channel, int serial) {
+    var connection = new HttpConnection(this, channel, serial, limits);
     connections.add(connection);
     connection.open();
     return connection;
+  }
+
+  MemoryBudget budget() {
+    return budget;
+  }
+
+  /** Sends a connection that is at rest to the thread where it now belongs, if that is another. */
+  void resettle(HttpConnection connection) {
+    HttpThread home = homes.apply(connection.serial());
+    if (home != this && !draining) {
+      // As a task, since deregistering is one too, and the socket is then seldom read in between.
+      loop.execute(() -> {
+        if (connections.contains(connection) && connection.isAtRest()) {
+          connection.detach(() -> send(connection, home));
+        }
+      });
+    }
+  }
+
+  private void send(HttpConnection connection, HttpThread home) {
+    if (connection.isUnused()) {
+      forget(connection);
+      home.loop.execute(() -> home.take(connection));
+    } else {
+      take(connection);
+    }
+  }
+
+  private void take(HttpConnection connection) {
+    connections.add(connection);
+    connection.attach(this);
   }
 
   void forget(HttpConnection connection) {
@@ -84,6 +132,20 @@ final class HttpThread {
   private void flush() {
     for (HttpConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();
+    }
+    report();
+  }
+
+  private void report() {
+    long now = System.nanoTime();
+    if (now - reportedAtNanos >= Crew.REPORT_NANOS) {
+      long cpu = THREADS.getCurrentThreadCpuTime();
+      crew.report(cpu - reportedCpuNanos, now - reportedAtNanos, now);
+      reportedAtNanos = now;
+      reportedCpuNanos = cpu;
+      if (budget.isSpent()) {
+        crew.spreadOut(); // Each thread has a budget of its own.
+      }
     }
   }
 

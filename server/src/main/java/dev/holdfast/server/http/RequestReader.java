@@ -38,7 +38,6 @@ final class RequestReader extends HttpRequestDecoder {
       Problems.of(431, "too_large", "The headers are too long.");
 
   private final HttpConnection connection;
-  private final MemoryBudget budget;
   private final int bodyBytesMax;
   private @Nullable HttpRequest head;
   private byte[] body = NO_BODY;
@@ -48,13 +47,12 @@ final class RequestReader extends HttpRequestDecoder {
   private boolean midRequest;
   private boolean stopped;
 
-  RequestReader(HttpConnection connection, HttpLimits limits, MemoryBudget budget) {
+  RequestReader(HttpConnection connection, HttpLimits limits) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(limits.headBytesMax())
             .setMaxHeaderSize(limits.headBytesMax()));
     this.connection = connection;
-    this.budget = budget;
     this.bodyBytesMax = limits.bodyBytesMax();
   }
 
@@ -119,14 +117,14 @@ final class RequestReader extends HttpRequestDecoder {
       throw new TooLongHttpHeaderException();
     }
     headWeight += HEADER_OVERHEAD_BYTES;
-    budget.take(HEADER_OVERHEAD_BYTES);
+    connection.budget().take(HEADER_OVERHEAD_BYTES);
     return super.splitHeaderName(line, start, length);
   }
 
   private void weighHead(int bytes) {
     headWeight += bytes;
-    budget.take(bytes);
-    if (!budget.allows(headWeight)) {
+    connection.budget().take(bytes);
+    if (!connection.budget().allows(headWeight)) {
       connection.refuse(Problems.OVERLOADED);
     }
   }
@@ -163,7 +161,7 @@ final class RequestReader extends HttpRequestDecoder {
     if (length > 0 && admits((long) bodyBytes + length)) {
       if (bodyBytes + length > body.length) {
         int capacity = Math.max(bodyBytes + length, body.length * 2);
-        budget.take(capacity - body.length);
+        connection.budget().take(capacity - body.length);
         body = Arrays.copyOf(body, capacity);
       }
       chunk.readBytes(body, bodyBytes, length);
@@ -175,7 +173,7 @@ final class RequestReader extends HttpRequestDecoder {
     if (bytes > bodyBytesMax) {
       connection.refuse(
           Problems.of(413, "too_large", "A body may have up to " + bodyBytesMax + " bytes."));
-    } else if (!budget.allows(bytes)) {
+    } else if (!connection.budget().allows(bytes)) {
       connection.refuse(Problems.OVERLOADED);
     }
     return !stopped;
@@ -183,7 +181,7 @@ final class RequestReader extends HttpRequestDecoder {
 
   private byte[] takeBody() {
     byte[] whole = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
-    budget.giveBack((long) body.length + headWeight);
+    connection.budget().giveBack((long) body.length + headWeight);
     headers = 0;
     headWeight = 0;
     head = null;

@@ -1,0 +1,52 @@
+package dev.holdfast.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CrewTest {
+  private final Crew crew = new Crew(4, 0);
+  private long now;
+
+  @Test
+  void aSteadyLoadIsDrawnOntoAsFewThreadsAsCarryItEasily() {
+    assertThat(atWork()).isEqualTo(4);
+    work(50, 0.2);
+    assertThat(atWork()).isEqualTo(2);
+    work(50, 0.1);
+    assertThat(atWork()).isOne();
+  }
+
+  @Test
+  void oneReportOfPressureSpreadsTheLoadAtOnceAndUntilAWholeSecondIsCalm() {
+    work(49, 0.1);
+    work(1, 0.9);
+    assertThat(atWork()).isEqualTo(4);
+    work(20, 0.1);
+    assertThat(atWork()).isEqualTo(4);
+    work(30, 0.1);
+    assertThat(atWork()).isOne();
+  }
+
+  @Test
+  void anIdleServerStandsSpreadOut() {
+    work(50, 0.1);
+    work(50, 0.001);
+    assertThat(atWork()).isEqualTo(4);
+  }
+
+  /** Reports a share of a core for each of the four threads, whichever of them really had it. */
+  private void work(int reports, double share) {
+    for (int i = 0; i < reports; i++) {
+      now += Crew.REPORT_NANOS;
+      for (int thread = 0; thread < 4; thread++) {
+        crew.report((long) (share * Crew.REPORT_NANOS), Crew.REPORT_NANOS, now);
+      }
+    }
+  }
+
+  private long atWork() {
+    return IntStream.range(0, 100).map(crew::threadFor).distinct().count();
+  }
+}
