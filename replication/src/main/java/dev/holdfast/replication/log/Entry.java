@@ -11,8 +11,6 @@ import java.util.List;
  */
 public record Entry(long epoch, byte[] changes) {
   private static final int OVERHEAD_BYTES = 48;
-  private static final int HEADER_BYTES_MAX = 128;
-  private static final int FRAMING_BYTES_MAX = 14;
 
   public static Entry read(Decoder in) {
     return new Entry(in.number(), in.bytes());
@@ -22,11 +20,15 @@ public record Entry(long epoch, byte[] changes) {
     out.number(epoch).bytes(changes);
   }
 
-  /** Room enough to write {@code entries} and a header, so that no buffer has to grow. */
-  public static int encodedBytesMax(List<Entry> entries) {
-    int bytes = HEADER_BYTES_MAX;
+  /** What {@code entries} take as a list, with some {@code numbers} beside them. */
+  public static int encodedBytes(List<Entry> entries, long... numbers) {
+    int bytes = Encoder.sizeOf(entries.size());
+    for (long number : numbers) {
+      bytes += Encoder.sizeOf(number);
+    }
     for (Entry entry : entries) {
-      bytes += entry.changes.length + FRAMING_BYTES_MAX;
+      int length = entry.changes.length;
+      bytes += Encoder.sizeOf(entry.epoch) + Encoder.sizeOf(length) + length;
     }
     return bytes;
   }

@@ -57,8 +57,8 @@ public final class MessageCodec {
   private MessageCodec() {}
 
   public static byte[] encode(Message message) {
-    List<Entry> entries = message instanceof Append append ? append.entries() : List.of();
-    var out = new Encoder(Entry.encodedBytesMax(entries)).tag(PROTOCOL);
+    var out = message instanceof Append append ? new Encoder(sizeOf(append)) : new Encoder();
+    out.tag(PROTOCOL);
     switch (message) {
       case Heartbeat m ->
           out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));
@@ -194,6 +194,24 @@ public final class MessageCodec {
       throw new MalformedException("a log's history has at least its end");
     }
     return history;
+  }
+
+  /** If it is exact, the entries are copied only once. */
+  private static int sizeOf(Append m) {
+    return Entry.encodedBytes(
+        m.entries(),
+        PROTOCOL,
+        APPEND,
+        m.shard(),
+        m.epoch(),
+        m.to().run(),
+        m.to().incarnation(),
+        m.previous().epoch(),
+        m.previous().position(),
+        m.durable(),
+        m.retainAfter(),
+        m.round(),
+        m.trustAt());
   }
 
   private static Encoder writeSubject(Message.AboutShard message, Encoder out) {

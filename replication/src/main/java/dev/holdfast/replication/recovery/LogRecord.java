@@ -23,8 +23,11 @@ public sealed interface LogRecord {
   record Dropped(int shard) implements LogRecord {}
 
   default byte[] encode() {
-    List<Entry> entries = this instanceof Appended appended ? appended.entries : List.of();
-    var out = new Encoder(Entry.encodedBytesMax(entries)).number(shard());
+    var out =
+        this instanceof Appended r
+            ? new Encoder(Entry.encodedBytes(r.entries, r.shard, 0, r.after))
+            : new Encoder();
+    out.number(shard());
     switch (this) {
       case Appended r -> out.tag(0).number(r.after).list(r.entries, Entry::write);
       case Truncated r -> out.tag(1).number(r.after);

@@ -91,6 +91,20 @@ public final class Decoder {
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
+  /** Returns {@code likely} itself, and makes nothing, if that is the text and is ASCII. */
+  public String text(String likely) {
+    int start = offset;
+    boolean same = length() == likely.length();
+    for (int i = 0; same && i < likely.length(); i++) {
+      same = buffer[offset++] == likely.charAt(i);
+    }
+    if (same) {
+      return likely;
+    }
+    offset = start;
+    return text();
+  }
+
   public <T> List<T> list(Function<Decoder, T> reader) {
     int size = length();
     var values = new ArrayList<T>(size);

@@ -6,6 +6,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Trace;
+import org.jspecify.annotations.Nullable;
 
 /** Something to take to an object's owner. It has its effect once, however often it is taken. */
 public sealed interface Errand {
@@ -21,19 +22,24 @@ public sealed interface Errand {
   /** Writes what {@link #read} reads. */
   void write(Encoder out);
 
-  /** Reads an errand from a peer. */
-  static Errand read(Decoder in) {
-    return in.flag() ? Request.read(in) : new Delivery(Envelope.decode(in.bytes()), in.flag());
+  /**
+   * Reads an errand from a peer. A crowd's requests are alike, so it shares what it can with the
+   * one {@code before}.
+   */
+  static Errand read(Decoder in, @Nullable Errand before) {
+    return in.flag()
+        ? Request.read(in, before instanceof Request(var like) ? like : null)
+        : new Delivery(Envelope.decode(in.bytes()), in.flag());
   }
 
   /** A client's request. If it may write, it has a key. */
   record Request(ObjectRequest request) implements Errand {
-    private static Request read(Decoder in) {
+    private static Request read(Decoder in, @Nullable ObjectRequest like) {
       var request =
           new ObjectRequest(
-              ObjectAddress.read(in),
-              in.text(),
-              in.text(),
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.object()),
+              like == null ? in.text() : in.text(like.method()),
+              like == null ? in.text() : in.text(like.target()),
               in.bytes(),
               in.flag() ? in.text() : null,
               in.flag(),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes errands to their objects' owners and brings back the outcomes, through lost frames and
@@ -96,7 +97,8 @@ public final class Forwarder {
     var header = Channel.Header.read(in);
     var notes = new ArrayList<Note>();
     while (in.hasMore()) {
-      notes.add(checked(Note.read(in)));
+      Note before = notes.isEmpty() ? null : notes.getLast();
+      notes.add(checked(Note.read(in, before), before));
     }
     Reading reading = channel(from.node()).receive(from.run(), header);
     if (reading == Reading.STALE) {
@@ -245,7 +247,13 @@ public final class Forwarder {
     }
   }
 
-  private Note checked(Note note) {
+  private Note checked(Note note, @Nullable Note before) {
+    if (note instanceof Note.Run run
+        && before instanceof Note.Run like
+        && run.shard() == like.shard()
+        && run.errand().object().equals(like.errand().object())) {
+      return note;
+    }
     if (note.shard() >= map.shardCount()
         || (note instanceof Note.Run run && run.errand().object().shard(map) != run.shard())) {
       throw new MalformedException("a note names the wrong shard");

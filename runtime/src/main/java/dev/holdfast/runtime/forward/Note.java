@@ -22,10 +22,15 @@ sealed interface Note {
   /** The answer to {@link Probe}: the epoch that the sender serves, or 0, and what it has heard. */
   record Status(int shard, long servedEpoch, @Nullable ShardRecord record) implements Note {}
 
-  static Note read(Decoder in) {
+  static Note read(Decoder in, @Nullable Note before) {
     int shard = in.count();
     return switch (in.tag()) {
-      case 0 -> new Run(shard, in.number(), in.number(), Errand.read(in));
+      case 0 ->
+          new Run(
+              shard,
+              in.number(),
+              in.number(),
+              Errand.read(in, before instanceof Run run ? run.errand : null));
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
       case 2 -> new Probe(shard);
       case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);

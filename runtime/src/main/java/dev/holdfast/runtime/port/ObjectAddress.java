@@ -17,8 +17,17 @@ public record ObjectAddress(String type, String id) implements Comparable<Object
 
   /** Reads what {@link #write} wrote. */
   public static ObjectAddress read(Decoder in) {
-    String type = in.text();
-    String id = in.text();
+    return checked(in.text(), in.text());
+  }
+
+  /** Reads an address, and returns {@code likely} itself if it is that. */
+  public static ObjectAddress read(Decoder in, ObjectAddress likely) {
+    String type = in.text(likely.type);
+    String id = in.text(likely.id);
+    return type.equals(likely.type) && id.equals(likely.id) ? likely : checked(type, id);
+  }
+
+  private static ObjectAddress checked(String type, String id) {
     if (!isName(type) || !isName(id)) {
       throw new MalformedException("not an object's address");
     }

@@ -12,7 +12,7 @@ public interface Output {
   /** Called on the loop just before the turn's entry is appended. It must reveal nothing. */
   default void appending() {}
 
-  /** Returns roughly how much memory this keeps alive while it waits. */
+  /** Returns roughly how much memory this keeps alive while it waits. The worker asks, once. */
   default int weightBytes() {
     return 64;
   }

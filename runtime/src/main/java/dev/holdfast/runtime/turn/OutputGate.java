@@ -18,7 +18,13 @@ final class OutputGate {
   private boolean fenced;
 
   /** A turn that waits for a durable position and a confirmed round. */
-  record Held(Event event, List<Output> outputs, long endedAtNanos, long position, long round) {}
+  record Held(
+      Event event,
+      List<Output> outputs,
+      long weightBytes,
+      long endedAtNanos,
+      long position,
+      long round) {}
 
   OutputGate(Tenure tenure) {
     this.tenure = tenure;
@@ -37,7 +43,14 @@ final class OutputGate {
       round = tenure.nextRound();
     }
     // G2: a turn that wrote nothing may still reveal the writes before it.
-    held.add(new Held(turn.event(), turn.outputs(), turn.endedAtNanos(), lastWrite, round));
+    held.add(
+        new Held(
+            turn.event(),
+            turn.outputs(),
+            turn.eventBytes() + turn.outputBytes(),
+            turn.endedAtNanos(),
+            lastWrite,
+            round));
   }
 
   /** Releases the outputs of every turn that may now be seen, and tells {@code released} of it. */

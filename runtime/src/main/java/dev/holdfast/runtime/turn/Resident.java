@@ -5,7 +5,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The loop's side of an object in memory: it admits events, takes back the results of their turns,
@@ -104,7 +103,7 @@ final class Resident {
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);
     host.held(this, wasWaiting, turn.entry() != null);
-    account(-weightOf(turn.event()), weightOf(turn.event(), turn.outputs()));
+    account(-turn.eventBytes(), turn.eventBytes() + turn.outputBytes());
     resize(turn.objectBytes());
     ports.metrics().queueWait(turn.queuedNanos());
     ports.metrics().count(turn.entry() != null ? Count.WRITE_TURNS : Count.READ_TURNS);
@@ -117,7 +116,7 @@ final class Resident {
   boolean release(long nowNanos) {
     gate.release(turn -> {
       unfinishedEvents--;
-      account(0, -weightOf(turn.event(), turn.outputs()));
+      account(0, -turn.weightBytes());
       ports.metrics().gateWait(nowNanos - turn.endedAtNanos());
     });
     return gate.isEmpty();
@@ -192,15 +191,7 @@ final class Resident {
   }
 
   /** Other events are bounded by the indexes that they come from. */
-  private static long weightOf(Event event) {
+  static long weightOf(Event event) {
     return event instanceof Arrival arrival ? arrival.weightBytes() : 0;
-  }
-
-  private static long weightOf(Event event, List<Output> outputs) {
-    long bytes = weightOf(event);
-    for (Output output : outputs) {
-      bytes += output.weightBytes();
-    }
-    return bytes;
   }
 }

@@ -17,4 +17,32 @@ record TurnResult(
     boolean failed,
     long queuedNanos,
     long endedAtNanos,
-    long objectBytes) {}
+    long objectBytes,
+    long eventBytes,
+    long outputBytes) {
+
+  /** Weighs the turn on the worker, which has just touched all that must be weighed. */
+  static TurnResult of(
+      Event event,
+      byte @Nullable [] entry,
+      Turn turn,
+      boolean failed,
+      long queuedNanos,
+      long endedAtNanos) {
+    List<Output> outputs = turn.takeOutputs();
+    long outputBytes = 0;
+    for (Output output : outputs) {
+      outputBytes += output.weightBytes();
+    }
+    return new TurnResult(
+        event,
+        entry,
+        outputs,
+        failed,
+        queuedNanos,
+        endedAtNanos,
+        turn.weightBytes(),
+        Resident.weightOf(event),
+        outputBytes);
+  }
+}

@@ -72,9 +72,7 @@ final class TurnRunner implements Runnable {
       entry = turn.state().commit();
     }
     turn.leaveTrace();
-    long endedAtNanos = ports.clock().nanos();
-    return new TurnResult(
-        event, entry, turn.takeOutputs(), failed, queuedNanos, endedAtNanos, turn.weightBytes());
+    return TurnResult.of(event, entry, turn, failed, queuedNanos, ports.clock().nanos());
   }
 
   private void report(Throwable failure) {
