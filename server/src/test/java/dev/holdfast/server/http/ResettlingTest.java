@@ -66,6 +66,7 @@ class ResettlingTest {
     int moves = 0;
     String last = "";
     try (var client = new RawClient(address)) {
+      client.socket.setTcpNoDelay(true);
       for (int i = 1; i <= ROUNDS; i++) {
         client.send("GET /" + i).send(" HTTP/1.1\r\n\r\n");
         if (i == ROUNDS) {
