@@ -93,7 +93,7 @@ final class Window<R extends Row> {
 
   /** Drops the stuck rows if they keep others out of memory, and returns whether it dropped any. */
   boolean setAsideStuck() {
-    if (!horizon.isBelow(end) || wantsPage()) {
+    if (!keepsWorkOut() || wantsPage()) {
       return false;
     }
     List<Key> stuck = rows.values().stream().filter(Row::isStuck).map(Row::key).toList();
