@@ -128,6 +128,15 @@ class SecurityIT {
   }
 
   @Test
+  void theConsoleLoadsBeforeItHasAskedForTheToken() {
+    try (var browser = new Client(node(0).admin().address(), node(0).http().trust())) {
+      for (String file : List.of("/", "/console/console.js", "/console/console.css")) {
+        expect(200, browser.ask(Call.get(file)));
+      }
+    }
+  }
+
+  @Test
   void theOperatorsCommandsTakeTheSameFolder() throws Exception {
     cluster.awaitFullStrength();
     String admin = "--admin=" + node(0).admin().address().getAuthority();
