@@ -67,6 +67,13 @@ coordinator may not have lived to tell. From the claim on, then, nothing needs t
 `HandoverStoriesTest` stops the coordinator at each step. Half of all seeds now end with its death amid handovers, and demand
 answers while it is down (`Trials`).
 
+With the pause made endless and detours switched off, 20 of the first 36 seeds fail their trials: 7 this one, and 13 the other.
+
+**It is not yet quick enough.** We stopped the owner of a show that took 20,000 holds a second, twice, on a shared machine. The stalls
+were 204 and 387 ms, where we want well under 100. In the second, the protocol took 11 ms from the pause to serving. Reading the shard's
+head then took 182 ms, and the show's first 300 turns 209 ms. Both scan the store. We suspect its table of recent writes, which every
+scan looks through whole, but have not profiled it. A takeover after a failure reads the same things.
+
 ## Where the time goes after a failure
 
 **After `kill -9`, mostly in the kernel.** Linux frees a process's memory before it closes its sockets, and the closed socket is
