@@ -12,7 +12,6 @@ import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's unanswered calls to one destination, oldest first. A call enters with the turn that
@@ -41,9 +40,10 @@ public final class CallOutbox {
             head,
             prefix,
             host.limits().windowBytes(),
-            (key, value) -> new PendingCall(this, key, value));
+            (key, value) -> new PendingCall(this, key, value, StoredCall.decode(value)));
     tenurePrefix = prefix.number(Origin.of(head).ordinalOf(host.tenure()));
-    series = host.ports().random().nextLong();
+    // A negative one would take far longer to print.
+    series = host.ports().random().nextLong() >>> 1;
   }
 
   /** For a constructor, on its worker: declares a kind of call. */
@@ -77,7 +77,8 @@ public final class CallOutbox {
   void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
     if (turn.state().get(key) != null) {
       turn.join(call.trace());
-      writeRow(turn, key, null);
+      turn.state().write(key, null);
+      turn.emit(index.changed(key, null));
       if (turn.life().hasSigned(call.handler())) {
         turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
       }
@@ -98,11 +99,9 @@ public final class CallOutbox {
     }
     long number = made.incrementAndGet();
     var call = new StoredCall(turn.address(), handler, series, number, path, body, turn.trace());
-    writeRow(turn, tenurePrefix.number(number), call.encode());
-  }
-
-  private void writeRow(Turn turn, Key key, byte @Nullable [] value) {
+    Key key = tenurePrefix.number(number);
+    byte[] value = call.encode();
     turn.state().write(key, value);
-    turn.emit(index.changed(key, value));
+    turn.emit(index.added(new PendingCall(this, key, value, call), value));
   }
 }

@@ -102,9 +102,7 @@ public final class Dispatcher {
     inFlight++;
     permits--;
     ports.metrics().count(Count.CALL_ATTEMPTS);
-    ports
-        .calls()
-        .send(call.attempt(destination), end -> ports.loop().execute(() -> finish(call, end)));
+    ports.calls().send(call.attempt(destination), end -> finish(call, end));
   }
 
   private void finish(PendingCall call, CallTransport.Outcome outcome) {

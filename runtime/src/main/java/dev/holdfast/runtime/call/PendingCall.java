@@ -17,11 +17,11 @@ final class PendingCall extends Row {
   private final StoredCall call;
   private int failures;
 
-  PendingCall(CallOutbox outbox, Key key, byte[] value) {
+  PendingCall(CallOutbox outbox, Key key, byte[] value, StoredCall call) {
     super(key, value);
     this.outbox = outbox;
     host = outbox.host();
-    call = StoredCall.decode(value);
+    this.call = call;
   }
 
   @Override

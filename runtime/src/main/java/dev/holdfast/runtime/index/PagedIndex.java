@@ -65,13 +65,26 @@ public final class PagedIndex<R extends Row> {
    * which case {@code value} is null.
    */
   public Output changed(Key key, byte @Nullable [] value) {
-    return new Change(key, value);
+    return new Change(key, value, null);
+  }
+
+  /** As {@link #changed}, for a turn that has the new row at hand: the loop need not decode it. */
+  public Output added(R row, byte[] value) {
+    return new Change(row.key(), value, row);
+  }
+
+  /**
+   * Says that only the rows below {@code needed} must be in memory for now, and that those from
+   * {@code distant} on are hardly worth keeping there. Until it is called, all are needed.
+   */
+  public void lookAhead(Key needed, Key distant) {
+    window.lookAhead(needed, distant);
   }
 
   /** Deletes rows that no turn reads, in an entry of their own. */
   public void delete(List<Key> keys) {
     var entry = new Changes();
-    var changes = keys.stream().map(key -> new Change(key, null)).toList();
+    var changes = keys.stream().map(key -> new Change(key, null, null)).toList();
     for (Change change : changes) {
       change.appending();
       entry.delete(change.key.bytes());
@@ -144,17 +157,16 @@ public final class PagedIndex<R extends Row> {
         change.correct(page);
       }
       window.extendTo(page.to());
-      page.rows().forEach(this::load);
+      page.rows().forEach((key, value) -> load(key, value, null));
       count(0);
     }
     pageIfWanted();
   }
 
-  private void load(Key key, byte[] value) {
-    if (window.lacks(key)) {
-      R row = rowReader.apply(key, value);
-      window.add(row);
-      if (!row.isGone()) {
+  private void load(Key key, byte[] value, @Nullable R decoded) {
+    if (window.covers(key)) {
+      R row = decoded != null ? decoded : rowReader.apply(key, value);
+      if (window.add(row)) {
         row.loaded();
       }
     }
@@ -176,11 +188,13 @@ public final class PagedIndex<R extends Row> {
 
     private final Key key;
     private final byte @Nullable [] value;
+    private final @Nullable R row;
 
     /** A position at or after this change's own. */
     private long loggedBy = UNRELEASED;
 
-    Change(Key key, byte @Nullable [] value) {
+    Change(Key key, byte @Nullable [] value, @Nullable R row) {
+      this.row = row;
       this.key = key;
       this.value = value;
     }
@@ -213,7 +227,7 @@ public final class PagedIndex<R extends Row> {
         count(-1);
         pageIfWanted();
       } else {
-        load(key, value);
+        load(key, value, row);
         count(1);
       }
     }

@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * The rows of an index that are in memory: all those below the <em>horizon</em>, but for any that
  * have been set aside. When they outgrow their bound, the horizon comes down.
  *
+ * <p>Rows that will not be needed for a long while get only a small part of that bound, and are not
+ * paged in before their time. Most timers are cancelled by then, and so never cost the loop a
+ * thing.
+ *
  * <p>A node may own any number of shards, and a dead service fills a window in each. So once they
  * are large together, only modest ones grow.
  */
 final class Window<R extends Row> {
   private static final int MODEST_SHARE = 96;
+  private static final int DISTANT_SHARE = 16;
 
   /** The loop takes a page in at once. */
   private static final long PAGE_BYTES_MAX = 512 << 10;
@@ -26,6 +31,8 @@ final class Window<R extends Row> {
   private final long bytesMax;
   private long bytes;
   private Key horizon;
+  private Key neededBelow;
+  private Key distantFrom;
   private @Nullable Key firstAside;
   private boolean gainedSinceAside;
 
@@ -34,6 +41,8 @@ final class Window<R extends Row> {
     this.horizon = horizon;
     this.end = end;
     this.bytesMax = bytesMax;
+    neededBelow = end;
+    distantFrom = end;
   }
 
   Key horizon() {
@@ -44,38 +53,53 @@ final class Window<R extends Row> {
     horizon = higher;
   }
 
-  /** Returns whether a row with this key belongs in memory and is not there yet. */
-  boolean lacks(Key key) {
-    return key.isBelow(horizon) && !rows.containsKey(key);
+  void lookAhead(Key needed, Key distant) {
+    neededBelow = needed;
+    distantFrom = distant;
   }
 
-  void add(R row) {
+  /** Returns whether a row with this key belongs in memory. */
+  boolean covers(Key key) {
+    return key.isBelow(horizon);
+  }
+
+  /** Returns whether the row was new, and has stayed. */
+  boolean add(R row) {
     // Rows that are here may be under way, so a full node stops the growth and evicts no more.
     long bound = Math.max(bytes, bound());
-    rows.put(row.key(), row);
+    if (rows.putIfAbsent(row.key(), row) != null) {
+      return false;
+    }
     account(row.weightBytes());
-    while (bytes > bound && rows.size() > 1) {
+    while (rows.size() > 1 && (bytes > bound || keepsTooManyDistant())) {
       horizon = rows.lastKey();
       remove(horizon);
     }
+    return !row.isGone();
   }
 
   /** Takes out a row whose work is done. */
   void finish(Key key) {
-    gainedSinceAside |= rows.containsKey(key);
-    remove(key);
+    gainedSinceAside |= covers(key) && remove(key);
   }
 
-  private void remove(Key key) {
+  private boolean keepsTooManyDistant() {
+    return bytes > bytesMax / DISTANT_SHARE
+        && distantFrom.isBelow(horizon)
+        && distantFrom.isBelow(rows.lastKey());
+  }
+
+  private boolean remove(Key key) {
     R row = rows.remove(key);
     if (row != null) {
       account(-row.weightBytes());
       row.leave();
     }
+    return row != null;
   }
 
   boolean wantsPage() {
-    return horizon.isBelow(end) && bytes <= bound() / 2;
+    return horizon.isBelow(neededBelow) && bytes <= bound() / 2;
   }
 
   long pageBytes() {
@@ -116,7 +140,8 @@ final class Window<R extends Row> {
 
   /** Returns whether rows above the horizon may be ready to be worked on. */
   boolean keepsWorkOut() {
-    return horizon.isBelow(end) && (rows.isEmpty() || !rows.lastEntry().getValue().isEarly());
+    return horizon.isBelow(neededBelow)
+        && (rows.isEmpty() || !rows.lastEntry().getValue().isEarly());
   }
 
   /** Brings the horizon down to the first row set aside, so that paging finds them all again. */

@@ -12,7 +12,7 @@ public interface CallTransport {
   /**
    * Starts an attempt. Called on the loop, so it must not block.
    *
-   * @param done must be called exactly once, on any thread
+   * @param done must be called exactly once, on the loop, and not from within this call
    */
   void send(Attempt attempt, Consumer<Outcome> done);
 

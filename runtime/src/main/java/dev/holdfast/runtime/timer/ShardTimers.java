@@ -24,12 +24,18 @@ public final class ShardTimers {
   /** When a great many come due together, requests get their turns in between. */
   private static final int FIRING_PER_OBJECT_MAX = 256;
 
+  private static final long LOOK_AHEAD_STEP_MILLIS = 1_000;
+  private static final long NEEDED_MILLIS = 3_000;
+  private static final long DISTANT_MILLIS = 10_000;
+
   private final ObjectHost host;
   private final PagedIndex<Timer> index;
   private final Map<ObjectAddress, Lane> lanes = new LinkedHashMap<>();
 
   /** Every row in memory that is due by this time has been put in its lane. */
   private long sweptThroughMillis;
+
+  private long lookedAheadAtMillis;
 
   /** Opens the timers that the shard's earlier owners left. */
   public ShardTimers(ObjectHost host, Head head) {
@@ -47,9 +53,16 @@ public final class ShardTimers {
 
   /** Fires what has come due. */
   public void tick(long nowNanos) {
+    long nowMillis = host.ports().clock().wallMillis();
+    if (Math.abs(nowMillis - lookedAheadAtMillis) >= LOOK_AHEAD_STEP_MILLIS) {
+      lookedAheadAtMillis = nowMillis;
+      index.lookAhead(
+          Layout.TIMERS.number(nowMillis + NEEDED_MILLIS),
+          Layout.TIMERS.number(nowMillis + DISTANT_MILLIS));
+    }
     index.tick(nowNanos);
     long from = sweptThroughMillis;
-    sweptThroughMillis = host.ports().clock().wallMillis();
+    sweptThroughMillis = nowMillis;
     if (from < sweptThroughMillis && index.size() > 0) {
       index
           .between(Layout.TIMERS.number(from + 1), Layout.TIMERS.number(sweptThroughMillis + 1))

@@ -269,7 +269,9 @@ public final class Rig implements Clock {
 
     private Site(String name, long run) {
       self = new Peer(new NodeId(name), 1, run);
-      CallTransport transport = (attempt, done) -> service.accept(new Call(attempt, done));
+      CallTransport transport =
+          (attempt, done) ->
+              service.accept(new Call(attempt, end -> tasks.add(() -> done.accept(end))));
       var ports =
           new RuntimePorts(tasks::add, work::add, Rig.this, random, transport, RuntimeMetrics.NONE);
       var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {}, limits.nodeViewBytes());

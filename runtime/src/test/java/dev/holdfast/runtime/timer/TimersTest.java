@@ -111,6 +111,31 @@ class TimersTest {
     assertThat(rig.diary("x")).containsExactly("soon");
   }
 
+  @Test
+  void distantTimersAreNotReadBackBeforeTheirTimeAndStillFireOnTime() {
+    rig.passMillis(10);
+    for (int i = 0; i < 200; i++) {
+      String name = "t" + i;
+      Duration delay = Duration.ofSeconds(60).plusMillis(i * 100);
+      rig.turn("x", thing -> thing.timers.set(name, delay));
+    }
+    for (int i = 0; i < 100; i++) {
+      String name = "t" + i;
+      rig.turn("x", thing -> thing.timers.cancel(name));
+    }
+    rig.store.scannedFrom.clear();
+
+    rig.passMillis(55_000);
+    assertThat(rig.store.scannedFrom)
+        .noneMatch(key -> key.isIn(Layout.TIMERS, Layout.TIMERS.end()));
+
+    rig.passMillis(14_950);
+    for (int fired = 0; fired <= 100; fired++) {
+      assertThat(rig.diary("x")).hasSize(fired);
+      rig.passMillis(100);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingFoldsAndTakeovers(long seed) {

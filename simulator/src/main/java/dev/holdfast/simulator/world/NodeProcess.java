@@ -25,6 +25,7 @@ import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** One run of the production {@link Node}, wired to fakes where the server has the real things. */
@@ -145,16 +146,14 @@ public final class NodeProcess {
             return cluster.wallMillis() + machine.clockErrorMillis();
           }
         };
+    Executor toLoop = loop.newSource()::post;
     CallTransport calls =
         (attempt, done) ->
-            cluster.outside.send(attempt, outcome -> loop.offLoop(0, () -> done.accept(outcome)));
+            cluster.outside.send(
+                attempt,
+                outcome -> loop.offLoop(0, () -> toLoop.execute(() -> done.accept(outcome))));
     return new RuntimePorts(
-        loop.newSource()::post,
-        workers,
-        clock,
-        dice.generator(),
-        calls,
-        Reporter.metrics(cluster, machine));
+        toLoop, workers, clock, dice.generator(), calls, Reporter.metrics(cluster, machine));
   }
 
   private void scheduleTick() {
