@@ -20,9 +20,6 @@ final class Generation {
   private static final long BYTES_MAX =
       Math.min(HeapBudget.ofThisProcess().bytes(HeapBudget.Share.STORE_GENERATIONS) / 2, 96 << 20);
 
-  /** Once scans have spent about as long on the sieves as a full drain takes, one is cheaper. */
-  private static final long SCAN_COST_MAX = 1 << 20;
-
   /** Asking the database about a range costs as much as some dozens of tombstones. */
   private static final int FLEETING_RUN_MIN = 64;
 
@@ -31,7 +28,6 @@ final class Generation {
   private final Map<Space, Sieve> sieves = new ConcurrentHashMap<>();
   private final List<Consumer<Batch>> opening = new ArrayList<>();
   private final List<Runnable> waiting = new ArrayList<>();
-  private final AtomicLong scanCost = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
   /** As {@link Sieve#get}. */
@@ -68,11 +64,7 @@ final class Generation {
   /** Returns a cursor that lays the sieve's writes in a range over what it is given. */
   Merge layOver(Space space, byte[] from, byte @Nullable [] to, Cursor cursor) {
     Sieve sieve = sieves.get(space);
-    if (sieve == null) {
-      return new Merge(Selection.NOTHING, cursor);
-    }
-    scanCost.addAndGet(sieve.selectCost());
-    return new Merge(sieve.select(from, to), cursor);
+    return new Merge(sieve == null ? Selection.ofNothing() : sieve.select(from, to), cursor);
   }
 
   long bytes() {
@@ -84,10 +76,7 @@ final class Generation {
   }
 
   boolean isDue() {
-    return bytes() >= BYTES_MAX
-        || scanCost.get() >= SCAN_COST_MAX
-        || !opening.isEmpty()
-        || !waiting.isEmpty();
+    return bytes() >= BYTES_MAX || !opening.isEmpty() || !waiting.isEmpty();
   }
 
   /** Whether folds must wait for the generation before this one to drain. */
@@ -119,27 +108,28 @@ final class Generation {
   private static void drain(Space space, Selection all, Batch batch, Database database) {
     all.deleted().forEach(range -> batch.deleteRange(space, range.from(), range.to()));
     Pages pages = all.pages();
-    int[] writes = all.writes();
-    for (int start = 0, end; start < writes.length; start = end) {
-      end = start;
-      while (end < writes.length && isFleeting(pages, writes[end])) {
-        end++;
-      }
-      if (end - start >= FLEETING_RUN_MIN
-          && database.surelyLacks(
-              space.qualify(pages.key(writes[start])),
-              space.qualify(pages.key(writes[end - 1])),
-              end - start)) {
-        continue;
-      }
-      end = Math.max(end, start + 1);
-      for (int i = start; i < end; i++) {
-        batch.write(space, pages.key(writes[i]), pages.value(writes[i]));
+    var fleeting = new ArrayList<byte[]>();
+    for (byte[] key = all.key(); key != null; key = all.key()) {
+      int write = all.take();
+      if (pages.isDelete(write) && pages.previous(write) != Pages.NONE) {
+        fleeting.add(key);
+      } else {
+        bury(space, fleeting, batch, database);
+        batch.write(space, key, pages.value(write));
       }
     }
+    bury(space, fleeting, batch, database);
   }
 
-  private static boolean isFleeting(Pages pages, int write) {
-    return pages.isDelete(write) && pages.previous(write) != Pages.NONE;
+  /**
+   * Deletes some neighbouring keys, unless the database never had any of them, and forgets them.
+   */
+  private static void bury(Space space, List<byte[]> keys, Batch batch, Database database) {
+    if (keys.size() < FLEETING_RUN_MIN
+        || !database.surelyLacks(
+            space.qualify(keys.getFirst()), space.qualify(keys.getLast()), keys.size())) {
+      keys.forEach(key -> batch.write(space, key, null));
+    }
+    keys.clear();
   }
 }

@@ -13,12 +13,12 @@ final class KeySort {
 
   private KeySort() {}
 
-  /** Sorts the first {@code count} of {@code writes}, which are addresses in {@code pages}. */
-  static int[] sort(Pages pages, long[] writes, int count) {
-    // Ties keep this order, so every pass reads memory forwards.
-    Arrays.sort(writes, 0, count);
-    sort(pages, writes, 0, count, 0);
-    int[] sorted = new int[count];
+  /** Returns {@code addresses}, which are in {@code pages}, in the order of their keys. */
+  static int[] sort(Pages pages, int[] addresses) {
+    long[] writes = new long[addresses.length];
+    Arrays.setAll(writes, i -> addresses[i]);
+    sort(pages, writes, 0, writes.length, 0);
+    int[] sorted = new int[writes.length];
     Arrays.setAll(sorted, i -> address(writes[i]));
     return sorted;
   }

@@ -2,51 +2,37 @@ package dev.holdfast.server.store;
 
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.store.Selection.Range;
-import java.util.List;
+import java.util.Arrays;
 
-/** Passes on the keys that it is given, in order, as some later writes have left them. */
-final class Merge implements Cursor {
-  private final Pages pages;
-  private final int[] writes;
-  private final List<Range> deleted;
-  private final Cursor cursor;
-  private int next;
-
-  Merge(Selection later, Cursor cursor) {
-    pages = later.pages();
-    writes = later.writes();
-    deleted = later.deleted();
-    this.cursor = cursor;
-  }
-
+/** Passes on the keys that it is given, in order, as some {@code later} writes have left them. */
+record Merge(Selection later, Cursor cursor) implements Cursor {
   @Override
   public boolean visit(byte[] key, byte[] value) {
-    while (next < writes.length) {
-      int order = pages.compareKey(writes[next], key);
+    for (byte[] next = later.key(); next != null; next = later.key()) {
+      int order = Arrays.compareUnsigned(next, key);
       if (order > 0) {
         break;
       }
-      boolean more = passOnNext();
+      boolean more = passOn(next);
       if (order == 0 || !more) {
         return more;
       }
     }
-    return Range.anyHas(deleted, key) || cursor.visit(key, value);
+    return Range.anyHas(later.deleted(), key) || cursor.visit(key, value);
   }
 
   /** Passes on the writes that are past the last key given, and returns whether more are wanted. */
   boolean finish() {
-    while (next < writes.length) {
-      if (!passOnNext()) {
+    for (byte[] next = later.key(); next != null; next = later.key()) {
+      if (!passOn(next)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean passOnNext() {
-    int write = writes[next++];
-    byte[] value = pages.value(write);
-    return value == null || cursor.visit(pages.key(write), value);
+  private boolean passOn(byte[] key) {
+    byte[] value = later.pages().value(later.take());
+    return value == null || cursor.visit(key, value);
   }
 }

@@ -81,6 +81,10 @@ final class Pages {
     return Arrays.compareUnsigned(page(write), keyStart(write), keyEnd(write), key, 0, key.length);
   }
 
+  int compareKeys(int a, int b) {
+    return Arrays.compareUnsigned(page(a), keyStart(a), keyEnd(a), page(b), keyStart(b), keyEnd(b));
+  }
+
   byte[] page(int write) {
     return pages[write >>> OFFSET_BITS];
   }

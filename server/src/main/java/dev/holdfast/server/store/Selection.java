@@ -1,16 +1,26 @@
 package dev.holdfast.server.store;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a sieve has to say of some keys, at one moment.
- *
- * @param writes the last to each key, sorted by key
- * @param deleted ranges in which nothing is left of what came before the sieve
+ * Steps through what a sieve had to say of a range of keys at one moment, in their order. It merges
+ * sorted runs as it goes, so a reader who stops early pays for little.
  */
-record Selection(Pages pages, int[] writes, List<Range> deleted) {
-  static final Selection NOTHING = new Selection(new Pages(), new int[0], List.of());
+final class Selection {
+  private static final Pages NO_PAGES = new Pages();
+
+  private final Pages pages;
+  private final ToIntFunction<byte[]> lastWrite;
+  private final List<Range> deleted;
+  private final PriorityQueue<IntBuffer> others;
+  private @Nullable IntBuffer least;
+  private byte @Nullable [] key;
 
   /** From {@code from}, inclusive, to {@code to}, exclusive. */
   record Range(byte[] from, byte[] to) {
@@ -23,5 +33,62 @@ record Selection(Pages pages, int[] writes, List<Range> deleted) {
       }
       return false;
     }
+  }
+
+  /**
+   * Begins at the least key.
+   *
+   * @param runs of writes, each sorted by key, and with no key in common
+   * @param deleted ranges in which nothing is left of what came before the sieve
+   */
+  Selection(
+      Pages pages, List<IntBuffer> runs, ToIntFunction<byte[]> lastWrite, List<Range> deleted) {
+    this.pages = pages;
+    this.lastWrite = lastWrite;
+    this.deleted = deleted;
+    others = new PriorityQueue<>(this::compare);
+    runs.stream().filter(IntBuffer::hasRemaining).forEach(others::add);
+    least = others.poll();
+    key = least == null ? null : pages.key(head(least));
+  }
+
+  static Selection ofNothing() {
+    return new Selection(NO_PAGES, List.of(), _ -> Pages.NONE, List.of());
+  }
+
+  /** The key that comes next, or null at the end. */
+  byte @Nullable [] key() {
+    return key;
+  }
+
+  /** Moves past {@link #key}, and returns the last write to it. */
+  int take() {
+    IntBuffer run = Objects.requireNonNull(least);
+    int write = lastWrite.applyAsInt(Objects.requireNonNull(key));
+    run.get();
+    if (!run.hasRemaining()) {
+      least = others.poll();
+    } else if (!others.isEmpty() && compare(run, others.element()) > 0) {
+      least = others.remove();
+      others.add(run);
+    }
+    key = least == null ? null : pages.key(head(least));
+    return write;
+  }
+
+  Pages pages() {
+    return pages;
+  }
+
+  List<Range> deleted() {
+    return deleted;
+  }
+
+  private int compare(IntBuffer a, IntBuffer b) {
+    return pages.compareKeys(head(a), head(b));
+  }
+
+  private static int head(IntBuffer run) {
+    return run.get(run.position());
   }
 }

@@ -6,7 +6,6 @@ import dev.holdfast.server.store.Selection.Range;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,11 +35,12 @@ final class Sieve implements Changes.Visitor {
 
   private final int shard;
   private final Pages pages = new Pages();
+  private final KeyOrder order = new KeyOrder(pages);
 
   /** Each has a key's hash, and one more than the address of its last write. */
   private volatile AtomicLongArray slots = new AtomicLongArray(SLOTS_MIN);
 
-  private volatile Published published = new Published(Pages.NONE, List.of());
+  private volatile Published published = new Published(Pages.NONE, order.view(), List.of());
 
   // The writer's own.
   private int last = Pages.NONE;
@@ -49,7 +49,7 @@ final class Sieve implements Changes.Visitor {
   private int changes;
   private @Nullable LogPoint through;
 
-  private record Published(int newest, List<Range> deleted) {}
+  private record Published(int newest, KeyOrder.View order, List<Range> deleted) {}
 
   Sieve(int shard) {
     this.shard = shard;
@@ -62,7 +62,7 @@ final class Sieve implements Changes.Visitor {
       Changes.read(entry, this);
     }
     through = folded;
-    published = new Published(last, deleted);
+    published = new Published(last, order.view(), deleted);
     return changes;
   }
 
@@ -76,11 +76,13 @@ final class Sieve implements Changes.Visitor {
     write(key, null);
   }
 
-  /** This looks through the whole table, so it is for rare use. */
+  /** Every read looks through all such ranges, so they are for rare use. */
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    for (int write : select(last, from, to)) {
-      write(pages.key(write), null);
+    Selection doomed = select(new Published(last, order.view(), deleted), from, to);
+    for (byte[] key = doomed.key(); key != null; key = doomed.key()) {
+      doomed.take();
+      write(key, null);
     }
     deleted = Stream.concat(deleted.stream(), Stream.of(new Range(from, to))).toList();
   }
@@ -100,45 +102,32 @@ final class Sieve implements Changes.Visitor {
   /** Returns a key's value, or null, or else {@link #UNKNOWN} if the sieve has no word of it. */
   byte @Nullable [] get(byte[] key) {
     Published seen = published;
+    int write = find(seen.newest, key);
+    if (write != Pages.NONE) {
+      return pages.value(write);
+    }
+    return Range.anyHas(seen.deleted, key) ? null : UNKNOWN;
+  }
+
+  /** A null {@code to} is past all keys. */
+  Selection select(byte[] from, byte @Nullable [] to) {
+    return select(published, from, to);
+  }
+
+  private Selection select(Published seen, byte[] from, byte @Nullable [] to) {
+    return new Selection(
+        pages, seen.order.between(from, to), key -> find(seen.newest, key), seen.deleted);
+  }
+
+  private int find(int newest, byte[] key) {
     AtomicLongArray table = slots;
     int hash = hash(key);
     for (int i = hash; ; i++) {
       long slot = table.getAcquire(i & (table.length() - 1));
       if (slot == EMPTY || holds(slot, hash, key)) {
-        int write = asOf(seen.newest, writeIn(slot));
-        if (write != Pages.NONE) {
-          return pages.value(write);
-        }
-        return Range.anyHas(seen.deleted, key) ? null : UNKNOWN;
+        return asOf(newest, writeIn(slot));
       }
     }
-  }
-
-  /** What {@link #select} has to look through, whatever the range. */
-  int selectCost() {
-    return slots.length();
-  }
-
-  /** A null {@code to} is past all keys. */
-  Selection select(byte[] from, byte @Nullable [] to) {
-    Published seen = published;
-    return new Selection(pages, select(seen.newest, from, to), seen.deleted);
-  }
-
-  private int[] select(int newest, byte[] from, byte @Nullable [] to) {
-    AtomicLongArray table = slots;
-    long[] found = new long[SLOTS_MIN];
-    int count = 0;
-    for (int i = 0; i < table.length(); i++) {
-      int write = asOf(newest, writeIn(table.getAcquire(i)));
-      if (write != Pages.NONE
-          && (from.length == 0 || pages.compareKey(write, from) >= 0)
-          && (to == null || pages.compareKey(write, to) < 0)) {
-        found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
-        found[count++] = write;
-      }
-    }
-    return KeySort.sort(pages, found, count);
   }
 
   private void write(byte[] key, byte @Nullable [] value) {
@@ -153,8 +142,11 @@ final class Sieve implements Changes.Visitor {
     last = pages.append(key, value, previous);
     table.setRelease(i, (long) hash << Integer.SIZE | (last + 1L));
     changes++;
-    if (previous == Pages.NONE && ++keys > table.length() / 2) {
-      grow(table);
+    if (previous == Pages.NONE) {
+      order.add(last);
+      if (++keys > table.length() / 2) {
+        grow(table);
+      }
     }
   }
 

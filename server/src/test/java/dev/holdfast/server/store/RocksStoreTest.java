@@ -150,7 +150,7 @@ class RocksStoreTest {
   void longKeysOfEveryLengthAreScannedInOrder() {
     var random = new Random(1);
     var changes = new Changes();
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 60_000; i++) {
       var key = ByteBuffer.allocate(64).put(new byte[1 + random.nextInt(3) * 9]);
       for (int parts = random.nextInt(5); parts > 0; parts--) {
         key.put(randomKey(random));
@@ -165,7 +165,13 @@ class RocksStoreTest {
     var seen = new ArrayList<String>();
     store.scan(0, new byte[0], PAST_ALL_KEYS, (key, _) -> seen.add(HEX.formatHex(key)));
 
-    assertThat(seen).isEqualTo(List.copyOf(model.contents.keySet()));
+    assertThat(seen).hasSizeGreaterThan(8192).isEqualTo(List.copyOf(model.contents.keySet()));
+
+    String from = seen.get(3000);
+    String to = seen.get(7000);
+    seen.clear();
+    store.scan(0, HEX.parseHex(from), HEX.parseHex(to), (key, _) -> seen.add(HEX.formatHex(key)));
+    assertThat(seen).isEqualTo(List.copyOf(model.contents.subMap(from, to).keySet()));
   }
 
   @Test
