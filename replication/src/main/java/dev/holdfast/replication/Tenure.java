@@ -21,6 +21,12 @@ public interface Tenure {
    */
   long append(byte[] changes);
 
+  /**
+   * As {@link #append}, for an entry that nobody is waiting for. It may stay behind for some tens
+   * of milliseconds, to share the packets and syncs of the shard's next entry or round.
+   */
+  long appendAtLeisure(byte[] changes);
+
   /** False while so much awaits a majority or the store that new turns should be refused. */
   boolean hasRoom();
 

@@ -126,7 +126,7 @@ public final class Node {
    * most of what that costs, so ask again after each {@link #flush}.
    */
   public long nanosUntilTick() {
-    boolean awaited = shards.forwarder().pendingCount() > 0 || feeds.hasWatchers();
+    boolean awaited = shards.isWaiting() || feeds.hasWatchers();
     return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
   }
 

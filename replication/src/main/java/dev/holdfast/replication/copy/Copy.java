@@ -69,6 +69,15 @@ public final class Copy {
     return trust;
   }
 
+  /** How far the log has been handed to the disk. An owner ships that far without being asked. */
+  public long written() {
+    return written;
+  }
+
+  public boolean hasUnwritten() {
+    return written < log.end();
+  }
+
   public long synced() {
     return synced;
   }
@@ -144,7 +153,7 @@ public final class Copy {
 
   /** Hands new entries to the write-ahead log. */
   public void write() {
-    if (written < log.end()) {
+    if (hasUnwritten()) {
       writeAfter(written);
       awaitSync(onProgress);
     }

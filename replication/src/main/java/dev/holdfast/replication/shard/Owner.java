@@ -37,6 +37,7 @@ final class Owner implements Role, Tenure {
   private boolean roundWanted;
   private long confirmedRound;
   private long progressAt;
+  private long unwrittenSince;
   private @Nullable Tenant tenant;
 
   Owner(Replica replica) {
@@ -72,10 +73,19 @@ final class Owner implements Role, Tenure {
 
   @Override
   public long append(byte[] changes) {
+    replica.flushSoon();
+    return appendAtLeisure(changes);
+  }
+
+  @Override
+  public long appendAtLeisure(byte[] changes) {
     Invariant.check(replica.hasRole(this), "append by a fenced owner");
     Invariant.check(changes.length <= ENTRY_BYTES_MAX, "entry is too large");
+    if (!copy.hasUnwritten()) {
+      replica.stir();
+      unwrittenSince = host.now();
+    }
     copy.append(new Entry(epoch, changes));
-    replica.flushSoon();
     return copy.log().end();
   }
 
@@ -164,6 +174,10 @@ final class Owner implements Role, Tenure {
 
   @Override
   public void tick() {
+    long leisureNanos = handover.isIdle() ? host.settings.heartbeatNanos() / 2 : 0;
+    if (copy.hasUnwritten() && host.hasPassed(leisureNanos, unwrittenSince)) {
+      replica.flushSoon();
+    }
     shippers.tick();
     if (copy.durable() == copy.log().end() && confirmedRound == round) {
       progressAt = host.now();

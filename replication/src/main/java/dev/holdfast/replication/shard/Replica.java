@@ -200,6 +200,15 @@ public final class Replica {
     }
   }
 
+  /** Keeps the replica awake for a while, since one event is seldom the last. */
+  void stir() {
+    if (!awake) {
+      awake = true;
+      host.wake(this);
+    }
+    stirredAt = host.now();
+  }
+
   void flushSoon() {
     if (!flushWanted) {
       stir();
@@ -232,15 +241,6 @@ public final class Replica {
     if (!role.isAtRest()) {
       stir();
     }
-  }
-
-  /** Keeps the replica awake for a while, since one event is seldom the last. */
-  private void stir() {
-    if (!awake) {
-      awake = true;
-      host.wake(this);
-    }
-    stirredAt = host.now();
   }
 
   private void onProgress() {

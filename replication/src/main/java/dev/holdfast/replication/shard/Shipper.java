@@ -123,10 +123,10 @@ final class Shipper {
       return;
     }
     // An owner that falls idle still says how far the log is durable, so that followers can fold.
-    // That waits a little, since a shard's next write usually comes and carries the news for free.
-    boolean idle = sent == log.end() && host.hasPassed(host.settings.retryNanos(), activeAt);
+    // Not at once, or a shard with a write every few ticks would send twice as much as it need.
+    boolean idle = sent == log.end() && host.hasPassed(host.settings.heartbeatNanos(), activeAt);
     ackWanted |= (overdue && awaitsAck()) || (idle && sentDurable < durable());
-    if (ackWanted || sent < log.end()) {
+    if (ackWanted || sent < replica.copy.written()) {
       replica.flushSoon();
     }
   }
@@ -186,7 +186,7 @@ final class Shipper {
       contact.acknowledged = ack.position();
       needsAfter = ack.position();
       activeAt = host.now();
-      if (sent < log.end()) {
+      if (sent < replica.copy.written()) {
         replica.flushSoon();
       }
     }

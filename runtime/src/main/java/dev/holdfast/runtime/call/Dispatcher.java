@@ -66,6 +66,11 @@ public final class Dispatcher {
     }
   }
 
+  /** Returns whether calls are waiting for the limits to let them start. */
+  public boolean hasQueue() {
+    return !ready.isEmpty();
+  }
+
   /** Returns the number of attempts under way. */
   public int inFlight() {
     return inFlight;

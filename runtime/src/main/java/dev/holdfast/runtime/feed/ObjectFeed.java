@@ -118,6 +118,11 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     }
 
     @Override
+    public boolean isAwaited() {
+      return subscribers.has(topic);
+    }
+
+    @Override
     public int weightBytes() {
       return 64 + change.length;
     }

@@ -41,6 +41,10 @@ public final class Subscribers {
     outlet.probedAtNanos.put(relay, clock.nanos());
   }
 
+  boolean has(Topic topic) {
+    return outlets.containsKey(topic);
+  }
+
   /** The gate has released the change that made {@code version}. */
   void released(Topic topic, long version, byte[] change) {
     Outlet outlet = outlets.get(topic);

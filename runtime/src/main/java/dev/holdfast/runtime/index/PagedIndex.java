@@ -215,6 +215,12 @@ public final class PagedIndex<R extends Row> {
       apply(host.tenure().durable());
     }
 
+    /** A deletion only tidies up, unless other rows are waiting for its room. */
+    @Override
+    public boolean isAwaited() {
+      return value != null || !window.holdsEverything();
+    }
+
     @Override
     public int weightBytes() {
       return 64 + key.length() + (value == null ? 0 : value.length);

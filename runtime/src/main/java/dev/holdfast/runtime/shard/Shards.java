@@ -101,6 +101,15 @@ public final class Shards implements Tenant.Factory, Reception {
     return served.get(shard);
   }
 
+  /** Returns whether a request or a call is waiting for time to pass. */
+  public boolean isWaiting() {
+    boolean waiting = forwarder.pendingCount() > 0;
+    for (int i = 0; i < dispatchers.size() && !waiting; i++) {
+      waiting = dispatchers.get(i).hasQueue();
+    }
+    return waiting;
+  }
+
   /** Does whatever has come due. */
   public void tick() {
     long now = ports.clock().nanos();

@@ -12,6 +12,11 @@ public interface Output {
   /** Called on the loop just before the turn's entry is appended. It must reveal nothing. */
   default void appending() {}
 
+  /** Returns whether anyone would notice a delay. It is asked on the loop, and is only a hint. */
+  default boolean isAwaited() {
+    return true;
+  }
+
   /** Returns roughly how much memory this keeps alive while it waits. The worker asks, once. */
   default int weightBytes() {
     return 64;

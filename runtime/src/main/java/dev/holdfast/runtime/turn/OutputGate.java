@@ -22,6 +22,7 @@ final class OutputGate {
       Event event,
       List<Output> outputs,
       long weightBytes,
+      boolean awaited,
       long endedAtNanos,
       long position,
       long round) {}
@@ -34,9 +35,10 @@ final class OutputGate {
   void hold(TurnResult turn) {
     Invariant.check(!fenced, "a turn reached a fenced gate");
     long round = 0;
+    boolean awaited = turn.entry() == null || isAwaited(turn.outputs());
     if (turn.entry() != null) {
       turn.outputs().forEach(Output::appending);
-      lastWrite = tenure.append(turn.entry());
+      lastWrite = awaited ? tenure.append(turn.entry()) : tenure.appendAtLeisure(turn.entry());
     } else {
       // G3: with no entry of its own to be accepted, only a new round can show that no other owner
       // had taken over, and answered for newer writes, before this turn's event arrived.
@@ -48,6 +50,7 @@ final class OutputGate {
             turn.event(),
             turn.outputs(),
             turn.eventBytes() + turn.outputBytes(),
+            awaited,
             turn.endedAtNanos(),
             lastWrite,
             round));
@@ -80,5 +83,14 @@ final class OutputGate {
   /** Returns the position of the object's last entry, or 0 if it has made none since it loaded. */
   long lastWrite() {
     return lastWrite;
+  }
+
+  private static boolean isAwaited(List<Output> outputs) {
+    for (Output output : outputs) {
+      if (output.isAwaited()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -117,7 +117,9 @@ final class Resident {
     gate.release(turn -> {
       unfinishedEvents--;
       account(0, -turn.weightBytes());
-      ports.metrics().gateWait(nowNanos - turn.endedAtNanos());
+      if (turn.awaited()) {
+        ports.metrics().gateWait(nowNanos - turn.endedAtNanos());
+      }
     });
     return gate.isEmpty();
   }

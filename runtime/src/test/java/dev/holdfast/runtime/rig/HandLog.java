@@ -94,6 +94,11 @@ public final class HandLog implements Tenure {
   }
 
   @Override
+  public long appendAtLeisure(byte[] changes) {
+    return append(changes);
+  }
+
+  @Override
   public boolean hasRoom() {
     return live(room);
   }
