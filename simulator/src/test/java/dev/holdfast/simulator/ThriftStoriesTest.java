@@ -1,0 +1,72 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** In a fleet most shards are idle or nearly so, and what they cost is the packets they send. */
+class ThriftStoriesTest extends Stories {
+  @Test
+  void anIdleNodeSendsOnlyAFewHeartbeatsHoweverManyShardsItHas() {
+    shards = 50;
+    givenReplicas(3);
+    pass(seconds(2));
+
+    List<Frame> sent = overhear(from(a).and(to(b)));
+    pass(seconds(10));
+
+    assertThat(sent).hasSizeBetween(40, 50).allMatch(any(Message.Heartbeat.class));
+  }
+
+  @Test
+  void anIdleOwnerThatFallsSilentIsReplacedAsSoonAsABusyOne() {
+    givenReplicas(3);
+    pass(seconds(2));
+
+    long began = world.scheduler.now();
+    a.pause();
+    awaitOwnerOtherThan(a);
+
+    assertThat(world.scheduler.now() - began).isLessThan(settings.silenceNanos() + millis(50));
+  }
+
+  @Test
+  void aPaymentThatNobodyIsWatchingRidesWithTheNextHold() {
+    givenReplicas(3);
+    List<Frame> appends = overhear(any(Message.Append.class).and(to(b)));
+
+    for (int seat = 0; seat < 100; seat++) {
+      hold(a, seat);
+      pass(millis(25));
+    }
+
+    assertThat(status(a).end().position()).isGreaterThan(180);
+    assertThat(appends).hasSize(100);
+    itEndsWell();
+  }
+
+  @Test
+  void aLastPaymentIsSavedEverywhereThoughNothingFollowsIt() {
+    givenReplicas(3);
+    hold(a, 1);
+    long held = status(a).end().position();
+    await(() -> status(a).end().position() > held);
+
+    pass(millis(250));
+
+    assertThat(status(b).durable()).isEqualTo(status(a).end().position());
+  }
+
+  private List<Frame> overhear(Predicate<Frame> which) {
+    var heard = new ArrayList<Frame>();
+    world.cluster.network().intercept(frame -> which.test(frame) && !heard.add(frame));
+    return heard;
+  }
+}
