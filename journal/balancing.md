@@ -19,3 +19,14 @@ would have given them back, and telling it not to was the same report of load.
 Every move narrows a gap, so the moves end. Only nodes with a busy shard report, so an idle fleet
 costs the balancer no links. It waits for ten quiet seconds after any change to the roster, so that a
 restart of every node in turn is not mistaken for a new layout.
+
+## Nodes of different sizes
+
+Under Zipf's law the first of 2 million shows is an on-sale that nobody announced, and no sum of small hosts can help it.
+So a node has a capacity, its cores by default, and every rule above counts for each core. Among equal nodes that is the old arithmetic.
+
+It was not enough for the hot shard itself. An idle shard weighs one, which is 1,000 writes a second, so a large host with its 64 idle shards
+looks fuller than a small one with a single hot shard. `HotMoves` therefore counts only busy shards, and only ever moves them to larger nodes,
+which also makes it end. It changes one seat at a time: replacing all three at once would have the overloaded owner send three snapshots
+and five streams. An operator's pin was the alternative. It would be in place before the first buyer, but needs a record of its own and
+someone who knows what will be hot. It is still worth adding for announced on-sales, since a move takes seconds.

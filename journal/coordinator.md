@@ -28,7 +28,7 @@ Options:
    read the whole map again after each failure.
 3. One elected node writes the pages rarely, and between times one small znode of all that has changed since.
 
-We chose 3. With 1,000 registered nodes and 16,000 shards, a joining node made 49 requests and read 431 KB. When 16
+We chose 3, and later [mended it](#a-slow-coordinator-must-not-be-given-more-work). With 1,000 registered nodes and 16,000 shards, a joining node made 49 requests and read 431 KB. When 16
 shards then changed hands, a bystander made one request and read 499 bytes. That was one run with two live
 clients. We also tried 1,000 live clients in one process, against three members, on a busy machine: all had joined and claimed
 their shards after 19 s, and all knew the whole map after 27 s. That shows that it works at this size, not how fast it is.
@@ -45,3 +45,17 @@ as long. So a claim that has no answer after 250 ms is also sent on spare sessio
 (`Detour`). Both copies name the same version, so at most one writes. Replacing the main session was the alternative, but it
 carries the node's presence and watches, and a slow ensemble would then be asked for the whole map again by every node. The
 idea cut such a stall to about 2 s in the early measurement; the stall has not been timed since it was built.
+
+## A slow coordinator must not be given more work
+
+On three two-core members, a start of 1,000 nodes [stalled](the-fleet.md) with a third of the shards unowned. We never isolated one cause.
+We went through everything that grows when the coordinator is slow or much is changing, and removed it all.
+
+- **The map.** After every 256 changes the pages were written anew, and every node read them: 431 MB for each edition, from members that
+  move 65 MB a second. So did every change of publisher. Changes now go out as numbered issues, of which 64 are kept. A node reads each change
+  once, and the pages only when it starts or has missed more than that. A new publisher reads what was issued, and issues the difference.
+- **Claims.** Each was its own read and transaction, and all were in flight at once. A node now has one batch in flight (`Petitions`),
+  so a start is about 1,000 transactions and not 16,000, and batches grow as the coordinator slows.
+- **Spare sessions.** Each waiting node opened a new one every 400 ms, and each is a write. First claims now use none, and others back off.
+- **Followers.** They claimed a new shard after 4 s, even though its first voter was up and in the queue. They now wait a minute for one that
+  they can hear. This is the only one of the four that the simulator can show, since it replaces the whole client of ZooKeeper.
