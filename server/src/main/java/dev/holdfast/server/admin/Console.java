@@ -25,8 +25,8 @@ final class Console {
   static Map<String, Answer> files() {
     return Map.of(
         "/", file("index.html", "text/html"),
-        "/console/console.css", file("console.css", "text/css"),
-        "/console/console.js", file("console.js", "text/javascript"));
+        "/console.css", file("console.css", "text/css"),
+        "/console.js", file("console.js", "text/javascript"));
   }
 
   private static Answer file(String name, String type) {
