@@ -27,7 +27,7 @@ class ResettlingTest {
 
   @Test
   void connectionsThatChangeThreadsAtEveryChanceLoseNoRequest() throws Exception {
-    var limits = HttpLimits.forClients(new SocketBudget(99));
+    var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
     for (int i = 0; i < 3; i++) {
       threads.add(
           new HttpThread(
