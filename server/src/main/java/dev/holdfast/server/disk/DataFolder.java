@@ -42,7 +42,6 @@ public final class DataFolder implements AutoCloseable {
   private final long disk;
   private final SegmentPool segments;
   private final RocksStore store;
-  private final @Nullable RocksLog rocksLog;
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
 
@@ -82,7 +81,6 @@ public final class DataFolder implements AutoCloseable {
     this.loop = loop;
     this.stopNode = stopNode;
     disk = catalog.disk();
-    rocksLog = RocksLog.openIfChosen(wal.resolveSibling("wal-rocksdb"));
     var checkpoint = catalog.checkpoint();
     List<Segment> files = Segment.list(wal);
     if (checkpoint == null) {
@@ -90,10 +88,7 @@ public final class DataFolder implements AutoCloseable {
       segments = new SegmentPool(wal, files, List.of(), stopNode);
     } else {
       var reader = new LogReader(files, new LogId(checkpoint.run(), catalog.logSalt()));
-      var tail =
-          rocksLog == null
-              ? reader.read(checkpoint.offset())
-              : rocksLog.read(checkpoint.run(), checkpoint.offset());
+      var tail = reader.read(checkpoint.offset());
       if (tail.damaged()) {
         LOG.warn("The log in {} is damaged at offset {}", wal, tail.end());
       }
@@ -126,10 +121,7 @@ public final class DataFolder implements AutoCloseable {
   /** Begins this run's log. It blocks for one sync. */
   public SegmentedLog startLog(long run) throws IOException {
     Invariant.check(log == null, "a run has one log");
-    log =
-        rocksLog != null
-            ? new SegmentedLog(rocksLog.begin(run), segments, loop, stopNode)
-            : new SegmentedLog(new LogId(run, salt), segments, loop, stopNode);
+    log = new SegmentedLog(new LogId(run, salt), segments, loop, stopNode);
     return log;
   }
 
@@ -137,7 +129,6 @@ public final class DataFolder implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (lock;
-        rocksLog;
         segments;
         store) {
       if (log != null) {

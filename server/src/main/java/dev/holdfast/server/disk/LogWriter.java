@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Writes and syncs one run's log, a batch of records at a time. One thread uses it. */
-final class LogWriter implements Scroll {
+final class LogWriter implements AutoCloseable {
   private static final int PAGE_BYTES = 4096;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final byte[] BLANK_PAGE = new byte[PAGE_BYTES];
@@ -36,8 +36,8 @@ final class LogWriter implements Scroll {
     sync();
   }
 
-  @Override
-  public void write(List<byte[]> records) throws IOException {
+  /** Returns once all of {@code records} are on disk. */
+  void write(List<byte[]> records) throws IOException {
     long synced = offset;
     for (byte[] record : records) {
       RecordHeader.of(record, Math.toIntExact(offset - synced)).write(header.clear(), log, offset);
@@ -47,15 +47,7 @@ final class LogWriter implements Scroll {
     sync();
   }
 
-  @Override
-  public void trim(long before) {
-    // The byte before the offset stays too, so that a log which ends there is not taken for
-    // missing.
-    pool.releaseBefore(Segment.indexOf(Math.max(0, before - 1)));
-  }
-
-  @Override
-  public long end() {
+  long end() {
     return offset;
   }
 

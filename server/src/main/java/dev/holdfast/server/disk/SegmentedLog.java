@@ -24,7 +24,7 @@ public final class SegmentedLog implements WriteAheadLog {
   private static final Request CLOSE = new Request(List.of(), () -> {});
 
   private final SegmentPool segments;
-  private final Scroll writer;
+  private final LogWriter writer;
   private final Executor loop;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final Thread thread;
@@ -43,13 +43,9 @@ public final class SegmentedLog implements WriteAheadLog {
 
   SegmentedLog(LogId id, SegmentPool segments, Executor loop, Consumer<Throwable> stopNode)
       throws IOException {
-    this(new LogWriter(id, segments), segments, loop, stopNode);
-  }
-
-  SegmentedLog(Scroll writer, SegmentPool segments, Executor loop, Consumer<Throwable> stopNode) {
     this.segments = segments;
     this.loop = loop;
-    this.writer = writer;
+    writer = new LogWriter(id, segments);
     thread = Thread.ofPlatform().name("log").daemon().start(() -> run(stopNode));
   }
 
@@ -74,7 +70,9 @@ public final class SegmentedLog implements WriteAheadLog {
 
   @Override
   public void trim(long offset) {
-    writer.trim(offset);
+    // The byte before the offset stays too, so that a log which ends there is not taken for
+    // missing.
+    segments.releaseBefore(Segment.indexOf(Math.max(0, offset - 1)));
   }
 
   /** Any thread may ask. */

@@ -16,10 +16,6 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,7 +24,6 @@ import java.util.function.Consumer;
 /** Netty's epoll transport where it loads, and NIO elsewhere. */
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final boolean URING = "io_uring".equals(System.getProperty("holdfast.transport"));
   private static final int BACKLOG = 4096;
 
   private Transport() {}
@@ -39,15 +34,11 @@ public final class Transport {
   }
 
   public static Class<? extends SocketChannel> client() {
-    return URING
-        ? IoUringSocketChannel.class
-        : EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
   public static Class<? extends ServerSocketChannel> server() {
-    return URING
-        ? IoUringServerSocketChannel.class
-        : EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
   /**
@@ -76,10 +67,6 @@ public final class Transport {
   }
 
   static IoHandlerFactory io() {
-    if (URING) {
-      return IoUringIoHandler.newFactory(
-          new IoUringIoHandlerConfig().setRingSize(4096).setCqSize(32_768));
-    }
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 }

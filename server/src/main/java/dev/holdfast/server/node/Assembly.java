@@ -194,11 +194,9 @@ final class Assembly {
     byte[] seed = new byte[48];
     new SecureRandom().nextBytes(seed);
     var random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
-    // On the loop, turns run after the events of a burst and before its flush.
-    boolean onLoop = "loop".equals(System.getProperty("holdfast.turns"));
     return new RuntimePorts(
         workers::handBack,
-        onLoop ? loop : workers,
+        workers,
         new SystemClock(),
         random,
         keep(new HttpCalls(loop, sockets)),
