@@ -130,7 +130,7 @@ class SecurityIT {
   @Test
   void theConsoleLoadsBeforeItHasAskedForTheToken() {
     try (var browser = new Client(node(0).admin().address(), node(0).http().trust())) {
-      for (String file : List.of("/", "/console/console.js", "/console/console.css")) {
+      for (String file : List.of("/", "/console.js", "/console.css")) {
         expect(200, browser.ask(Call.get(file)));
       }
     }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public final class TokenGuard implements Service {
   /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
   private static final Pattern OPEN =
-      Pattern.compile("/health/(ready|spare)|/|/console/console\\.(js|css)");
+      Pattern.compile("/health/(ready|spare)|/|/console\\.(js|css)");
 
   private static final String SCHEME = "Bearer ";
   private static final Response NO_TOKEN =
