@@ -47,7 +47,11 @@ The simulator's fake ports would have been cheaper, and would have had the wrong
 It is safe by what it lacks, not by a flag that some path could forget to test. A scratch node has a coordinator in memory,
 a cluster id of its own, and a blueprint in which every destination has been replaced. It is never given a real address.
 `RehearsalIT` checks that no write, call or metric gets out. What remains shared is the process: a handler's static fields
-and raw I/O, and the halt on a failed disk or a broken invariant. That is why an application has to ask for it.
+and raw I/O. That is why an application has to ask for it.
+
+At first a broken invariant or a failed disk in a scratch node halted the real one. Now all the rehearsal's threads descend from one,
+and inherit from it a lower priority and another meaning of "halt": end the rehearsal. Passing a handler to every loop, worker and link
+would have done the same, and the next new thread would have forgotten it. SIGTERM ends it too, since a rehearsing node may own shards.
 
 The node rejoins as a replica first, so a rehearsal never leaves a shard short for longer. Only its own clients wait. To
 rehearse in the background and stop at the first real request was not built: in a rolling restart that request comes at once,

@@ -21,12 +21,12 @@ These were weighed, not measured.
 
 The third. Each part holds the entries folded since the last part, and then the next range of keys as
 it stands after them. The store does folds and reads in order, so that is exact, with no RocksDB
-snapshot held open. Neither side keeps more than about one part, however hot or large the shard.
+snapshot held open. Neither side keeps more than four parts, however hot or large the shard.
 
 The receiver builds this beside its old copy, which goes on being a witness in takeovers until the
 last part replaces it in one step.
 
-A replica that is only a little behind needs none of this: nodes keep up to a fifth of their heap in folded entries
+A replica that is only a little behind needs none of this: nodes keep nearly a fifth of their heap in folded entries
 in memory while someone lags. We do not read old entries back from the write-ahead log. That would
 need an index and would let one slow follower pin the log of every shard on the node.
 
@@ -40,7 +40,7 @@ credit first, down to a floor of half.
 
 **The first rate, 32 MiB/s, was no throttle at all.** Repair costs CPU for each key, in the receiver's store and
 later in its compactions, and Larkfield's keys are tiny. With twelve nodes on one machine, the other shows' p99 went
-from about 30 ms to between 250 and 2,300 ms for the 25 s that it took. The default is now 12 MiB/s.
+from about 30 ms to between 250 and 2,300 ms for the 25 s that it took. So the default became 12 MiB/s.
 
 **A floor does not make a repair end.** A shard can grow faster than any floor, and the hot one took 66 s even at the
 old rate. Now each byte of entries that a transfer carries pays for a byte of keys, so the copy always gains on the
@@ -51,3 +51,11 @@ new owner has no majority until that is done.
 
 **128 MB of entries was 7 s of a hot show**, less than a restart or the pause that we promise to ride out. It is now a
 fifth of the heap.
+
+## What separate machines changed
+
+**12 MiB/s was a cure for the test rig.** Twelve nodes on one machine paid for each other's repair. On a machine each, repair at that
+rate did not show in the p99 at all, and took 105 s. We had blamed the hot shard and its single part under way. It was done after 28 s.
+The last to finish were ordinary shards: with three zones, a lost node's 48 replicas can go only to the three other nodes of its zone,
+16 each, and the owners that shared its copysets are few as well. So the pace is one node's credit. The default is now 40 MiB/s, and
+four parts are under way at once; we changed both together, and do not know what the second is worth alone.
