@@ -17,4 +17,4 @@ every scrape of every node to start. The rule subtracts the shards that nodes se
 span ids that are never exported would break the trace for everyone else. So the two headers pass through unchanged, and the logs carry
 the id. They are appended to a stored message or call only when present, so an untraced row has the same bytes as before. An untraced request
 costs one lookup among its headers, one byte when it is forwarded, and some tests for null. Timers carry nothing: an expiry two minutes later
-is not part of the click, and would add the header's bytes to millions of rows.
+is not part of the click, and would add its bytes to millions of rows.

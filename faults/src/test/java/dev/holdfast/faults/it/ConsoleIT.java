@@ -20,12 +20,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.By;
 
 /** What an operator sees of a real cluster with TLS: the console, commands, metrics and logs. */
 @Timeout(600)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleIT {
   @AutoClose private static Chromium browser;
   @AutoClose private static Site site;
@@ -53,6 +57,7 @@ class ConsoleIT {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE) // It leaves a node dead, and starting one takes seconds.
   void theConsoleShowsTheWholeClusterAndRetriesAParkedMessage() throws Exception {
     String hot = padNotOwnedBy(door);
     String poisoned = padNotOwnedBy(door);
@@ -62,6 +67,7 @@ class ConsoleIT {
     browser.element("#token").sendKeys(Files.readString(tls.resolve("admin.token")).strip());
     browser.element("#login button").click();
     browser.awaitText("#verdict", "All 6 shards at full strength.");
+    browser.awaitText("#repair", "Nothing to repair.");
 
     try (var traffic = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
@@ -89,9 +95,6 @@ class ConsoleIT {
         .contains("They lack their copy on n3");
     assertThat(Json.parse(command("inspect", "0", "--json")).at("/trouble/nodes/0").asString())
         .isEqualTo("n3");
-
-    site.node(2).start();
-    browser.awaitText("#repair", "Nothing to repair.");
   }
 
   @Test
