@@ -8,13 +8,16 @@ import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.security.MessageDigest;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Stands before the whole admin port, so that a new route is shut unless it is listed here. */
 public final class TokenGuard implements Service {
   /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
-  private static final Pattern OPEN =
-      Pattern.compile("/health/(ready|spare)|/|/console\\.(js|css)");
+  private static final Set<String> OPEN =
+      Stream.concat(Stream.of("/health/ready"), Console.files().keySet().stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final String SCHEME = "Bearer ";
   private static final Response NO_TOKEN =
@@ -30,7 +33,7 @@ public final class TokenGuard implements Service {
 
   @Override
   public void serve(Exchange exchange) {
-    boolean open = exchange.method().equals("GET") && OPEN.matcher(exchange.target()).matches();
+    boolean open = exchange.method().equals("GET") && OPEN.contains(exchange.target());
     if (open || hasToken(exchange)) {
       guarded.serve(exchange);
     } else {
