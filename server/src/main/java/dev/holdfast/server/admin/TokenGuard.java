@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public final class TokenGuard implements Service {
   /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
   private static final Set<String> OPEN =
-      Stream.concat(Stream.of("/health/ready"), Console.files().keySet().stream())
+      Stream.concat(Stream.of("/health/ready", "/health/spare"), Console.files().keySet().stream())
           .collect(Collectors.toUnmodifiableSet());
 
   private static final String SCHEME = "Bearer ";
