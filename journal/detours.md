@@ -22,4 +22,4 @@ swing them back and forth.
 **Not covered.** A node that reaches no voter of a shard gets no answer. The first request after a link fails waits about half a second.
 
 **Tests.** `DetourStoriesTest`, `GreyFailureIT`, and a trial in half of all seeds. That trial was wrong at first: seed 1400 has bounds
-so small that it refused four requests in five, and the trial blamed the link for a watcher that was not getting in. Its watcher now joins before the crowd.
+so small that it refused four requests in five, and the trial blamed the link for a watcher that was not getting in. Its watchers now join before the crowd and after it ([the verdict](history-check.md)).

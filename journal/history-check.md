@@ -56,3 +56,29 @@ episode and the `unfenced-ack` plant were added for that.
   close. That is the likely cause, though it was not proved. The library now refuses as a dead port does.
 - A test demanded that a request to a stuck object wait or get 503. It got 429, which the contract allows.
   It now demands no definite answer, and that a refused request never ran.
+
+## Fault tests that changed with the code
+
+A test that is changed by whoever changed the code proves little, so each such change was judged again, apart from it.
+
+| change | verdict |
+|---|---|
+| The story of bug 7 no longer awaits an abandoned claim | Right: a claimant now fetches instead, and a second story covers giving way. It now also demands that a fetch was answered, or "not serving yet" could be true for any reason. |
+| The trial that failed at seed 1400 | The test was wrong, but its replacement was weaker. See below. |
+| The detour's push story | A refused watcher could move to another node and pass there. It must now stay behind the bad link, and follow two holds. |
+| `RequestKeysTest` lost an assertion | Right: it demanded that an answer wait for the next tick. The same answer is now demanded at once. |
+| Four plants have new anchors | `no-fencing`, `unfenced-ack`, `forgotten-key` and `early-payment` are each the same bug as before. |
+| The oracle counts fetched entries as shipped | Right: they get the same check of content, and a fetch carries only earlier epochs, so it cannot excuse a missing barrier. |
+| `--seats-per-operation` | The default, and `UnderLoadIT`, keep the old 2. |
+| `BenchIT`'s fleet goes straight to owners | It tests the benchmark's new option, and is no fault test. |
+
+**Seed 1400**, replayed at the commit before the change. The owner refused four requests in five. The watcher got one 503 while the
+detour was being found, and then 429 from every node that answered it, the owner included. With the link left whole, its first try
+got 429 too. So an overload kept it out, as is allowed. But the new trial no longer had anyone *join* across the bad link, did not check
+that its watcher had got in or stayed on that node, and gave a silent read ten times as many tries. Now the watcher must get in and
+stay, every buyer must be served and a second watcher must join while the link is still cut, and only a 429 earns a quick retry.
+
+**Waits of 22 and 37 s** after two nodes were killed were no outages of that length. The report timed the return to *full strength*,
+and called it a wait for service; it now says which. In the records, the longest silence of any show was 16.5 and 18.2 s, on shards
+that had lost two of three voters. Most of that was the fault itself, and a JVM taking about 10 s to start on an overloaded machine. Shows answered
+again within about 2 s of enough nodes being ready. The rest was the copying of replicas that repair had moved meanwhile.

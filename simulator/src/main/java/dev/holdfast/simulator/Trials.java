@@ -23,9 +23,10 @@ import java.util.List;
  */
 final class Trials {
   private static final long PATIENCE = seconds(5);
+  private static final long RETRY = millis(250);
 
   /** Short, because a seed with tiny bounds may rightly refuse most requests. */
-  private static final long RETRY = millis(25);
+  private static final long RETRY_AFTER_REFUSAL = millis(25);
 
   private final World world;
   private final Cluster cluster;
@@ -77,9 +78,9 @@ final class Trials {
     BoxOffice office = world.offices.getFirst();
     Machine owner = cluster.claimantOf(cluster.shardOf(office.show().address())).orElseThrow();
     Machine stranger = dice.pick(running().stream().filter(other -> other != owner).toList());
-    // It joins while all is quiet: one that an overload turned away would try another node.
-    Watcher watcher = world.addWatcher(office, stranger);
-    world.scheduler.runUntil(() -> watcher.version() >= 0, PATIENCE);
+    // Watchers join before the crowd and after it, as an overload may rightly turn them away.
+    Watcher watcher = world.addWatcher(office, stranger).insistOn(stranger);
+    demandNewest(watcher, office, "a watcher on " + stranger + " has no map");
     letIn(crowd);
     world.story.tell("trial", () -> "the link between " + stranger + " and " + owner + " fails");
     Cut how = dice.pick(List.of(Cut.values()));
@@ -90,12 +91,20 @@ final class Trials {
     if ((directions & 2) != 0) {
       cluster.network().cut(owner.id(), stranger.id(), how);
     }
-    demandAnswers(stranger, "without its link to " + owner);
+    String when = "without its link to " + owner;
+    demandAnswers(stranger, when);
+    demandNewest(watcher, office, "a watcher on " + stranger + " is stuck, " + when);
+    crowd.leave();
+    reckoning.awaitServed(crowd);
+    Watcher latecomer = world.addWatcher(office, stranger).insistOn(stranger);
+    demandNewest(latecomer, office, "no watcher can join on " + stranger + ", " + when);
+    cluster.network().healAll();
+  }
+
+  private void demandNewest(Watcher watcher, BoxOffice office, String complaint) {
     long newest = office.show().newest();
     SERVICE_GOES_ON.check(
-        world.scheduler.runUntil(() -> watcher.version() >= newest, PATIENCE),
-        () -> "a watcher on " + stranger + " is stuck, without its link to " + owner);
-    cluster.network().healAll();
+        world.scheduler.runUntil(() -> watcher.version() >= newest, PATIENCE), () -> complaint);
   }
 
   private void letIn(Crowd crowd) {
@@ -112,7 +121,10 @@ final class Trials {
             world.scheduler.now() < deadline,
             () -> through + " has no answer to " + read + ", " + when + cluster.describe());
         read.sendTo(through);
-        world.scheduler.runUntil(() -> read.outcome().isPresent(), RETRY);
+        world.scheduler.runUntil(() -> read.outcome().isPresent(), RETRY_AFTER_REFUSAL);
+        if (read.latest().filter(answer -> answer.status() == 429).isEmpty()) {
+          world.scheduler.runUntil(() -> read.outcome().isPresent(), RETRY - RETRY_AFTER_REFUSAL);
+        }
       }
     }
   }

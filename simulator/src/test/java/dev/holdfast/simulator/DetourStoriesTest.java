@@ -36,15 +36,18 @@ class DetourStoriesTest extends Stories {
 
   @Test
   void itsWatchersArePushedEachChange() {
-    Watcher watcher = world.addWatcher(show, d);
+    Watcher watcher = world.addWatcher(show, d).insistOn(d);
     pass(seconds(2));
 
-    // So that no probe can bring what a push did not.
+    // So that no probe can bring what a push did not. The last probe earns pushes for 4 s more.
     withhold(from(d));
-    hold(a, 14);
-    pass(seconds(2));
+    for (int seat = 0; seat < 2; seat++) {
+      long before = watcher.version();
+      hold(a, seat);
+      pass(seconds(2));
 
-    assertThat(watcher.version()).isPositive().isEqualTo(show.show().newest());
+      assertThat(watcher.version()).isGreaterThan(before).isEqualTo(show.show().newest());
+    }
     itEndsWell();
   }
 

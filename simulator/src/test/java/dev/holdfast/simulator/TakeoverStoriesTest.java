@@ -132,6 +132,7 @@ class TakeoverStoriesTest extends Stories {
     // b may serve only once it has fetched what c has.
     Withheld tail = withhold(any(Message.Tail.class));
     pass(millis(100));
+    assertThat(tail.frames).isNotEmpty();
     assertThat(status(b).serving()).isFalse();
     tail.release();
     assertThat(holder(b, 14)).isEqualTo(hold);

@@ -66,7 +66,7 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
       %,d operations in %,d attempts: %,d holds granted, %,d outcomes unknown
       %,d calls to the provider, %,d messages to watchers
       %,d faults: %s
-      %,d times a show had to be silent; the longest wait for service was %.1f s
+      %,d times a show had to be silent; the longest wait for service at full strength was %.1f s
     """
         .formatted(
             history.folder(),

@@ -32,6 +32,7 @@ public final class Watcher {
   private final Dice dice;
   private final long paceNanos;
   private @Nullable Connection connection;
+  private @Nullable Machine onlyMachine;
   private double restlessness;
 
   public Watcher(ShowHistory show, Internet internet, Story story, Dice dice) {
@@ -54,6 +55,12 @@ public final class Watcher {
     return this;
   }
 
+  /** From now on it comes back to this machine, so that no other can stand in for it. */
+  public Watcher insistOn(Machine machine) {
+    onlyMachine = machine;
+    return this;
+  }
+
   /** The version of its map, or -1 if it has none. */
   public long version() {
     return connection == null ? -1 : connection.version;
@@ -69,7 +76,7 @@ public final class Watcher {
 
   private void look() {
     if (connection == null || !connection.read()) {
-      connect(internet.anyMachine());
+      connect(onlyMachine != null ? onlyMachine : internet.anyMachine());
     }
     internet.scheduler().after(dice.between(0, 2 * paceNanos), this::look);
   }
