@@ -84,3 +84,16 @@ A follower now checks one point of each append and snapshot against what it know
 and is seeded afresh. Deleting confirmed data on another node's word would also hide a real bug, so the record now keeps the epoch of
 the last accepted loss, and a difference that this does not excuse stops the node. We rejected deleting every copy older than that
 epoch: it would take the vote from a survivor that merely lags.
+
+## A second reading
+
+After the handover, the claimant's fetch, detours, resting replicas, the store's sieve, direct writes to the log, deletion and backups
+had been added, each was read against the rules for a lost write, a stale answer, an early output or a lost wake-up. That found weaker
+tests ([the verdicts](history-check.md)), and no bug. It leaves these doubts, none of which was tried:
+
+- A direct write repeats the log's last partial page. As before, that is safe only if a torn sector is wholly old or wholly new.
+  Killing a process cannot show this, and only a real loss of power can.
+- A read that misses a sieve looks through every range deleted in it, and those ranges are not counted in its size. Deleting
+  thousands of large objects in one shard within seconds would slow that shard's reads until the next drain.
+- A node sends the coordinator one batch at a time, so a change that could never be written would hold up all its claims.
+  Only a damaged index of shards by node could cause that.
