@@ -5,7 +5,11 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,12 +40,21 @@ public final class Metrics implements RuntimeMetrics {
           PREFIX + "queue_wait_seconds", "From an event's arrival to the start of its turn.");
 
   public Metrics() {
-    this(JvmMetrics.builder()::register);
+    this(Metrics::watchProcess);
   }
 
   /** For a node that the process outlives: the JVM's own metrics can never be unregistered. */
   public static Metrics withoutProcess() {
     return new Metrics(_ -> {});
+  }
+
+  /** Not the threads: their metrics look for deadlocks, which stops them all at every scrape. */
+  private static void watchProcess(PrometheusRegistry registry) {
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmBufferPoolMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    JvmCompilationMetrics.builder().register(registry);
   }
 
   private Metrics(Consumer<PrometheusRegistry> process) {
