@@ -1,11 +1,15 @@
 package dev.holdfast.server.cli;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +58,11 @@ record Recipes(
   }
 
   private List<String> node(int number, String name, List<String> defaults) {
-    var options = new ArrayList<>(heapOptions());
-    if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseZGC");
+    var options = new ArrayList<>(shipped("node"));
+    options.addAll(shipped("large-host"));
+    options.addAll(heapSizes());
+    if (jvmOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:-UseZGC");
     }
     jvmOptions.forEach(option -> options.add(option.replace("{name}", name)));
     List<String> command = holdfast(options, "node", name);
@@ -70,23 +76,32 @@ record Recipes(
     return command;
   }
 
-  /**
-   * The first touch of a page can cost more than a request, above all in a virtual machine. So a
-   * node touches half its heap as it starts, and goes beyond that half only if it must.
-   */
-  private List<String> heapOptions() {
+  /** Returns the flags in a file of {@code deploy/jvm}. Of two that clash, the later wins. */
+  private static List<String> shipped(String name) {
+    try (var in =
+        Objects.requireNonNull(Recipes.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> heapSizes() {
     Matcher size =
         Pattern.compile("([1-9][0-9]{0,6})([mg])").matcher(heap.toLowerCase(Locale.ROOT));
     if (!size.matches()) {
       throw new IllegalArgumentException("--heap is a size such as 512m or 2g, not " + heap);
     }
     String half = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1) / 2 + "m";
-    return List.of(
-        "-Xmx" + heap, "-Xms" + half, "-XX:SoftMaxHeapSize=" + half, "-XX:+AlwaysPreTouch");
+    return List.of("-Xmx" + heap, "-Xms" + half, "-XX:SoftMaxHeapSize=" + half);
   }
 
   List<String> coordinator(int id, String name) {
-    List<String> command = holdfast(List.of("-Xmx512m"), "coordinator", name);
+    List<String> command =
+        holdfast(List.of("-Xmx512m", "-XX:+ExitOnOutOfMemoryError"), "coordinator", name);
     command.addAll(List.of("--members", shape.ensemble().connectString(), "--id", "" + id));
     return command;
   }
@@ -94,9 +109,6 @@ record Recipes(
   private List<String> holdfast(List<String> options, String subcommand, String name) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("-XX:+ExitOnOutOfMemoryError");
-    // Or else the JVM drops compiled code that has not run lately, and with it a rehearsal's work.
-    command.add("-XX:NmethodSweepActivity=0");
     command.addAll(options);
     command.addAll(List.of("-jar", serverJar().toString(), subcommand));
     command.add(Configuration.IGNORE_ENVIRONMENT);
