@@ -14,7 +14,6 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.call.SpreadCalls;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.forward.Detours;
@@ -42,7 +41,6 @@ import java.util.function.Consumer;
 public final class Node {
   private final Replicator replicator;
   private final Detours detours;
-  private final SpreadCalls calls;
   private final Shards shards;
   private final FrontDesk desk;
   private final Feeds feeds;
@@ -70,21 +68,6 @@ public final class Node {
             runtimePorts.clock(),
             this::submit,
             limits.nodeViewBytes());
-    calls =
-        new SpreadCalls(
-            replicator.self().node(),
-            replicator.map(),
-            detours,
-            runtimePorts,
-            application.destinations());
-    var spreading =
-        new RuntimePorts(
-            runtimePorts.loop(),
-            runtimePorts.workers(),
-            runtimePorts.clock(),
-            runtimePorts.random(),
-            calls,
-            runtimePorts.metrics());
     shards =
         new Shards(
             replicator.self(),
@@ -93,7 +76,7 @@ public final class Node {
             ports.store(),
             application,
             feeds.subscribers(),
-            spreading,
+            runtimePorts,
             limits);
     desk = new FrontDesk(shards.forwarder(), runtimePorts);
   }
@@ -153,7 +136,6 @@ public final class Node {
     shards.tick();
     detours.tick();
     feeds.tick();
-    calls.tick();
   }
 
   /** Call this after each burst of events, ticks and posted tasks. */
@@ -198,7 +180,6 @@ public final class Node {
   private void onRuntimeFrame(Peer from, byte[] frame) {
     switch (frame[0]) {
       case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
-      case SpreadCalls.PROTOCOL -> calls.onFrame(from.node(), frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);
       default -> throw new MalformedException("unknown protocol");
     }
