@@ -35,3 +35,9 @@ would in the end refuse the sender's own clients. Skipping it would break the or
 their place were stuck too, but slow to show it, the window went back to the first lot every time,
 and the calls behind both never left. Rows now come back only once some work has been finished past
 them, or when the window keeps no work out.
+
+**Distant timers stay on disk.** A hold's timer is due in minutes and cancelled in 200 ms, and the loop
+put each into a tree and took it out again. Worse, once more were open than the window held, it emptied
+as they were cancelled and was paged in again, over and over. Now rows that are over ten seconds off get a
+sixteenth of the window, and are read back only three seconds before their time. So a hot show's horizon
+soon lies below its new timers, and each costs the loop one comparison. This was not measured by itself.

@@ -2,6 +2,8 @@
 
 ## Folding fast enough
 
+This was the first design. [Sieving the folds](sieving-the-folds.md) has replaced it.
+
 A hot shard should fold 60,000 entries a second, and later 200,000, with about six changes each, on
 one thread. A fold is built in Java in RocksDB's serialized form and crosses JNI once. Its writes are
 sorted first, which finds repeated keys and makes the memtable's inserts cheaper. With folds of 4,000
