@@ -27,3 +27,21 @@ verdict, and there was none. We did not measure `Backlog` alone.
 A limit at the entry node that goes by the round trip needs no help from the owner, but it cannot tell a queue from
 a slow disk, and would refuse buyers whom nothing was keeping out. Nor is the trigger lower than 50 ms: a shared
 machine stops a thread for tens of milliseconds often enough, and an ordinary on-sale must see no 429.
+
+## On separate machines: the crowd's node is a bad way in
+
+With twelve machines the other shows' p99 was about 30 ms, and we blamed the owner's loop. A probe timed reads by the node that they
+came in through, and also a 404, which only the network and an HTTP thread see. Through eleven nodes a read had a p98 of 8 to 12 ms, and
+through the hot show's node 38. But there even the 404 had 17, against 2 to 5. An object that takes all that it can has used up its machine, network
+included, and a twelfth of everybody's requests were passing through. No priority inside the loop could have helped.
+
+We could hold the show well below its best, move the crowd's neighbours (the balancer already had), or move the way in. So a node whose
+object is shedding fails `/health/spare`, and a load balancer sends clients elsewhere. It is not `/health/ready`, because an orchestrator
+must not take a busy node for a broken one, and because a balancer has to ignore it when most nodes fail. Closing connections would
+need no balancer, but the clients would come straight back.
+
+With it the other shows' p99 was 20 ms in one run, and 33 in another, minutes after 23 with no crowd at all. The machines were too noisy to say more.
+
+Two things are open. A show that had reached 69,000 a second granted 51,000 once it was held to 256 at a time, so that number may now be
+too small. And a show that is only just overloaded may shed nothing if its clients have few connections; we think that its wait is
+then at the gate (100 ms in that run), which `Backlog` leaves out.
