@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.client.ConnectStringParser;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class Founding {
   public static ClusterSettings initialise(
       String servers, Security security, ClusterSettings wanted)
       throws IOException, InterruptedException {
+    makeChroot(servers, security);
     var writes = new ArrayList<Op>();
     writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
     new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
@@ -49,6 +51,27 @@ public final class Founding {
                 .formatted(found.id(), found.shape()));
       }
       return found;
+    }
+  }
+
+  /** A session cannot make the path that it is confined to, so this takes one that is not. */
+  private static void makeChroot(String servers, Security security) throws InterruptedException {
+    String chroot = new ConnectStringParser(servers).getChrootPath();
+    if (chroot == null) {
+      return;
+    }
+    try (var connection = new Connection(servers.substring(0, servers.indexOf('/')), security)) {
+      connection.retry(znodes -> {
+        String path = "";
+        for (String name : chroot.substring(1).split("/")) {
+          path += "/" + name;
+          // Asked first, as a shared ensemble may forbid even the attempt above its tenants' paths.
+          if (!znodes.exists(path, null)) {
+            znodes.commit(List.of(Znodes.createEmpty(path)));
+          }
+        }
+        return path;
+      });
     }
   }
 

@@ -8,6 +8,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.server.security.Security;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,17 @@ class JoiningTest extends CoordinatorFixture {
 
     assertThat(initialise(8, 3)).isEqualTo(made);
     assertThatIOException().isThrownBy(() -> initialise(9, 3)).withMessageContaining("8 shards");
+  }
+
+  @Test
+  void aChrootThatIsNotThereYetIsMadeAndHoldsAClusterOfItsOwn() throws Exception {
+    initialise(8, 3);
+    String servers = ensemble.connectString() + "/tenants/restored";
+    var joining = meanwhile(() -> joinAll(servers, 3));
+
+    Founding.initialise(servers, Security.OFF, ClusterSettings.ofNewCluster(5, 3, 3));
+
+    assertThat(joining.get().getFirst().registration.records()).hasSize(5);
   }
 
   @ParameterizedTest
