@@ -20,6 +20,9 @@ public record ShardDetail(
     @Nullable String owner,
     List<Replica> replicas,
     ClusterHealth.@Nullable Trouble trouble) {
+  /** In place of the trust of a copy whose node did not answer. */
+  public static final String SILENT = "silent";
+
   /**
    * One node's copy. The nodes answer at slightly different moments, so a busy log's ends differ.
    *
@@ -41,7 +44,7 @@ public record ShardDetail(
           new Replica(
               node.name(),
               owner != null && owner.node().equals(node) ? "owner" : role,
-              report == null ? "silent" : ClusterHealth.word(report.trust()),
+              report == null ? SILENT : ClusterHealth.word(report.trust()),
               end.epoch(),
               end.position()));
     }

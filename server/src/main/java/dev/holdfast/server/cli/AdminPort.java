@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.coordinator.Applicant;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,9 @@ final class AdminPort {
   }
 
   private static String explain(String origin, HttpResponse<byte[]> response) {
+    if (Arrays.equals(response.body(), Problems.NO_ROUTE.body())) {
+      return origin + " has no such route: --admin takes the port after the clients'";
+    }
     try {
       return Json.read(response.body(), Problem.class).detail();
     } catch (IllegalArgumentException _) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -28,6 +29,7 @@ final class InitCommand implements Callable<Integer> {
       names = "--nodes",
       required = true,
       paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
       description = "How many nodes the cluster starts with.")
   int nodes;
 

@@ -33,10 +33,13 @@ final class InspectCommand implements Callable<Integer> {
     ShardDetail shard = admin.get("/shards/" + number, ShardDetail.class);
 
     var table = new Table("NODE", "ROLE", "COPY", "LAST EPOCH", "LAST ENTRY");
-    shard
-        .replicas()
-        .forEach(
-            it -> table.row(it.node(), it.role(), it.trust(), it.lastEpoch(), it.lastPosition()));
+    for (ShardDetail.Replica it : shard.replicas()) {
+      if (it.trust().equals(ShardDetail.SILENT)) {
+        table.row(it.node(), it.role(), it.trust(), "?", "?");
+      } else {
+        table.row(it.node(), it.role(), it.trust(), it.lastEpoch(), it.lastPosition());
+      }
+    }
     ClusterHealth.Trouble trouble = shard.trouble();
     report.result(
         shard,

@@ -92,6 +92,14 @@ class CommandsTest {
     assertThat(errors.toString()).contains("not for beta", "holdfast certs beta");
   }
 
+  @Test
+  void theLaunchersHelpNamesEveryCommand() throws IOException {
+    String launcher = Files.readString(Path.of("..", "holdfast"));
+
+    assertThat(Commands.commandLine().getSubcommands().keySet())
+        .allSatisfy(name -> assertThat(launcher).containsPattern("\n  " + name + " {2,}\\w"));
+  }
+
   private int run(String arguments) {
     return Commands.commandLine(Map.of())
         .setErr(new PrintWriter(errors, true))
