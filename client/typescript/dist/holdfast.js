@@ -123,6 +123,9 @@ export class Holdfast {
      * A function gives the path anew for each connection, as with a token in its query.
      */
     watch(path, listener) {
+        if (!this.#options.openSocket && typeof WebSocket === "undefined") {
+            throw new TypeError("there is no WebSocket here: use Node 22 or newer, or give the option openSocket");
+        }
         const stop = new AbortController();
         (async () => {
             for (let failures = 0; !stop.signal.aborted; failures++) {

@@ -96,3 +96,11 @@ test("a watch goes on at another node, from its whole view", async (t) => {
   assert.deepEqual(views, [10, 13, 50]);
   assert.notEqual(visited[0], visited[1]);
 });
+
+test("a watch without a WebSocket says at once what to do", (t) => {
+  const builtIn = globalThis.WebSocket;
+  t.after(() => (globalThis.WebSocket = builtIn));
+  globalThis.WebSocket = undefined;
+
+  assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
+});

@@ -42,7 +42,7 @@ public final class Holdfast implements AutoCloseable {
 
   /** Starts from the public addresses of one or more nodes, {@code http} or {@code https}. */
   public static Builder at(String... nodes) {
-    return new Builder(Stream.of(nodes).map(URI::create).toList());
+    return new Builder(List.of(nodes));
   }
 
   /**
@@ -109,12 +109,11 @@ public final class Holdfast implements AutoCloseable {
     private Duration patience = Duration.ofSeconds(30);
     private boolean direct = true;
 
-    private Builder(List<URI> nodes) {
-      if (nodes.isEmpty()
-          || !nodes.stream().allMatch(it -> it.toString().matches("https?://[^/]+/?"))) {
+    private Builder(List<String> nodes) {
+      if (nodes.isEmpty() || !nodes.stream().allMatch(it -> it.matches("https?://[^/]+/?"))) {
         throw new IllegalArgumentException("nodes are like http://host:port, not " + nodes);
       }
-      this.nodes = nodes;
+      this.nodes = nodes.stream().map(URI::create).toList();
     }
 
     /** Sets whom to trust over {@code https}, in place of the JDK's authorities. */

@@ -54,6 +54,12 @@ class HoldfastTest {
   }
 
   @Test
+  void anAddressWithoutASchemeIsExplained() {
+    assertThatThrownBy(() -> Holdfast.at("127.0.0.1:7000"))
+        .hasMessageContaining("http://host:port");
+  }
+
+  @Test
   void everyAttemptHasOneKeyAndThoseAfterADoubtfulOneAreRepeats() throws IOException {
     client = node("429", HANG_UP, "503", "201 7").build();
 
