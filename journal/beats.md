@@ -1,0 +1,74 @@
+# Beats: fewer wake-ups
+
+## The problem
+
+`holds` at 20,000 a second took 5.2 cores on three nodes, and a hold's own work is a small part of that. We counted
+how often each kind of thread was scheduled: 5,000 to 11,000 times a second for each node's loop, log and HTTP
+threads, and the owner's worker. Two thirds of the loop's time was in the kernel, most of it waking another thread
+or being woken. "Batches grow with the load" was true, but only in that each thread filled whatever time it had.
+
+The figures are single runs of 5 to 8 seconds on a 32-core virtual machine that ran nothing else. Compare only
+within a table. Times are in milliseconds.
+
+## Where to wait
+
+A forwarded hold is handed on eleven times, and waiting at each would add up. But everything after the turn follows
+the turn's rhythm. So there is one beat, at the workers: under load one of them gets up every 0.5 ms, runs what has
+gathered, and hands the results back together. That is one append, one sync on each disk and one batch of answers.
+Nobody has to wake a thread that naps. A beat only begins when work comes more often than that (`Pace`), so a quiet
+node is as prompt as before.
+
+That alone saved little, because the requests still came in one by one, through twelve HTTP threads.
+
+| `holds`, 20,000 a second, not rehearsed | cores | p50 | writes for a sync |
+|---|---|---|---|
+| before | 5.23 | 1.43 | 7.8 |
+| beat of 0.5, and four HTTP threads a node that nap | 5.00 | 1.69 | 11.1 |
+| one HTTP thread | 4.51 | 2.05 | 11.2 |
+| and direct I/O for the log | 4.17 | 2.05 | 11.1 |
+| the same with a beat of 0.3 | 4.75 | 1.83 | 9.2 |
+| the same with a beat of 0.75 | 3.95 | 2.48 | 15.7 |
+| beat of 0.5, and the loops nap for 0.15 too | 4.51 | 2.14 | 11.5 |
+
+One HTTP thread cannot carry a rush, so their number follows the load (`Crew`). A connection changes threads
+between two requests. An idle node stands spread out, since a rush comes without warning.
+
+@HTTP
+
+## Small hosts
+
+In a fleet no object is hot, and there is nothing for the workers to gather. There it is the loop that is woken,
+by sixteen links. So the loop naps too, for a millisecond divided by the host's cores: the fewer there are, the
+dearer they are. Eight nodes that each believed they had two cores, at 1,333 writes a second each:
+
+| | loop and log, % of a core | p50 | p99 | writes for a sync |
+|---|---|---|---|---|
+| before | 65 | 2.46 | 9.0 | 2.9 |
+| direct I/O, and the durable mark waits for the next append | 61 | 2.40 | 7.3 | 2.6 |
+| the loop naps for 0.5 (chosen) | 39 | 4.05 | 8.9 | 3.1 |
+| for 1 | 31 | 6.43 | 11.3 | 4.7 |
+
+## What it costs
+
+- A busy node answers later by the difference in the medians above.
+- A handler that blocks can hold up another object's turn, or its finished result, until the loop's next burst after
+  0.75 ms. If the load stops at that very moment, that is the next tick, 10 ms on.
+- A few clients that each wait for their answer can be quick enough to start a beat, and are then held to it.
+
+## Wrong guesses
+
+- We put a wake-up at 10 µs for each side, and expected 2.7 cores. A follower's loop uses about 60 µs for each time that
+  it is scheduled, half of it outside the kernel, where the same code is cheap at high rates. We think that its caches are cold.
+- We had judged direct I/O by the time that a sync takes ([write-ahead-log.md](write-ahead-log.md)), and not by its CPU.
+- We meant to write an HTTP parser. Netty's is a tenth of an HTTP thread's time, and the kernel is over half.
+- Two HTTP threads looked enough for 100,000 holds a second. On a node that had not rehearsed they fell behind,
+  and never caught up: 45,000 were answered. The most is still four.
+
+## At high rates
+
+There the wake-ups are shared by a hundred requests, and the loop's profile is cache misses. It walked every output
+twice to weigh it, which the worker now does once. It decoded and checked the same address for each forwarded
+request, and copied each entry twice for each follower. Under Zipf a fifth of its time went on searching all timers for
+stuck ones, though none was due.
+
+@HIGH
