@@ -37,17 +37,26 @@ public final class Pace {
     long gap = nowNanos - beganAtNanos;
     beganAtNanos = nowNanos;
     if (gap < beatNanos / 2) {
-      heat = Math.min(heat + 1, HEAT_MAX);
+      warm(1);
     } else if (gap > beatNanos + beatNanos * 3 / 4) {
-      heat = Math.max(heat - COOLING, 0);
+      warm(-COOLING);
     }
-    if (brisk != heat > HEAT_MAX / 2) {
-      brisk = !brisk;
-    }
+  }
+
+  /** More work was found waiting. Without this, a thread too busy to wait would look idle. */
+  public void wentOn() {
+    warm(1);
   }
 
   /** What is left of the beat in which work last began. It may be negative. */
   public long remainingNanos(long nowNanos) {
     return beganAtNanos + beatNanos - nowNanos;
+  }
+
+  private void warm(int change) {
+    heat = Math.clamp(heat + change, 0, HEAT_MAX);
+    if (brisk != (heat > HEAT_MAX / 2 && beatNanos > 0)) {
+      brisk = !brisk;
+    }
   }
 }

@@ -176,6 +176,10 @@ public final class Workers implements Executor, AutoCloseable {
     pace.began(System.nanoTime());
   }
 
+  private synchronized void wentOn() {
+    pace.wentOn();
+  }
+
   private void wakeOne() {
     if (closed || !needsAnother() || waking.get() || !waking.compareAndSet(false, true)) {
       return;
@@ -267,6 +271,9 @@ public final class Workers implements Executor, AutoCloseable {
         Thread.interrupted();
         if (isUnwanted()) {
           return;
+        }
+        if (!tasks.isEmpty()) {
+          wentOn();
         }
         handback.sendIfOlderThan(pace.isBrisk() ? pace.beatNanos() : 0);
       }

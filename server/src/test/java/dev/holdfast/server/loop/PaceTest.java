@@ -40,6 +40,18 @@ class PaceTest {
     }
   }
 
+  @Test
+  void longStretchesOfWorkAreNoLulls() {
+    for (int stretch = 0; stretch < 10; stretch++) {
+      work(1, 10 * BEAT);
+      for (int i = 0; i < 20; i++) {
+        pace.wentOn();
+      }
+    }
+
+    assertThat(pace.isBrisk()).isTrue();
+  }
+
   private void work(int times, long gap) {
     for (int i = 0; i < times; i++) {
       now += gap;
