@@ -24,4 +24,6 @@ The third. The loop's work for a hold is small (queue it, append its bytes, rele
 it batches by itself: the busier it is, the more each flush carries. `replication` has no lock and
 no thread, so the simulator calls the same methods that the loop does.
 
+Turns on the loop were [built and measured later](three-other-designs.md).
+
 The price is a ceiling: one core's worth of shipping for each node.

@@ -24,7 +24,7 @@ ignores `Thread.setPriority` on Linux, so this calls `setpriority` directly. A p
 a priority again, so such a thread ends with its task.
 
 The loop wakes at most one worker at a time, and that one wakes the next if there is more to do. A
-burst therefore costs the loop one system call. Nothing spins.
+burst therefore costs the loop one system call, and under load none ([beats.md](beats.md)). Nothing spins.
 
 **What is left.** Java cannot stop a thread. An endless loop keeps its thread until the node
 restarts, and at 2,048 stuck threads other objects do wait. `holdfast_stuck_turns` shows it coming.

@@ -20,7 +20,13 @@ prewritten file took (p50 / p99 in microseconds, second of two rounds, up to 2,0
 | 64,000 | 107 / 172 | 92 / 193 | 91 / 166 |
 
 That is 5 to 16 microseconds, against a budget of 3 milliseconds. Direct I/O needs aligned buffers,
-an API outside the standard, and a second path for file systems that refuse it. The log is buffered.
+an API outside the standard, and a second path for file systems that refuse it. So at first the log was buffered.
+
+That was the wrong measure. The page cache took about a fifth of the log thread's CPU: 24% of a core
+against 19 to 21% at 20,000 holds a second ([beats.md](beats.md)). Nor is there a second path: the
+writer always writes whole pages, and only the flag with which it opens a file differs. So the log is
+direct wherever that is allowed, and still calls `fdatasync`, which empties the disk's own cache. One
+price: a simulated power cut that drops only the page cache can no longer show a missing sync.
 
 ## One stream, small files
 
