@@ -33,7 +33,9 @@ That alone saved little, because the requests still came in one by one, through 
 One HTTP thread cannot carry a rush, so their number follows the load (`Crew`). A connection changes threads
 between two requests. An idle node stands spread out, since a rush comes without warning.
 
-@HTTP
+An HTTP thread naps only while it expects answers, and gets up for them at once, so a client that is alone never waits
+for it. In a rehearsed round, that nap cost 0.46 ms at the median (2.16 against 1.70) and saved 0.2 cores (3.93 against
+4.12). With no beats at all, but the threads drawn together, it was 1.58 and 4.57.
 
 ## Small hosts
 
@@ -70,5 +72,3 @@ There the wake-ups are shared by a hundred requests, and the loop's profile is c
 twice to weigh it, which the worker now does once. It decoded and checked the same address for each forwarded
 request, and copied each entry twice for each follower. Under Zipf a fifth of its time went on searching all timers for
 stuck ones, though none was due.
-
-@HIGH
