@@ -1,5 +1,6 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.server.loop.Logs;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -116,6 +117,7 @@ public final class Commands {
   }
 
   private static void complain(CommandLine command, @Nullable Object complaint) {
+    Logs.finish(); // Or a queued line could follow the complaint, which should be the last word.
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + complaint);
   }
 }
