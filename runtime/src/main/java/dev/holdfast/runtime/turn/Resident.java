@@ -86,7 +86,7 @@ final class Resident {
     if (!host.isFenced()) {
       unfinishedEvents--;
       account(-arrival.weightBytes(), 0);
-      backlog.left(0, ports.clock().nanos(), node.limits());
+      backlog.left(0, 0, ports.clock().nanos(), node.limits());
     }
     arrival.refused();
   }
@@ -98,7 +98,7 @@ final class Resident {
     }
     if (turn.event() instanceof Arrival) {
       long now = ports.clock().nanos();
-      backlog.left(turn.queuedNanos() + now - turn.endedAtNanos(), now, node.limits());
+      backlog.left(turn.queuedNanos(), now - turn.endedAtNanos(), now, node.limits());
     }
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);

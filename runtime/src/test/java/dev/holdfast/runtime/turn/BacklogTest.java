@@ -26,11 +26,25 @@ class BacklogTest {
 
   @Test
   void aCrowdIsHeldBackForAsLongAsItStays() {
-    assertThat(waves(15, 100)).isEqualTo(Backlog.CROWDED_ARRIVALS_MAX);
-    assertThat(waves(1000, 5)).isEqualTo(Backlog.CROWDED_ARRIVALS_MAX);
+    assertThat(waves(15, 100)).isEqualTo(Backlog.LEAST_ALLOWANCE);
+    assertThat(waves(1000, 5)).isEqualTo(Backlog.LEAST_ALLOWANCE);
 
     now += TimeUnit.SECONDS.toNanos(1);
     assertThat(waves(1, 5)).isEqualTo(WAVE);
+  }
+
+  @Test
+  void aCrowdThatWaitsOnlyForItsWorkerIsAllowedTwentyMillisecondsOfWork() {
+    long turnNanos = 10_000;
+    int waiting = 0;
+    for (int turn = 0; turn < 400_000; turn++) {
+      for (; waiting < 10_000 && backlog.admits(now, Limits.DEFAULTS); waiting++) {
+        backlog.entered();
+      }
+      now += turnNanos;
+      backlog.left(waiting-- * turnNanos, 0, now, Limits.DEFAULTS);
+    }
+    assertThat(waiting).isBetween(1_900, 2_000);
   }
 
   /** Offers waves that each take so long, and returns how much of the last was admitted. */
@@ -43,7 +57,7 @@ class BacklogTest {
       }
       now += nanos;
       for (int i = 0; i < admitted; i++) {
-        backlog.left(nanos, now, Limits.DEFAULTS);
+        backlog.left(0, nanos, now, Limits.DEFAULTS);
       }
     }
     return admitted;
