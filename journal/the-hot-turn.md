@@ -57,10 +57,37 @@ went from 150 to 190 ms, which is all that a lag of 250 ms allows. A fifth of th
 The feeds' and the store's threads run at a lower priority, and calls are handed to their threads once a
 millisecond. Both rest on reasoning; neither was measured by itself.
 
+## A second look: memory, not instructions
+
+After all that, the profile was flat and the turn cost about 30 µs with its answer. So we ran the runtime and
+Larkfield alone, on one warm thread with no log or store, where what a turn allocates can be counted exactly. The
+machine was busy, so its times are good only for their proportions.
+
+| for a hold and its answer | allocated | time, alone |
+|---|---|---|
+| before | 25 kB | 10 to 14 µs |
+| ad1cdfb | 13 kB | 8 to 9 µs |
+| b86baf2 and its neighbours | 11 kB | no clear change |
+
+- **JSON was a third.** Most of it was not parsing. Jackson built a parser, and adapted a method handle, for each
+  body of 40 bytes. Each thread now keeps one parser and one generator, and feeds them documents as one long stream
+  (`JsonStreams`). The danger is one client's leftovers becoming the next one's request, so a test holds it to a fresh
+  parser on 50,000 damaged bodies. A parser of our own would be faster still, and we would rather not own one.
+- **An entry is sized and then written once**, and the overlay remembers unfolded writes as those very arrays.
+- **The hash took a byte at a time, and had no seed**, though clients choose idempotency keys. Both are mended (`KeyHash`).
+
+In a node the same turn took 25 µs, so more than half was still unexplained. **Wrong guess: it is the worker's naps and
+its hops between cores.** Adding both to the lone thread cost only 30%. The node's profile had 16% in one array
+comparison: a write looked at the record that it replaced, which had long left the cache. Records are now chained, so a
+write looks at nothing (1c46a43), and that comparison fell to 4%.
+
+**Tried and dropped:** fetching all of a turn's hash slots ahead, so that the misses overlap. In three pairs of runs it
+gained no more than the noise. **Considered and not built:** one log entry for a batch of turns, which would make an
+output wait for later writes, against G2; and one timer for a whole show, which a clock that jumps back would hold up.
+
 ## What is left
 
-The profile is now flat, and bound by memory: JSON is a fifth of the turn, the overlay a tenth, and nothing
-else more than 7%. The turn still costs about 30 µs with its answer, so one show tops out near 30,000 paid
-holds a second on this machine. Going further needs fewer things done in the turn: parsing and writing JSON
-on other threads, and fewer than 14 changes for a hold. The owner's loop is next; a third of its time is
-system calls that wake other threads.
+A hold and its answer are 16 changes and a kilobyte of log. JSON is a quarter of the turn, the overlay and the key filter
+a quarter, and nothing else a tenth. It is the turn's one thread that ends the headroom of a show
+([performance.md](../docs/performance.md)). The next step would be to read and write JSON on other threads, which costs
+more CPU in all and two more hand-offs for each request.
