@@ -13,7 +13,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +36,6 @@ public final class Niceness {
   /** About a third of a normal share. */
   private static final int BULK = 5;
 
-  /** The collector and the compilers keep theirs: if they fall behind, so does everything. */
-  private static final int FULL_SHARE = Integer.MIN_VALUE;
-
-  private static final Pattern JVM_THREADS = Pattern.compile("ZWorker|C[12] Compiler");
   private static final long LONG_SLICE_NANOS = 10_000_000;
 
   // Most C libraries have no function for sched_setattr. sched_getattr has the next number.
@@ -69,15 +64,12 @@ public final class Niceness {
     lower(currentThreadId(), BULK);
   }
 
-  /** For the JVM's and RocksDB's own workers, which can be found only by their names. */
-  public static void yieldNativeThreads() {
+  /** For RocksDB's own workers, which can be found only by their names. */
+  public static void yieldRocksThreads() {
     try (var threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        String name = nameOf(thread);
-        if (name.startsWith("rocksdb:")) {
+        if (nameOf(thread).startsWith("rocksdb:")) {
           lower(idOf(thread), BULK);
-        } else if (JVM_THREADS.matcher(name).lookingAt()) {
-          lower(idOf(thread), FULL_SHARE);
         }
       }
     } catch (IOException notLinux) {

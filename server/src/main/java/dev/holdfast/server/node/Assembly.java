@@ -99,7 +99,7 @@ final class Assembly {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
     data = folder;
-    Niceness.yieldNativeThreads();
+    Niceness.yieldRocksThreads();
     var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
     FoundDisk found = folder.takeFound();
     Registration registration = membership.join(applicant(folder.disk(), found));
