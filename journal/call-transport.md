@@ -46,3 +46,26 @@ In HTTP/1.1 only order ties a response to its call. We closed a connection on an
 on bytes left in the decoder's buffer. But an extra status line alone is consumed without yielding
 anything, and would have become the status of the next buyer's charge. Now any byte that arrives
 while no call waits closes the connection.
+
+## By the owner, or spread over other nodes
+
+We built both. In 50f0bd5, the owner sends each burst of attempts to another node in turn, which makes the calls
+and sends back how they ended. One run each on a quiet 32-core machine, in percent of a core:
+
+| | owner's loop | owner's call threads | each other node's | all servers |
+|---|---|---|---|---|
+| 20,000 holds a second, by the owner | 72 | 42 | 6 to 11 | 1,330 |
+| spread | 72 | under 2 | 15 or 16 | 1,310 |
+| 60,000 offered, by the owner | 81 | 72 | 7 to 11 | 1,560 |
+| spread | 87 | 2 | 23 to 25 | 1,250 |
+
+Neither carried 60,000 within 10 ms, and in both it was the show's turn that was full. The third run granted
+48,000 and the fourth 59,000, but the third had fallen into a storm of 429s and retries, and one run of each
+cannot say whether the design did that.
+
+Spreading moves work off threads that were far from full, and takes none off the two that are: the loop still
+handles every attempt, and now encodes it too. It also makes a charge depend on one more node, whose death costs a
+whole time-out. So the owner sends. On a host with few cores, or under HTTP/1.1, spreading might still pay.
+
+The loop's own share was cut: a new call is no longer decoded from what its turn has just encoded, an outcome is
+no longer posted to the loop twice, and a key is no longer printed by way of `BigInteger`.

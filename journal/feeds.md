@@ -43,6 +43,31 @@ view is encoded at most every 250 ms for each megabyte, so a crowd shares a few 
 
 **Pings demand no pong.** A reader that has paused may come back, and TCP notices one that is gone.
 
-**Not tried:** compression (of messages that are nearly random), io_uring, zero-copy sends, and a lower
-priority for the feed threads. A whole view travels between nodes on the live link, where a megabyte
+**Not tried:** compression, of messages that are nearly random. A whole view travels between nodes on the live link, where a megabyte
 delays appends; that happens once for each relay, but a slow network may want it on the repair lane.
+
+## What the watchers cost
+
+Each row is one run of `onsale`, 22 s with all 50,000 watchers, on a quiet 32-core machine. CPU is in cores, for
+all five nodes' feed threads and for the benchmark's watchers. Times are 99th percentiles, in milliseconds.
+
+| tick | | writes a second | GB a second | feeds | watchers | hold to watcher | buyers |
+|---|---|---|---|---|---|---|---|
+| 190 | as it was | 263,000 | 3.6 | 6.7 | 5.4 | 209 | 25.5 |
+| 110 | all three changes below | 455,000 | 3.7 | 6.3 | 5.7 | 126 | 12.8 |
+| 190 | the same | 263,000 | 3.6 | 4.2 | 3.6 | 206 | 12.3 |
+| 225 | the same | 222,000 | 3.5 | 4.3 | 1.8 | 242 | 28.2 |
+| 225 | but copying to each socket | 222,000 | 3.5 | 4.7 | 2.0 | 240 | 11.1 |
+
+The writes follow from the tick. The bytes are the run's total over its 30 s, warm-up included. The buyers'
+figure is set by a few bad seconds, and says little about the tick. The tick is now 220 ms.
+
+- **Eight slices to a tick, not nineteen.** Each slice encodes a whole tick's changes anew.
+- **`sendfile` from a file in memory** (`Spool`), in place of a copy for each socket. A small C program promised
+  a fifth less at both ends; the real thing gave 8%. **Wrong guess: the copy was the cost.** Most of a write is
+  TCP itself, and waking the reader. On a real network the gain should be larger, but that was not measured.
+- **The benchmark's watchers look at their sockets every 2 ms**, so no node pays for waking them. They check all
+  that they did before, and their lag is overstated by up to that long.
+
+The congestion control (BBR, CUBIC, Reno) made no difference that the C program could show. Batched submission
+through io_uring was not tried: entering the kernel is a small part of a write.
