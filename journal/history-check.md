@@ -71,6 +71,7 @@ A test that is changed by whoever changed the code proves little, so each such c
 | The oracle counts fetched entries as shipped | Right: they get the same check of content, and a fetch carries only earlier epochs, so it cannot excuse a missing barrier. |
 | `--seats-per-operation` | The default, and `UnderLoadIT`, keep the old 2. |
 | Every fourth seed also deletes objects | It only adds load and a promise. Those seeds run differently now, but no test names a seed. |
+| `ConsoleIT` stopped restarting the node that it kills | That saved seconds, but left nothing to show that the console's alarm ever clears. Restored. |
 | `BenchIT`'s fleet goes straight to owners | It tests the benchmark's new option, and is no fault test. |
 
 **Seed 1400**, replayed at the commit before the change. The owner refused four requests in five. The watcher got one 503 while the

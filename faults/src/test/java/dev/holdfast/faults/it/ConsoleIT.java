@@ -57,7 +57,7 @@ class ConsoleIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE) // It leaves a node dead, and starting one takes seconds.
+  @Order(Integer.MAX_VALUE) // It kills a node, which the other tests need.
   void theConsoleShowsTheWholeClusterAndRetriesAParkedMessage() throws Exception {
     String hot = padNotOwnedBy(door);
     String poisoned = padNotOwnedBy(door);
@@ -95,6 +95,9 @@ class ConsoleIT {
         .contains("They lack their copy on n3");
     assertThat(Json.parse(command("inspect", "0", "--json")).at("/trouble/nodes/0").asString())
         .isEqualTo("n3");
+
+    site.node(2).start();
+    browser.awaitText("#repair", "Nothing to repair.");
   }
 
   @Test
