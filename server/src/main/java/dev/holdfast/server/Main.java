@@ -1,7 +1,7 @@
 package dev.holdfast.server;
 
 import dev.holdfast.server.cli.Commands;
-import dev.holdfast.server.loop.Logs;
+import dev.holdfast.server.process.Logs;
 import java.io.ObjectInputFilter;
 
 /** The entry point of a node, of a member of the coordinator, and of a local cluster. */

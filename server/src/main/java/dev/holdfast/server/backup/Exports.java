@@ -6,7 +6,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.shard.Cut;
 import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Niceness;
+import dev.holdfast.server.process.Niceness;
 import dev.holdfast.server.store.PinnedStore;
 import java.time.Duration;
 import java.util.Map;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.port.CallTransport;
-import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;

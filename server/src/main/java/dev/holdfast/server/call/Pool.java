@@ -2,7 +2,7 @@ package dev.holdfast.server.call;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.cli;
 
-import dev.holdfast.server.loop.Logs;
+import dev.holdfast.server.process.Logs;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.cli;
 
-import dev.holdfast.server.loop.Logs;
+import dev.holdfast.server.process.Logs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import dev.holdfast.runtime.feed.Serving;
 import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Niceness;
+import dev.holdfast.server.process.Niceness;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.replication.Tenure;
-import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.process.SocketBudget;
 import java.time.Duration;
 
 /**

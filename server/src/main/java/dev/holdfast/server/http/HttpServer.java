@@ -2,8 +2,8 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;

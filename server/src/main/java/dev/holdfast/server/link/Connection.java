@@ -3,7 +3,7 @@ package dev.holdfast.server.link;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.link.Packet.Kind;
-import dev.holdfast.server.loop.Halt;
+import dev.holdfast.server.process.Halt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import dev.holdfast.server.process.Halt;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;

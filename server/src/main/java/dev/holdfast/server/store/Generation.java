@@ -2,7 +2,7 @@ package dev.holdfast.server.store;
 
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.StoreReader.Cursor;
-import dev.holdfast.server.loop.HeapBudget;
+import dev.holdfast.server.process.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
-import dev.holdfast.server.loop.Niceness;
+import dev.holdfast.server.process.Niceness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

@@ -1,8 +1,8 @@
 package dev.holdfast.server.turn;
 
-import dev.holdfast.server.loop.Halt;
-import dev.holdfast.server.loop.Niceness;
 import dev.holdfast.server.loop.Pace;
+import dev.holdfast.server.process.Halt;
+import dev.holdfast.server.process.Niceness;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Queue;

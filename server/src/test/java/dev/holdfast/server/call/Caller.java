@@ -9,7 +9,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
-import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.process.SocketBudget;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

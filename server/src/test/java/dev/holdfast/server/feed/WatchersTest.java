@@ -21,7 +21,7 @@ import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import java.io.DataInputStream;
 import java.io.IOException;

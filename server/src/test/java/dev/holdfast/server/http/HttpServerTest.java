@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.SocketBudget;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

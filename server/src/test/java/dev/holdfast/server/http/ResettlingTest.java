@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.SocketBudget;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

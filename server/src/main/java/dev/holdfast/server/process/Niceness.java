@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

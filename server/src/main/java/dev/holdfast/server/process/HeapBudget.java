@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.port.Limits;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.loop;
+package dev.holdfast.server.process;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
