@@ -33,9 +33,16 @@ That alone saved little, because the requests still came in one by one, through 
 One HTTP thread cannot carry a rush, so their number follows the load (`Crew`). A connection changes threads
 between two requests. An idle node stands spread out, since a rush comes without warning.
 
-An HTTP thread naps only while it expects answers, and gets up for them at once, so a client that is alone never waits
-for it. In a rehearsed round, that nap cost 0.46 ms at the median (2.16 against 1.70) and saved 0.2 cores (3.93 against
-4.12). With no beats at all, but the threads drawn together, it was 1.58 and 4.57.
+**The HTTP threads' nap was a mistake, and is gone.** In that table they also napped while they expected answers
+(`da4bf16`). We compared it three more times, rehearsed; in the last two the machine's host withheld CPU.
+
+| | p50 | p99 | cores |
+|---|---|---|---|
+| HTTP threads nap | 2.16; 2.48; 2.64 | 8.5; 10.4; 10.2 | 3.93; 4.83; 4.49 |
+| they do not (kept) | 1.70; 1.94; 1.74 | 6.6; 9.8; 7.5 | 4.12; 4.80; 4.60 |
+| no beats at all, but threads drawn together | 1.58 | 7.2 | 4.57 |
+
+So the gain is about a fifth of the CPU, for a quarter of a millisecond at the median. The tail did not get better.
 
 ## Small hosts
 
@@ -72,3 +79,22 @@ There the wake-ups are shared by a hundred requests, and the loop's profile is c
 twice to weigh it, which the worker now does once. It decoded and checked the same address for each forwarded
 request, and copied each entry twice for each follower. Under Zipf a fifth of its time went on searching all timers for
 stuck ones, though none was due.
+
+We also let the workers' pace go by how often they were woken. Under Zipf they were too busy to sleep, which looked like
+a lull, so the beat stopped just when it was needed. Now work that is found waiting counts too.
+
+## What is left
+
+These runs still had the HTTP threads' nap, and the host withheld about half a core. A last round, on a
+starved host, gave nothing usable. Threads are the owner's, in % of a core.
+
+| | p50 | p99 | turns | loop | draining the store |
+|---|---|---|---|---|---|
+| `holds`, 100,000 a second | 3.4 | 50 | 89 | 74 | 76 |
+| the same over 10,000 shows | 4.4 | 21 | 101, on several threads | 93 | 75 |
+| `rush`, 150,000 a second | 18 | 344 | 89 | 84 | 18 |
+| `onsale`, 60,000 offered and 42,700 answered, no watchers | 1,892 | 7,373 | 85 | 76 | 48 |
+
+No goal for headroom is met. On one show the turn fills its thread first, and the loop is close behind. At 20,000 a second,
+we logged every delay over 2 ms. Most were tasks that waited for a loop which was running no long task, so probably for
+a core. Slow writes to the log came next. Aeron's was 3.2 in the same round, at a quieter moment.

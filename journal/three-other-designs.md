@@ -5,7 +5,7 @@ Commit `540c26d` has all three, each behind a system property, and `87773b5` rem
     ./holdfast bench holds --rate R --warmup 4s --duration 7s -- --node-option=--rehearsal=7s --jvm-option=-Dholdfast.transport=io_uring
 
 These are single runs on a 32-core virtual machine that ran nothing else, shortly before that commit, with every answer right.
-The second figure at 20,000 is from an earlier round, not rehearsed. 120,000 was more than any of them could take within 10 ms.
+The HTTP threads still [napped](beats.md) in all of them. The second figure at 20,000 is from an earlier round, not rehearsed. 120,000 was more than any of them could take within 10 ms.
 Times are in milliseconds.
 
 | | 20,000: p50 | p99 | cores | 120,000: answered | p50 | p99 |

@@ -10,7 +10,6 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Napper;
 import io.netty.util.AsciiString;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,9 +27,6 @@ public final class Gateway implements Service {
 
   /** The node refuses sooner, by finer measures. This bounds the queue to a loop that is stuck. */
   private static final int TRIPS_MAX = 65_536;
-
-  /** A little longer than a busy owner's beat, so that its answers are what ends a nap. */
-  private static final long NAP_NANOS = 600_000;
 
   private final Router router;
   private final @Nullable Doorkeeper doorkeeper;
@@ -57,7 +53,6 @@ public final class Gateway implements Service {
     this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
-    httpLoop.restBy(Napper.untilPosted(NAP_NANOS, () -> trips > 0));
   }
 
   @Override

@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
  * One thread that never blocks. It works in bursts: it reads the sockets that are ready, runs what
  * was posted, and then flushes. Whatever arrives during one burst shares the next one's flush, so
- * batches grow with the load. A {@link Napper} can make them grow sooner.
+ * batches grow with the load. It can be told to {@linkplain #keepPace nap}, so that they grow
+ * sooner.
  *
  * <p>An exception that escapes from a task or a flush {@linkplain Halt halts} the process.
  */
@@ -33,7 +35,7 @@ public final class Loop implements Executor, AutoCloseable {
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
   private final SingleThreadIoEventLoop thread;
 
-  private volatile Napper napper = Napper.never();
+  private volatile Pace pace = new Pace(0);
 
   public Loop(String name) {
     this.name = name;
@@ -48,9 +50,11 @@ public final class Loop implements Executor, AutoCloseable {
             TASK_QUANTUM_MILLIS) {
           @Override
           protected int runIo() {
-            napper.nap(this::hasTasks);
+            if (pace.isBrisk() && !hasTasks()) {
+              LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
+            }
             int events = super.runIo();
-            napper.onBurst();
+            pace.began(System.nanoTime());
             return events;
           }
 
@@ -70,15 +74,17 @@ public final class Loop implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       thread.execute(() -> guard(task));
-      napper.onPosted();
     } catch (RejectedExecutionException closed) {
       // Disks and outside calls may still report while the node stops. Nobody waits for them.
     }
   }
 
-  /** Has the loop nap between bursts when they come thick and fast. */
-  public void restBy(Napper rule) {
-    napper = rule;
+  /**
+   * While {@code wanted} is brisk, the loop naps between bursts. What arrives meanwhile wakes
+   * nobody, and is taken together afterwards.
+   */
+  public void keepPace(Pace wanted) {
+    pace = wanted;
   }
 
   /** Computes something on the loop, for a caller on another thread. */

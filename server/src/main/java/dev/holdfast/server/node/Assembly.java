@@ -22,7 +22,6 @@ import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Napper;
 import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
@@ -82,7 +81,7 @@ final class Assembly {
     this.metrics = metrics;
     instruments = new Instruments(metrics);
     workers = new Workers(TURN_THREADS, blueprint.classLoader(), loop, new Pace(TURN_BEAT_NANOS));
-    loop.restBy(Napper.deep(LOOP_BEAT_NANOS));
+    loop.keepPace(new Pace(LOOP_BEAT_NANOS));
   }
 
   Loop loop() {
