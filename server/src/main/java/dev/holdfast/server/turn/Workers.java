@@ -2,7 +2,6 @@ package dev.holdfast.server.turn;
 
 import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.process.Halt;
-import dev.holdfast.server.process.Niceness;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Queue;
@@ -14,8 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs turns, so that a handler that is slow, blocks or never ends holds up only its own object.
@@ -32,14 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>The queue has no bound of its own: the runtime gives it at most one task for each object.
  */
 public final class Workers implements Executor, AutoCloseable {
-  private static final Logger log = LoggerFactory.getLogger(Workers.class);
   private static final int THREADS_MAX = 2048;
   private static final long IDLE_NANOS_MAX = Duration.ofSeconds(60).toNanos();
-
-  /** A task that has lasted this many inspections is reported, and yields its core to others. */
-  private static final int RUNAWAY_INSPECTIONS = 100;
-
-  private static final int INSPECTIONS_BETWEEN_REPORTS = 500;
 
   private final int parallelism;
   private final ClassLoader application;
@@ -47,6 +38,7 @@ public final class Workers implements Executor, AutoCloseable {
   private final Pace pace;
   private final long overdueNanos;
   private final Handback handback;
+  private final Watchdog watchdog = new Watchdog();
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final Set<Worker> all = ConcurrentHashMap.newKeySet();
 
@@ -67,10 +59,6 @@ public final class Workers implements Executor, AutoCloseable {
 
   private volatile int stuck;
   private volatile boolean closed;
-
-  // Only the inspecting thread uses these two.
-  private long inspections;
-  private long nextReport;
 
   private record Task(Runnable work, long queuedAtNanos) {}
 
@@ -115,13 +103,13 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Looks for stuck threads. Call it every 10 ms or so, always from the same thread. */
   public void inspect() {
-    inspections++;
+    watchdog.beginInspection();
     if (isIdle()) {
       return;
     }
     int found = 0;
     for (Worker worker : all) {
-      found += worker.isStuck() ? 1 : 0;
+      found += worker.leash.isStuck() ? 1 : 0;
     }
     stuck = found;
     wakeOne();
@@ -208,46 +196,13 @@ public final class Workers implements Executor, AutoCloseable {
   private final class Worker {
     private final Thread thread = new WorkerThread(this::run, "turn-" + started.incrementAndGet());
 
-    /** Moves at each start and end of a task, so it is odd during one. */
-    private final AtomicInteger progress = new AtomicInteger();
-
+    private final Watchdog.Leash leash = watchdog.leash(thread);
     private volatile boolean called;
-    private volatile boolean demoted;
-    private volatile int kernelId;
-
-    // Only the inspecting thread uses these two.
-    private int progressSeen;
-    private int inspectionsStuck;
-
-    boolean isStuck() {
-      int now = progress.get();
-      inspectionsStuck = now == progressSeen && (now & 1) == 1 ? inspectionsStuck + 1 : 0;
-      progressSeen = now;
-      if (inspectionsStuck == RUNAWAY_INSPECTIONS) {
-        demoted = true;
-        boolean report = inspections >= nextReport;
-        if (report) {
-          nextReport = inspections + INSPECTIONS_BETWEEN_REPORTS;
-        }
-        Thread.startVirtualThread(() -> demote(report));
-      }
-      return inspectionsStuck > 0;
-    }
-
-    private void demote(boolean report) {
-      Niceness.demote(kernelId);
-      if (!report) {
-        return;
-      }
-      var where = new Exception("the thread " + thread.getName() + " is here");
-      where.setStackTrace(thread.getStackTrace());
-      log.warn("A turn has run for over a second, and its object is waiting for it", where);
-    }
 
     private void run() {
       try {
         thread.setContextClassLoader(application);
-        kernelId = Niceness.currentThreadId();
+        leash.onThreadStart();
         do {
           waking.set(false);
           do {
@@ -264,9 +219,7 @@ public final class Workers implements Executor, AutoCloseable {
     private void runTasks() {
       for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
         wakeOne();
-        progress.incrementAndGet();
-        task.work.run();
-        progress.incrementAndGet();
+        leash.run(task.work);
         // A handler's interrupt must not reach the next handler, or turn parking into spinning.
         Thread.interrupted();
         if (isUnwanted()) {
@@ -280,7 +233,7 @@ public final class Workers implements Executor, AutoCloseable {
     }
 
     private boolean isUnwanted() {
-      return closed || demoted || awake.get() > allowance();
+      return closed || leash.isDemoted() || awake.get() > allowance();
     }
 
     /** Waits for the next beat, if that is this worker's part. Returns whether it brought work. */
@@ -300,7 +253,7 @@ public final class Workers implements Executor, AutoCloseable {
     /** Sleeps until called. Returns false if the thread should end instead. */
     private boolean rest() {
       // An unprivileged process cannot raise a thread's priority again.
-      boolean retiring = demoted;
+      boolean retiring = leash.isDemoted();
       called = false;
       if (!retiring) {
         idle.addFirst(this);

@@ -1,0 +1,91 @@
+package dev.holdfast.server.turn;
+
+import dev.holdfast.server.process.Niceness;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells which workers are stuck in a task, and demotes and reports those that stay so. It counts
+ * inspections and reads no clock, so a pause of the whole process makes no task a runaway.
+ */
+final class Watchdog {
+  private static final Logger log = LoggerFactory.getLogger(Workers.class);
+
+  /** A task that has lasted this many inspections is reported, and yields its core to others. */
+  private static final int RUNAWAY_INSPECTIONS = 100;
+
+  private static final int INSPECTIONS_BETWEEN_REPORTS = 500;
+
+  // Only the inspecting thread uses these two.
+  private long inspections;
+  private long nextReport;
+
+  Leash leash(Thread worker) {
+    return new Leash(worker);
+  }
+
+  void beginInspection() {
+    inspections++;
+  }
+
+  /** The watchdog's hold on one worker, which runs its tasks through it. */
+  final class Leash {
+    private final Thread thread;
+
+    /** Moves at each start and end of a task, so it is odd during one. */
+    private final AtomicInteger progress = new AtomicInteger();
+
+    private volatile boolean demoted;
+    private volatile int kernelId;
+
+    // Only the inspecting thread uses these two.
+    private int progressSeen;
+    private int inspectionsStuck;
+
+    private Leash(Thread thread) {
+      this.thread = thread;
+    }
+
+    /** Call it on the worker's thread. */
+    void onThreadStart() {
+      kernelId = Niceness.currentThreadId();
+    }
+
+    void run(Runnable task) {
+      progress.incrementAndGet();
+      task.run();
+      progress.incrementAndGet();
+    }
+
+    boolean isDemoted() {
+      return demoted;
+    }
+
+    /** Whether the worker is in the same task as at the last inspection. Ask once in each. */
+    boolean isStuck() {
+      int now = progress.get();
+      inspectionsStuck = now == progressSeen && (now & 1) == 1 ? inspectionsStuck + 1 : 0;
+      progressSeen = now;
+      if (inspectionsStuck == RUNAWAY_INSPECTIONS) {
+        demoted = true;
+        boolean report = inspections >= nextReport;
+        if (report) {
+          nextReport = inspections + INSPECTIONS_BETWEEN_REPORTS;
+        }
+        Thread.startVirtualThread(() -> demote(report));
+      }
+      return inspectionsStuck > 0;
+    }
+
+    private void demote(boolean report) {
+      Niceness.demote(kernelId);
+      if (!report) {
+        return;
+      }
+      var where = new Exception("the thread " + thread.getName() + " is here");
+      where.setStackTrace(thread.getStackTrace());
+      log.warn("A turn has run for over a second, and its object is waiting for it", where);
+    }
+  }
+}
