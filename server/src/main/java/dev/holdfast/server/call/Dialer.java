@@ -33,7 +33,7 @@ final class Dialer {
   private final long timeoutNanos;
   private final EventLoop thread;
   private final Resolver resolver;
-  private final Tls tls;
+  private final OutsideTls tls;
   private @Nullable Future<Lookup> lookup;
   private long lookedUpNanos;
   private int addressChanges;
@@ -46,7 +46,7 @@ final class Dialer {
   /** All that it takes blocking to find out. */
   private record Lookup(List<InetAddress> addresses, @Nullable SslContext tls) {}
 
-  Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, Tls tls) {
+  Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, OutsideTls tls) {
     this.endpoint = endpoint;
     this.timeoutNanos = timeout.toNanos();
     this.thread = thread;

@@ -30,7 +30,7 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
   private final SocketBudget sockets;
   private final int connectionsMax;
   private final Dialer.Resolver resolver;
-  private final Tls tls;
+  private final OutsideTls tls;
   private final Map<String, Dealer> dealers = new HashMap<>();
 
   /** Its threads start with the first call. Callbacks run on {@code loop}. */
@@ -41,7 +41,7 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
         sockets,
         sockets.max() / 2,
         InetAddress::getAllByName,
-        new Tls(null));
+        new OutsideTls(null));
   }
 
   /** {@code connectionsMax} is for each destination, whose concurrency may set a lower bound. */
@@ -51,7 +51,7 @@ public final class HttpCalls implements CallTransport, AutoCloseable {
       SocketBudget sockets,
       int connectionsMax,
       Dialer.Resolver resolver,
-      Tls tls) {
+      OutsideTls tls) {
     this.loop = loop;
     this.threads = threads;
     this.sockets = sockets;

@@ -32,7 +32,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private final Database database;
   private final WriteBack writeBack;
-  private final Shards shards;
+  private final Spaces spaces;
   private final long logSalt;
   private final Executor loop;
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
@@ -51,7 +51,7 @@ public final class RocksStore implements Store, AutoCloseable {
     database = catalog.database();
     database.onFailure(stopNode);
     writeBack = new WriteBack(database);
-    shards = new Shards(catalog, writeBack);
+    spaces = new Spaces(catalog, writeBack);
     threads =
         List.of(
             repeat("store", this::operate, stopNode),
@@ -61,17 +61,17 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(int shard, byte[] key) {
-    return shards.get(shard, key);
+    return spaces.get(shard, key);
   }
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
-    shards.scan(shard, from, to, cursor);
+    spaces.scan(shard, from, to, cursor);
   }
 
   @Override
   public void fold(List<Fold> folds, Runnable done) {
-    submit(() -> shards.fold(folds), done);
+    submit(() -> spaces.fold(folds), done);
   }
 
   @Override
@@ -85,32 +85,32 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
     submit(() -> {
-      Chunk chunk = shards.readChunk(shard, from, bytesMax);
+      Chunk chunk = spaces.readChunk(shard, from, bytesMax);
       loop.execute(() -> done.accept(chunk));
     });
   }
 
   @Override
   public void clearStaging(int shard) {
-    submit(() -> shards.clearStaging(shard));
+    submit(() -> spaces.clearStaging(shard));
   }
 
   @Override
   public void stage(int shard, List<byte[]> changes, Runnable done) {
-    submit(() -> shards.stage(shard, changes), done);
+    submit(() -> spaces.stage(shard, changes), done);
   }
 
   @Override
   public void install(int shard, LogPoint through, Runnable done) {
     submit(() -> {
-      shards.install(shard, through);
+      spaces.install(shard, through);
       afterFlush(done);
     });
   }
 
   @Override
   public void drop(int shard) {
-    submit(() -> shards.drop(shard));
+    submit(() -> spaces.drop(shard));
   }
 
   /** Any thread but the loop may call it. It shows every fold that has called back. */
@@ -123,7 +123,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Any thread may ask. */
   public StoreCounters counters() {
-    return shards.counters();
+    return spaces.counters();
   }
 
   /** Like a crash, it abandons operations that have not begun and writes that were not flushed. */

@@ -27,10 +27,10 @@ final class Caller implements AutoCloseable {
   private final HttpCalls calls;
 
   Caller() {
-    this(1, 10_000, LOOPBACK, new Tls(null));
+    this(1, 10_000, LOOPBACK, new OutsideTls(null));
   }
 
-  Caller(int threads, int connectionsMax, Dialer.Resolver resolver, Tls tls) {
+  Caller(int threads, int connectionsMax, Dialer.Resolver resolver, OutsideTls tls) {
     calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls);
   }
 

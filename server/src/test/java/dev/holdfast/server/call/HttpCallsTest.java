@@ -62,7 +62,7 @@ class HttpCallsTest {
   void manyCallsAreUnderWayAtOnceAndEachGetsItsOwnAnswer(Wire wire) throws Exception {
     int count = wire == Wire.HTTP_1_TLS ? 150 : 1_000;
     try (var provider = new Provider(wire, certificate);
-        var caller = new Caller(2, 10_000, Caller.LOOPBACK, new Tls(certificate.trust()))) {
+        var caller = new Caller(2, 10_000, Caller.LOOPBACK, new OutsideTls(certificate.trust()))) {
       var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), count);
       await().atMost(PATIENCE).until(() -> provider.held.size() == count);
       provider.release();
@@ -76,7 +76,7 @@ class HttpCallsTest {
   @Test
   void pastTheBoundOnConnectionsCallsWaitForOne() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
-        var caller = new Caller(1, 5, Caller.LOOPBACK, new Tls(null))) {
+        var caller = new Caller(1, 5, Caller.LOOPBACK, new OutsideTls(null))) {
       var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 15);
       for (int round = 0; round < 3; round++) {
         await().until(() -> provider.held.size() == 5);
@@ -244,7 +244,7 @@ class HttpCallsTest {
               default -> Caller.LOOPBACK.resolve(host);
             };
     try (var provider = new Provider(Wire.HTTP_1, certificate);
-        var caller = new Caller(1, 100, resolver, new Tls(null))) {
+        var caller = new Caller(1, 100, resolver, new OutsideTls(null))) {
       var hanging = provider.destination("hangs.test").withTimeout(Duration.ofMillis(300));
 
       assertThat(caller.call(hanging, "/charges")).startsWith("failed: timed out");
@@ -260,14 +260,14 @@ class HttpCallsTest {
   void aHostsNextAddressIsTriedAfterOneFails() throws Exception {
     InetAddress[] addresses = {InetAddress.ofLiteral("::1"), InetAddress.getLoopbackAddress()};
     try (var provider = new Provider(Wire.HTTP_1, certificate);
-        var caller = new Caller(1, 100, _ -> addresses, new Tls(null))) {
+        var caller = new Caller(1, 100, _ -> addresses, new OutsideTls(null))) {
       assertThat(caller.call(provider.destination(), "/charges")).startsWith("failed");
       assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
     }
   }
 
   private static Caller caller() {
-    return new Caller(1, 10_000, Caller.LOOPBACK, new Tls(certificate.trust()));
+    return new Caller(1, 10_000, Caller.LOOPBACK, new OutsideTls(certificate.trust()));
   }
 
   private static List<CompletableFuture<String>> startHeld(

@@ -12,13 +12,13 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The client's side of TLS, set up on first use. There is no way to skip verification. */
-final class Tls {
+/** TLS towards outside services, set up on first use. There is no way to skip verification. */
+final class OutsideTls {
   private final @Nullable TrustManagerFactory trust;
   private @Nullable SslContext context;
 
   /** With no {@code trust}, the JDK's trust store counts ({@code -Djavax.net.ssl.trustStore}). */
-  Tls(@Nullable TrustManagerFactory trust) {
+  OutsideTls(@Nullable TrustManagerFactory trust) {
     this.trust = trust;
   }
 

@@ -14,12 +14,13 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store's operations. One thread writes; any may read.
+ * Knows which {@link Space} holds each shard, and does the store's operations there. One thread
+ * writes; any may read.
  *
  * <p>A space is emptied only after its shard has stopped pointing to it. So a reader that finds the
  * shard pointing to the same space after reading has seen that space whole.
  */
-final class Shards implements StoreReader {
+final class Spaces implements StoreReader {
   private final Database database;
   private final WriteBack writeBack;
   private final Map<Integer, Space> live;
@@ -29,7 +30,7 @@ final class Shards implements StoreReader {
   private final LongAdder foldNanos = new LongAdder();
   private Space newest;
 
-  Shards(Catalog catalog, WriteBack writeBack) {
+  Spaces(Catalog catalog, WriteBack writeBack) {
     this.writeBack = writeBack;
     database = catalog.database();
     live = new ConcurrentHashMap<>(catalog.spaces());
