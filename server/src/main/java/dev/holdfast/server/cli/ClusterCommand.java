@@ -1,8 +1,7 @@
 package dev.holdfast.server.cli;
 
-import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.cli.operate.RestoreCommand;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,11 +96,7 @@ final class ClusterCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start();
         if (restore != null) {
-          var admin = new AdminPort();
-          admin.tls = credentials;
-          admin.addresses =
-              List.of(InetSocketAddress.createUnresolved(Ports.LOOPBACK, shape.portOf(1) + 1));
-          new Restore(admin, new BackupFolder(restore), new Report()).run();
+          RestoreCommand.restore(restore, Ports.onLoopback(shape.portOf(1) + 1), credentials);
         }
         String invitation =
             demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http(), credentials) : "";

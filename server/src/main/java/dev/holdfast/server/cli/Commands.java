@@ -1,5 +1,14 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.server.cli.operate.AcceptLossCommand;
+import dev.holdfast.server.cli.operate.BackupCommand;
+import dev.holdfast.server.cli.operate.DeclareLostCommand;
+import dev.holdfast.server.cli.operate.DrainCommand;
+import dev.holdfast.server.cli.operate.InspectCommand;
+import dev.holdfast.server.cli.operate.ParkedCommand;
+import dev.holdfast.server.cli.operate.RestoreCommand;
+import dev.holdfast.server.cli.operate.StatusCommand;
+import dev.holdfast.server.cli.operate.TopCommand;
 import dev.holdfast.server.process.Logs;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -3,6 +3,7 @@ package dev.holdfast.server.cli;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import dev.holdfast.server.cli.Children.Child;
+import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.security.Security;
@@ -103,8 +104,8 @@ final class LocalCluster implements AutoCloseable {
           new ClusterFile.Node(
               name,
               nodes.start(name, recipes.firstNode(number, name), folder.logOf(name)),
-              http.onLoopback(shape.portOf(number)),
-              http.onLoopback(shape.portOf(number) + 1),
+              http.origin(Ports.onLoopback(shape.portOf(number))),
+              http.origin(Ports.onLoopback(shape.portOf(number) + 1)),
               shape.zoneOf(number),
               folder.dataOf(name).toString(),
               folder.runFolderOf(name).toString(),

@@ -34,6 +34,10 @@ final class Ports {
     }
   }
 
+  static InetSocketAddress onLoopback(int port) {
+    return InetSocketAddress.createUnresolved(LOOPBACK, port);
+  }
+
   static InetAddress resolve(String host) throws IOException {
     try {
       return InetAddress.getByName(host);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.FreePorts;
+import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.disk.Folders;
 import java.io.File;
 import java.io.IOException;

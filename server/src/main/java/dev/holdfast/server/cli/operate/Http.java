@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,14 +17,14 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The command line's few requests to nodes. */
-final class Http {
+public final class Http {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final HttpClient client;
   private final @Nullable String token;
 
   /** With a folder of credentials, every request goes by TLS and bears the admin token. */
-  Http(@Nullable Path tls) throws IOException {
+  public Http(@Nullable Path tls) throws IOException {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -36,11 +36,7 @@ final class Http {
     token = tls == null ? null : new Credentials(tls).token();
   }
 
-  String onLoopback(int port) {
-    return origin(InetSocketAddress.createUnresolved(Ports.LOOPBACK, port));
-  }
-
-  String origin(InetSocketAddress address) {
+  public String origin(InetSocketAddress address) {
     String host = address.getHostString();
     return (token == null ? "http://" : "https://")
         + (host.contains(":") ? "[" + host + "]" : host)
@@ -49,7 +45,7 @@ final class Http {
   }
 
   /** The answer's status; no answer counts as 503. */
-  int status(String method, String url, String json) throws InterruptedException {
+  public int status(String method, String url, String json) throws InterruptedException {
     try {
       return send(method, url, json).statusCode();
     } catch (IOException _) {

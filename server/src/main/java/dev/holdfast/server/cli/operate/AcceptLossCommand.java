@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.ClusterHealth;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
           + " empty if there is none (rule D4).",
       "Writes that clients were told are saved may be gone. No other shard is touched."
     })
-final class AcceptLossCommand implements Callable<Integer> {
+public final class AcceptLossCommand implements Callable<Integer> {
   private static final String CONFIRMATION = "--confirmed-writes-may-be-lost";
   private static final Duration POLL = Duration.ofMillis(200);
 

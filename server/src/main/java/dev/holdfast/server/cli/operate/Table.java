@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
       "The backup holds every write that was saved before it began, and none that was not saved."
           + " Each message between objects is in it exactly once: as handled, or as still to be."
     })
-final class BackupCommand implements Callable<Integer> {
+public final class BackupCommand implements Callable<Integer> {
   private static final int ATTEMPTS = 8;
   private static final Duration PAUSE = Duration.ofSeconds(2);
 

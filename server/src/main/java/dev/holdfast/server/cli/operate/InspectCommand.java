@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.server.admin.ClusterHealth;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "inspect",
     description =
         "Show an object's shard, or any shard: its owner, its epoch, and each copy's log.")
-final class InspectCommand implements Callable<Integer> {
+public final class InspectCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE/ID|SHARD", description = "Such as show/demo, or 12.")
   String subject;
 

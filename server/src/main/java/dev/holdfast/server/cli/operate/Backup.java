@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.shard.Cut;

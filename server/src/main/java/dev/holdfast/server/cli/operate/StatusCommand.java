@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.ClusterHealth;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
       "It exits with 0 if all shards are at full strength, 3 if some are short, and 4 if any is"
           + " shut."
     })
-final class StatusCommand implements Callable<Integer> {
+public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;
   private static final int SHUT = 4;
 

@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.Orders;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
           + " that waited for them take the other disks at their word.",
       "This cannot be undone: the nodes' names are barred from the cluster."
     })
-final class DeclareLostCommand implements Callable<Integer> {
+public final class DeclareLostCommand implements Callable<Integer> {
   static final String CONFIRMATION = "--switched-off-for-good";
 
   @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")

@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.Activity;
 import java.io.IOException;
@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
     description =
         "Watch the cluster for half a second, and show its load, its gate waits and its hottest"
             + " objects.")
-final class TopCommand implements Callable<Integer> {
+public final class TopCommand implements Callable<Integer> {
   @Mixin AdminPort admin;
 
   @Mixin Report report;

@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.ClusterHealth;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
       "Move all of a node's replicas to other nodes, and wait until it can be switched off.",
       "The cluster goes on with it if this command is interrupted. It lasts until it is undone."
     })
-final class DrainCommand implements Callable<Integer> {
+public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   @Parameters(paramLabel = "NODE", description = "The node's name.")

@@ -1,4 +1,4 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.server.admin.Parked;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
     description =
         "List the messages whose handlers kept throwing. Later ones from the same sender wait"
             + " behind each.")
-final class ParkedCommand implements Callable<Integer> {
+public final class ParkedCommand implements Callable<Integer> {
   @Option(
       names = "--retry",
       paramLabel = "TYPE/ID",
