@@ -20,15 +20,12 @@ import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.listing.Lister;
 import dev.holdfast.runtime.port.Limits;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.request.FrontDesk;
 import dev.holdfast.runtime.shard.Shards;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -151,7 +148,7 @@ public final class Node {
     return replicator;
   }
 
-  /** Returns the shards that it serves, for an operator to watch, back up and restore. */
+  /** Returns the shards that it serves, for an operator to watch, mend, back up and restore. */
   public Shards shards() {
     return shards;
   }
@@ -159,21 +156,6 @@ public final class Node {
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();
-  }
-
-  /** Lists the messages that are parked in the shards that this node serves. */
-  public void parked(Consumer<List<ParkedMessage>> done) {
-    shards.parked(done);
-  }
-
-  /**
-   * Has a pair's parked messages tried again, in order, until one throws.
-   *
-   * @param accepted is told whether this node owns the receiver; if not, nothing is done
-   */
-  public void retryParked(
-      ObjectAddress receiver, ObjectAddress sender, Consumer<Boolean> accepted) {
-    accepted.accept(shards.retryParked(receiver, sender));
   }
 
   /** These alone may come by a detour. */

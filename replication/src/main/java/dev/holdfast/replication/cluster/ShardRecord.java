@@ -142,9 +142,7 @@ public record ShardRecord(
     return seats.stream().map(s -> s.node().equals(successor.node()) ? successor : s).toList();
   }
 
-  /**
-   * Heartbeats and every look at the whole map ask for this, and streams were most of their cost.
-   */
+  /** Plain loops, since heartbeats and every look at the whole map ask for this. */
   private static List<NodeId> nodes(
       List<ReplicaId> first, List<ReplicaId> second, List<ReplicaId> third) {
     var nodes = new ArrayList<NodeId>(first.size());

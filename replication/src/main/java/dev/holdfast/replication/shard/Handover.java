@@ -29,7 +29,7 @@ final class Handover {
     DRAINING,
     INVITED,
     /** Serving for a while, so that a successor that cannot claim causes few pauses. */
-    RESTING
+    BACKING_OFF
   }
 
   private final Replica replica;
@@ -99,11 +99,11 @@ final class Handover {
       case INVITED -> {
         if (hasLasted(CLAIM_NANOS)) {
           lapses++;
-          enter(Step.RESTING);
+          enter(Step.BACKING_OFF);
           owner.resume();
         }
       }
-      case RESTING -> {
+      case BACKING_OFF -> {
         if (hasLasted(host.settings.silenceNanos())) {
           enter(Step.IDLE);
         }

@@ -14,7 +14,7 @@ public final class Heartbeats {
   private final Host host;
   private final Collection<Replica> replicas;
   private long dueAt;
-  private long beats;
+  private long periodsAtRest;
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Heartbeats(Host host, Collection<Replica> replicas) {
@@ -29,7 +29,7 @@ public final class Heartbeats {
   public void tick() {
     if (nanosUntilDue() <= 0 && !host.isStalled()) {
       dueAt = host.now() + host.settings.heartbeatNanos();
-      if (!host.isAtRest() || ++beats % beatsPerRestingBeat() == 0) {
+      if (!host.isAtRest() || ++periodsAtRest % periodsPerHeartbeatAtRest() == 0) {
         send();
       }
     }
@@ -54,7 +54,7 @@ public final class Heartbeats {
    * Heartbeats are most of what an idle node costs, so it leaves some out. Its death is noticed no
    * later for that, as silence counts from the last one; only a pause is forgiven a little less.
    */
-  private long beatsPerRestingBeat() {
+  private long periodsPerHeartbeatAtRest() {
     return Math.max(1, host.settings.silenceNanos() / 3 / host.settings.heartbeatNanos());
   }
 }

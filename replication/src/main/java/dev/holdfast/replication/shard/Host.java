@@ -112,7 +112,7 @@ public final class Host {
     repairCredit.tick(now(), ports.log().end());
   }
 
-  /** Only these are visited at each tick, so that an idle shard costs a busy node nothing. */
+  /** Resting replicas are left out, so that an idle shard costs a busy node nothing. */
   public void tickAwakeReplicas() {
     for (int left = awake.size(); left > 0; left--) {
       Replica replica = awake.element();

@@ -179,7 +179,7 @@ final class Owner implements Role, Tenure {
       replica.flushSoon();
     }
     shippers.tick();
-    if (copy.durable() == copy.log().end() && confirmedRound == round) {
+    if (!awaitsMajority()) {
       progressAt = host.now();
     }
     if (!isPaused()) {
@@ -193,10 +193,7 @@ final class Owner implements Role, Tenure {
 
   @Override
   public boolean isAtRest() {
-    return handover.isIdle()
-        && !host.isLeaving()
-        && copy.durable() == copy.log().end()
-        && confirmedRound == round;
+    return handover.isIdle() && !host.isLeaving() && !awaitsMajority();
   }
 
   /**
@@ -266,6 +263,10 @@ final class Owner implements Role, Tenure {
   /** Only a majority at the barrier makes it so: copies of an inherited entry prove nothing. */
   private boolean isEstablished() {
     return copy.durable() >= barrier;
+  }
+
+  private boolean awaitsMajority() {
+    return copy.durable() != copy.log().end() || confirmedRound != round;
   }
 
   private void count() {

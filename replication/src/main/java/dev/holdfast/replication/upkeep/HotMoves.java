@@ -2,7 +2,7 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
-import dev.holdfast.replication.upkeep.Layout.Station;
+import dev.holdfast.replication.upkeep.Survey.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,22 +20,22 @@ final class HotMoves {
   /** A node must have this many times the room for a shard, to be worth copying it to. */
   private static final double GAIN_MIN = 1.25;
 
-  private final Layout layout;
+  private final Survey survey;
 
   private record Owned(ShardRecord record, Station owner) {}
 
-  HotMoves(Layout layout) {
-    this.layout = layout;
+  HotMoves(Survey survey) {
+    this.survey = survey;
   }
 
   List<Message.WithRecord> propose() {
     var busy = new ArrayList<Owned>();
-    for (Station owner : layout.stations()) {
+    for (Station owner : survey.stations()) {
       owner.owned.stream()
-          .filter(record -> layout.weight(record) > 1 && layout.isMovable(record))
+          .filter(record -> survey.weight(record) > 1 && survey.isMovable(record))
           .forEach(record -> busy.add(new Owned(record, owner)));
     }
-    busy.sort(Comparator.comparingInt(shard -> -layout.weight(shard.record())));
+    busy.sort(Comparator.comparingInt(shard -> -survey.weight(shard.record())));
     var moves = new ArrayList<Message.WithRecord>();
     for (Owned shard : busy) {
       handOverToLarger(shard).or(() -> replaceFollower(shard)).ifPresent(moves::add);
@@ -45,33 +45,33 @@ final class HotMoves {
 
   private Optional<Message.WithRecord> handOverToLarger(Owned shard) {
     Station owner = shard.owner();
-    return layout
+    return survey
         .staying(shard.record(), owner)
         .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
         .min(Comparator.comparingDouble(follower -> follower.load / follower.size))
-        .map(follower -> layout.handOver(shard.record(), owner, follower));
+        .map(follower -> survey.handOver(shard.record(), owner, follower));
   }
 
   private Optional<Message.WithRecord> replaceFollower(Owned shard) {
     ShardRecord record = shard.record();
-    return layout
+    return survey
         .staying(record, shard.owner())
         .filter(from -> isHotFor(from, shard))
         .flatMap(from -> roomier(record, from).map(to -> List.of(from, to)).stream())
         .findFirst()
-        .map(pair -> layout.swap(record, pair.getFirst(), pair.getLast()));
+        .map(pair -> survey.swap(record, pair.getFirst(), pair.getLast()));
   }
 
   private Optional<Station> roomier(ShardRecord record, Station from) {
-    int heat = layout.weight(record) - 1;
-    return layout.stations().stream()
-        .filter(to -> to.size > from.size && layout.maySwap(record, from, to))
+    int heat = survey.weight(record) - 1;
+    return survey.stations().stream()
+        .filter(to -> to.size > from.size && survey.maySwap(record, from, to))
         .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
         .min(Comparator.comparingDouble(to -> (to.heat + heat) / to.size));
   }
 
   /** A shard is hot for a node if it weighs more than one for each core. */
   private boolean isHotFor(Station station, Owned shard) {
-    return layout.weight(shard.record()) > station.member.capacity();
+    return survey.weight(shard.record()) > station.member.capacity();
   }
 }

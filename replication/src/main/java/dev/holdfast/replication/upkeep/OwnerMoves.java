@@ -2,7 +2,7 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
-import dev.holdfast.replication.upkeep.Layout.Station;
+import dev.holdfast.replication.upkeep.Survey.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,11 +19,11 @@ final class OwnerMoves {
   private static final int WEIGHT_MAX = 10_000;
   private static final int MOVES_PER_NODE_MAX = 8;
 
-  private final Layout layout;
+  private final Survey survey;
   private final List<Message.HandOver> moves = new ArrayList<>();
 
-  OwnerMoves(Layout layout) {
-    this.layout = layout;
+  OwnerMoves(Survey survey) {
+    this.survey = survey;
   }
 
   static int weightOf(long writesPerSecond) {
@@ -31,7 +31,7 @@ final class OwnerMoves {
   }
 
   List<Message.HandOver> propose() {
-    layout.stations().stream()
+    survey.stations().stream()
         .sorted(Comparator.comparingDouble(station -> -station.load / station.size))
         .forEachOrdered(this::relieve);
     return moves;
@@ -39,26 +39,26 @@ final class OwnerMoves {
 
   private void relieve(Station from) {
     int before = moves.size();
-    from.owned.sort(Comparator.comparingInt(layout::weight));
+    from.owned.sort(Comparator.comparingInt(survey::weight));
     for (ShardRecord record : from.owned) {
-      if (moves.size() - before < MOVES_PER_NODE_MAX && layout.isMovable(record)) {
+      if (moves.size() - before < MOVES_PER_NODE_MAX && survey.isMovable(record)) {
         consider(record, from);
       }
     }
   }
 
   private void consider(ShardRecord record, Station from) {
-    int weight = layout.weight(record);
+    int weight = survey.weight(record);
     Station to =
         record.voters().stream()
-            .map(layout::stationOf)
+            .map(survey::stationOf)
             .filter(station -> weight == 1 || station.size >= from.size)
             .min(Comparator.comparingDouble(station -> station.load / station.size))
             .orElseThrow();
     // The margin keeps a rate that wavers from sending a shard back and forth.
     double margin = 0.75 * weight + 0.25;
     if ((from.load - margin) / from.size > (to.load + margin) / to.size) {
-      moves.add(layout.handOver(record, from, to));
+      moves.add(survey.handOver(record, from, to));
     }
   }
 }

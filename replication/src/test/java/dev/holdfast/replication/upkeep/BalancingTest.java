@@ -27,13 +27,13 @@ class BalancingTest {
   void aGrownClusterSettlesEvenlyAndKeepsEachShardAcrossZones() {
     found(members(12));
 
-    Layout layout = settle(members(18), Map.of());
+    Survey survey = settle(members(18), Map.of());
 
-    for (Layout.Station station : layout.stations()) {
+    for (Survey.Station station : survey.stations()) {
       assertThat(station.seats).isBetween(38, 47);
       assertThat(station.load).isBetween(11, 17);
       for (ShardRecord record : station.held) {
-        assertThat(record.voters().stream().map(v -> layout.stationOf(v).member.zone()))
+        assertThat(record.voters().stream().map(v -> survey.stationOf(v).member.zone()))
             .doesNotHaveDuplicates();
       }
     }
@@ -54,10 +54,10 @@ class BalancingTest {
   void aLargeNodeIsGivenShardsInProportion() {
     found(withLarge(members(30), 3));
 
-    Layout layout = settle(withLarge(members(30), 3), Map.of());
+    Survey survey = settle(withLarge(members(30), 3), Map.of());
 
     double seatsForEachCore = 3.0 * SHARDS / (27 + 3 * 4);
-    assertThat(layout.stations())
+    assertThat(survey.stations())
         .allSatisfy(station ->
             assertThat(station.seats / station.size).isCloseTo(seatsForEachCore, within(4.0)));
   }
@@ -68,12 +68,12 @@ class BalancingTest {
     found(members(30));
     int weight = OwnerMoves.weightOf(40_000);
 
-    Layout layout = settle(members, Map.of(100, weight, 200, weight));
+    Survey survey = settle(members, Map.of(100, weight, 200, weight));
 
     List<Member> holders =
         Stream.of(100, 200)
             .flatMap(shard -> map.record(shard).voters().stream())
-            .map(voter -> layout.stationOf(voter).member)
+            .map(voter -> survey.stationOf(voter).member)
             .toList();
     assertThat(holders).doesNotHaveDuplicates().allMatch(member -> member.capacity() == 4);
     assertThat(holders.subList(0, 3)).extracting(Member::zone).doesNotHaveDuplicates();
@@ -82,10 +82,10 @@ class BalancingTest {
   @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
-    var layout = new Layout(map, members(12), Map.of());
+    var survey = new Survey(map, members(12), Map.of());
 
-    assertThat(new ReplicaMoves(layout).propose()).isEmpty();
-    assertThat(new OwnerMoves(layout).propose()).isEmpty();
+    assertThat(new ReplicaMoves(survey).propose()).isEmpty();
+    assertThat(new OwnerMoves(survey).propose()).isEmpty();
   }
 
   private void found(List<Member> members) {
@@ -93,12 +93,12 @@ class BalancingTest {
         .forEach(record -> map.learn(ownedBy(record, record.voters().getFirst().node())));
   }
 
-  private Layout settle(List<Member> members, Map<Integer, Integer> weights) {
+  private Survey settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
-      var layout = new Layout(map, members, weights);
-      List<Message.WithRecord> hot = new HotMoves(layout).propose();
-      var moves = new ArrayList<>(new ReplicaMoves(layout).propose());
-      var handovers = new ArrayList<>(new OwnerMoves(layout).propose());
+      var survey = new Survey(map, members, weights);
+      List<Message.WithRecord> hot = new HotMoves(survey).propose();
+      var moves = new ArrayList<>(new ReplicaMoves(survey).propose());
+      var handovers = new ArrayList<>(new OwnerMoves(survey).propose());
       for (Message.WithRecord proposal : hot) {
         if (proposal instanceof Message.Move move) {
           moves.add(move);
@@ -107,7 +107,7 @@ class BalancingTest {
         }
       }
       if (moves.isEmpty() && handovers.isEmpty()) {
-        return layout;
+        return survey;
       }
       for (Message.Move move : moves) {
         ShardRecord moved = move.record().planning(move.voters()).joint().settled();

@@ -38,15 +38,14 @@ public final class Dispatcher {
 
   private record Retry(long atNanos, PendingCall call) {}
 
-  /** Makes a dispatcher with nothing to send. */
-  public Dispatcher(Destination destination, RuntimePorts ports) {
+  Dispatcher(Destination destination, RuntimePorts ports) {
     this.destination = destination;
     this.ports = ports;
     refilledAtNanos = ports.clock().nanos();
   }
 
   /** Starts as many attempts as the limits allow. */
-  public void flush() {
+  void flush() {
     if (ready.isEmpty() && retries.isEmpty()) {
       return;
     }
@@ -67,12 +66,12 @@ public final class Dispatcher {
   }
 
   /** Returns whether calls are waiting for the limits to let them start. */
-  public boolean hasQueue() {
+  boolean hasQueue() {
     return !ready.isEmpty();
   }
 
   /** Returns the number of attempts under way. */
-  public int inFlight() {
+  int inFlight() {
     return inFlight;
   }
 

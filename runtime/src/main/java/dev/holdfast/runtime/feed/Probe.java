@@ -31,7 +31,7 @@ record Probe(NodeId relay, Extra wanted, long have) {
   ObjectRequest toRequest(Topic topic) {
     var body = new Encoder();
     relay.write(body);
-    body.tag(wanted.ordinal()).number(have);
+    body.choice(wanted).number(have);
     ObjectAddress object = topic.object();
     return new ObjectRequest(
         object, ObjectRequest.PROBE, topic.feed(), body.toBytes(), null, false);
@@ -47,7 +47,7 @@ record Probe(NodeId relay, Extra wanted, long have) {
     }
 
     Response toResponse() {
-      var out = new Encoder().number(version).tag(extra.ordinal()).bytes(bytes);
+      var out = new Encoder().number(version).choice(extra).bytes(bytes);
       return new Response(STATUS, out.toBytes());
     }
   }

@@ -46,7 +46,7 @@ public record Envelope(
     var out = new Encoder(128 + payload.length);
     sender.write(out);
     receiver.write(out);
-    out.number(sequence).tag(kind.ordinal()).text(handler).bytes(payload);
+    out.number(sequence).choice(kind).text(handler).bytes(payload);
     return Trace.write(trace, out).toBytes();
   }
 }

@@ -13,19 +13,16 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes errands to their objects' owners and brings back the outcomes, through lost frames and
- * changes of owner. This node is an owner like any other, only without the frames. For the loop
- * only.
+ * changes of owner. Each shard's errands wait in a {@link Route}, and the owner's {@link Responder}
+ * answers them. This node is an owner like any other, only without the frames. For the loop only.
  */
 public final class Forwarder {
   /** The first byte of its frames. */
@@ -34,18 +31,14 @@ public final class Forwarder {
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
-  private final Reception reception;
   private final RuntimePorts ports;
   private final Limits limits;
+  private final Channels channels;
+  private final Responder responder;
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
-  private final Map<NodeId, Channel> channels = new HashMap<>();
   private final Crowds crowds = new Crowds();
-  private final List<Channel> unflushed = new ArrayList<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
-
-  /** By shard, the nodes that were told that this one does not serve it. */
-  private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
 
   private long attempts;
   private long pendingBytes;
@@ -62,9 +55,10 @@ public final class Forwarder {
     this.self = self;
     this.map = map;
     this.network = network;
-    this.reception = reception;
     this.ports = ports;
     this.limits = limits;
+    channels = new Channels(self.run(), network);
+    responder = new Responder(self, map, reception, this, channels);
     map.onChange(record -> withRoute(record.shard(), route -> route.onClaim(record.epoch())));
   }
 
@@ -100,7 +94,7 @@ public final class Forwarder {
       Note before = notes.isEmpty() ? null : notes.getLast();
       notes.add(checked(Note.read(in, before), before));
     }
-    Reading reading = channel(from.node()).receive(from.run(), header);
+    Reading reading = channels.to(from.node()).receive(from.run(), header);
     if (reading == Reading.STALE) {
       return;
     }
@@ -121,11 +115,7 @@ public final class Forwarder {
 
   /** This node has begun to serve a shard. Those who asked need not wait for their next probe. */
   public void onServing(int shard) {
-    Set<NodeId> waiting = askers.remove(shard);
-    if (waiting != null) {
-      waiting.forEach(node -> send(node, status(shard)));
-    }
-    handle(self, status(shard));
+    responder.onServing(shard);
   }
 
   /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
@@ -142,9 +132,7 @@ public final class Forwarder {
     for (int left = newlyInDoubt.size(); left > 0; left--) {
       newlyInDoubt.remove().probeIfInDoubt();
     }
-    while (!unflushed.isEmpty()) {
-      unflushed.removeLast().flush();
-    }
+    channels.flush();
   }
 
   /** Returns the number of errands that have no outcome yet. */
@@ -179,11 +167,7 @@ public final class Forwarder {
     if (note instanceof Note.Run) {
       count(Count.FORWARDED_REQUESTS);
     }
-    Channel channel = channel(to);
-    if (!channel.hasUnsent()) {
-      unflushed.add(channel);
-    }
-    channel.add(note);
+    channels.add(to, note);
   }
 
   boolean hasRoom(NodeId node) {
@@ -209,41 +193,16 @@ public final class Forwarder {
 
   private void handle(Peer from, Note note) {
     switch (note) {
-      case Note.Run run -> run(from, run);
+      case Note.Run run -> responder.onRun(from, run);
       case Note.Done done ->
           withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
-      case Note.Probe probe -> answer(from.node(), probe);
+      case Note.Probe probe -> responder.onProbe(from.node(), probe);
       case Note.Status status -> {
         if (status.record() != null) {
           map.learn(status.record());
         }
         withRoute(status.shard(), route -> route.onStatus(from.node(), status.servedEpoch()));
       }
-    }
-  }
-
-  private void answer(NodeId asker, Note.Probe probe) {
-    Note.Status status = status(probe.shard());
-    if (status.servedEpoch() == 0 && !asker.equals(self.node())) {
-      askers.computeIfAbsent(probe.shard(), _ -> new LinkedHashSet<>()).add(asker);
-    }
-    send(asker, status);
-  }
-
-  private void run(Peer from, Note.Run run) {
-    Consumer<Outcome> answer =
-        outcome -> {
-          if (from.equals(self) || channel(from.node()).peerRun() == from.run()) {
-            send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
-          }
-        };
-    // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
-    if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
-      answer.accept(Miss.NOT_OWNER);
-    } else if (!hasRoom(from.node())) {
-      answer.accept(Miss.REFUSED);
-    } else {
-      reception.receive(run.shard(), run.errand(), answer);
     }
   }
 
@@ -259,14 +218,6 @@ public final class Forwarder {
       throw new MalformedException("a note names the wrong shard");
     }
     return note;
-  }
-
-  private Note.Status status(int shard) {
-    return new Note.Status(shard, reception.servedEpoch(shard), map.record(shard));
-  }
-
-  private Channel channel(NodeId node) {
-    return channels.computeIfAbsent(node, peer -> new Channel(peer, self.run(), network));
   }
 
   private void withRoute(int shard, Consumer<Route> action) {

@@ -51,8 +51,8 @@ public sealed interface Outcome {
     switch (this) {
       case Answered(Response response) ->
           out.tag(0).number(response.status()).bytes(response.body());
-      case Receipt receipt -> out.tag(1).tag(receipt.ordinal());
-      case Miss miss -> out.tag(2).tag(miss.ordinal());
+      case Receipt receipt -> out.tag(1).choice(receipt);
+      case Miss miss -> out.tag(2).choice(miss);
     }
   }
 }

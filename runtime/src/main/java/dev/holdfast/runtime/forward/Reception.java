@@ -2,7 +2,7 @@ package dev.holdfast.runtime.forward;
 
 import java.util.function.Consumer;
 
-/** This node's side of an errand, whichever node it comes from. */
+/** Where a {@link Responder} takes errands: the shards that this node serves. */
 public interface Reception {
   /** Returns the epoch in which this node is serving a shard, or 0 if it is not. */
   long servedEpoch(int shard);

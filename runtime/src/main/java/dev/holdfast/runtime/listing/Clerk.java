@@ -4,13 +4,13 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.turn.Arrival;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayDeque;
@@ -60,7 +60,7 @@ public final class Clerk {
   }
 
   private record Question(ObjectRequest request, long position, Consumer<Outcome> done)
-      implements Arrival {
+      implements ErrandEvent {
     @Override
     public void run(Turn turn) {
       answer(turn, new Response(200, Json.write(find(turn, PageQuery.read(request)))));
@@ -69,16 +69,6 @@ public final class Clerk {
     @Override
     public void failed(Turn turn, Throwable failure) {
       answer(turn, Problems.HANDLER_FAILED);
-    }
-
-    @Override
-    public void refused() {
-      done.accept(Miss.REFUSED);
-    }
-
-    @Override
-    public void abandoned() {
-      done.accept(Miss.UNKNOWN);
     }
 
     @Override

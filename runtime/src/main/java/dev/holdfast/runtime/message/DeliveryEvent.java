@@ -1,15 +1,15 @@
 package dev.holdfast.runtime.message;
 
 import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.forward.Outcome.Receipt;
-import dev.holdfast.runtime.turn.Arrival;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.function.Consumer;
 
 /** A message, at its receiver. The receipt is gated, since the sender forgets what it covers. */
-public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done) implements Arrival {
+public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done)
+    implements ErrandEvent {
   @Override
   public void run(Turn turn) {
     var inbox = new Inbox(turn, delivery.envelope().sender());
@@ -26,16 +26,6 @@ public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done) im
       new Inbox(turn, delivery.envelope().sender()).park(delivery.envelope(), failure);
     }
     answer(turn, delivery.lastChance() ? Receipt.ACCEPTED : Receipt.FAILED);
-  }
-
-  @Override
-  public void refused() {
-    done.accept(Miss.REFUSED);
-  }
-
-  @Override
-  public void abandoned() {
-    done.accept(Miss.UNKNOWN);
   }
 
   @Override

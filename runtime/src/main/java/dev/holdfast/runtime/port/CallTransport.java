@@ -16,7 +16,7 @@ public interface CallTransport {
    */
   void send(Attempt attempt, Consumer<Outcome> done);
 
-  /** Called on the loop after each burst of attempts, which may wait for this to be sent. */
+  /** Called on the loop after a burst, at most once a millisecond. Attempts may wait for it. */
   default void flush() {}
 
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */

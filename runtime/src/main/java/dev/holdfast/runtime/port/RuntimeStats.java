@@ -7,7 +7,7 @@ package dev.holdfast.runtime.port;
  * @param objects in memory
  * @param cachedBytes the estimated size of those objects
  * @param waitingBytes of events in mailboxes and outputs behind gates
- * @param forwarding requests taken from clients and not yet answered
+ * @param forwarding this node's requests and messages that have no outcome yet
  * @param pendingCalls outside calls not yet answered, in memory or on disk
  * @param callsInFlight attempts under way
  */

@@ -5,12 +5,11 @@ import dev.holdfast.runtime.app.BadRequest;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.feed.ObjectFeed;
+import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
-import dev.holdfast.runtime.turn.Arrival;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.function.Consumer;
@@ -22,7 +21,7 @@ public record RequestEvent(
     RequestKeys keys,
     RuntimeMetrics metrics,
     Consumer<Outcome> done)
-    implements Arrival {
+    implements ErrandEvent {
 
   private static final int REPLY_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
 
@@ -44,16 +43,6 @@ public record RequestEvent(
   @Override
   public void failed(Turn turn, Throwable failure) {
     answer(turn, Problems.HANDLER_FAILED);
-  }
-
-  @Override
-  public void refused() {
-    done.accept(Miss.REFUSED);
-  }
-
-  @Override
-  public void abandoned() {
-    done.accept(Miss.UNKNOWN);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.call.Dispatchers;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Errand;
@@ -36,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
 public final class Shards implements Tenant.Factory, Reception {
-  private static final long CALL_BATCH_NANOS = 1_000_000;
-
   private final ShardMap map;
   private final StoreReader store;
   private final Blueprint application;
@@ -45,11 +44,10 @@ public final class Shards implements Tenant.Factory, Reception {
   private final RuntimePorts ports;
   private final Residents residents;
   private final Forwarder forwarder;
-  private final List<Dispatcher> dispatchers;
+  private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private String backup = "";
-  private long callsFlushedAtNanos;
 
   /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
   public Shards(
@@ -66,17 +64,16 @@ public final class Shards implements Tenant.Factory, Reception {
     this.application = application;
     this.subscribers = subscribers;
     this.ports = ports;
-    callsFlushedAtNanos = ports.clock().nanos() - CALL_BATCH_NANOS;
     residents = new Residents(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
-    dispatchers = application.destinations().stream().map(to -> new Dispatcher(to, ports)).toList();
+    dispatchers = new Dispatchers(application.destinations(), ports);
   }
 
   @Override
   public Tenant open(Tenure tenure) {
-    var opening = new Opening(tenure);
-    ports.workers().execute(opening::readHead);
-    return opening;
+    var tenancy = new Tenancy(tenure, new ShardStore(store, tenure.shard()), this);
+    tenancy.readHead();
+    return tenancy;
   }
 
   @Override
@@ -103,11 +100,7 @@ public final class Shards implements Tenant.Factory, Reception {
 
   /** Returns whether a request or a call is waiting for time to pass. */
   public boolean isWaiting() {
-    boolean waiting = forwarder.pendingCount() > 0;
-    for (int i = 0; i < dispatchers.size() && !waiting; i++) {
-      waiting = dispatchers.get(i).hasQueue();
-    }
-    return waiting;
+    return forwarder.pendingCount() > 0 || dispatchers.haveQueue();
   }
 
   /** Does whatever has come due. */
@@ -122,13 +115,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public void flush() {
     served.values().forEach(ShardTenant::flush);
     forwarder.flush();
-    dispatchers.forEach(Dispatcher::flush);
-    // A provider takes milliseconds to answer, and each hand-off wakes threads at both ends.
-    long now = ports.clock().nanos();
-    if (now - callsFlushedAtNanos >= CALL_BATCH_NANOS) {
-      callsFlushedAtNanos = now;
-      ports.calls().flush();
-    }
+    dispatchers.flush();
   }
 
   /** Lists the messages that are parked in this node's shards, as far as its store has them. */
@@ -180,7 +167,7 @@ public final class Shards implements Tenant.Factory, Reception {
         residents.waitingBytes(),
         forwarder.pendingCount(),
         served.values().stream().mapToLong(ShardTenant::pendingCalls).sum(),
-        dispatchers.stream().mapToInt(Dispatcher::inFlight).sum());
+        dispatchers.inFlight());
   }
 
   /** Returns whether one of this node's objects is overloaded, or was a moment ago. */
@@ -191,6 +178,32 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Returns the way to any object, on this node or another. */
   public Forwarder forwarder() {
     return forwarder;
+  }
+
+  /** Returns the objects that are in memory. */
+  public Residents residents() {
+    return residents;
+  }
+
+  /** Whether a shard with this head has yet to be given its part of a backup. */
+  boolean awaitsRestore(Head head) {
+    return !Origin.of(head).backup().equals(backup);
+  }
+
+  void onSealed(int shard, SealedShard seal) {
+    sealed.put(shard, seal);
+  }
+
+  void onServing(int shard, ShardTenant tenant) {
+    sealed.remove(shard);
+    served.put(shard, tenant);
+    tenant.tick(ports.clock().nanos());
+    forwarder.onServing(shard);
+  }
+
+  void onFenced(int shard) {
+    sealed.remove(shard);
+    served.remove(shard);
   }
 
   Blueprint application() {
@@ -205,79 +218,7 @@ public final class Shards implements Tenant.Factory, Reception {
     return ports;
   }
 
-  /** Returns the objects that are in memory. */
-  public Residents residents() {
-    return residents;
-  }
-
   List<Dispatcher> dispatchers() {
-    return dispatchers;
-  }
-
-  /** A tenure from its start, when the shard's head has yet to be read, to its end. */
-  private final class Opening implements Tenant {
-    private final Tenure tenure;
-    private final ShardStore shardStore;
-    private @Nullable ShardTenant tenant;
-    private @Nullable SealedShard seal;
-    private boolean fenced;
-
-    Opening(Tenure tenure) {
-      this.tenure = tenure;
-      shardStore = new ShardStore(store, tenure.shard());
-    }
-
-    void readHead() {
-      Head head = Head.read(shardStore);
-      ports.loop().execute(() -> serve(head));
-    }
-
-    private void serve(Head head) {
-      if (fenced) {
-        return;
-      }
-      if (!Origin.of(head).backup().equals(backup)) {
-        seal = new SealedShard(tenure, () -> ports.workers().execute(this::readHead));
-        sealed.put(shardStore.shard(), seal);
-      } else {
-        sealed.remove(shardStore.shard());
-        tenant = new ShardTenant(tenure, shardStore, head, Shards.this);
-        served.put(shardStore.shard(), tenant);
-        tenant.tick(ports.clock().nanos());
-        forwarder.onServing(shardStore.shard());
-      }
-    }
-
-    @Override
-    public void advanced() {
-      if (tenant != null) {
-        tenant.advanced();
-      } else if (seal != null) {
-        seal.advanced();
-      }
-    }
-
-    @Override
-    public boolean hasWorkInHand() {
-      return tenant != null && tenant.hasErrands();
-    }
-
-    @Override
-    public void resumed() {
-      forwarder.onServing(shardStore.shard());
-    }
-
-    @Override
-    public void fenced() {
-      fenced = true;
-      if (seal != null) {
-        sealed.remove(shardStore.shard());
-        seal.fence();
-      }
-      if (tenant != null) {
-        served.remove(shardStore.shard());
-        tenant.fence();
-      }
-    }
+    return dispatchers.all();
   }
 }

@@ -6,14 +6,16 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * Where everything lies among a shard's keys. Stored data depends on these bytes.
  *
  * <pre>
- * 0 head           index prefix, 0 or 2                what a new owner reads before it serves
+ * 0 head           the prefix described                what a new owner reads before it serves
  * 1 objects        object, part, ...                   see {@link Part}
  * 2 request keys   generation, object, key             fingerprint, reply
  * 3 timers         due, object, family, name           nothing
- * 4 calls          destination, epoch, number          the call
- * 5 messages       epoch, number                       the envelope
+ * 4 calls          destination, tenure, number         the call
+ * 5 messages       tenure, number                      the envelope
  * 6 parked         receiver, sender                    what an operator sees
  * </pre>
+ *
+ * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
  */
 public final class Layout {
   public static final Key HEAD = space(0);

@@ -87,13 +87,14 @@ public final class Lookout {
   }
 
   private void listParked(Consumer<Parked> done) {
-    node.parked(all -> done.accept(Parked.ofOneNode(all)));
+    node.shards().parked(all -> done.accept(Parked.ofOneNode(all)));
   }
 
   private void retryHere(ObjectAddress receiver) {
-    node.parked(all ->
-        all.stream()
-            .filter(it -> it.receiver().equals(receiver))
-            .forEach(it -> node.retryParked(receiver, it.sender(), _ -> {})));
+    node.shards()
+        .parked(all ->
+            all.stream()
+                .filter(it -> it.receiver().equals(receiver))
+                .forEach(it -> node.shards().retryParked(receiver, it.sender())));
   }
 }

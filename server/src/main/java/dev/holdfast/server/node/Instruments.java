@@ -49,7 +49,8 @@ final class Instruments {
         () -> {
           // Counting them reads the store, which a scrape must not wait for.
           loop.execute(() ->
-              node.parked(all -> parked = all.stream().mapToLong(ParkedMessage::waiting).sum()));
+              node.shards()
+                  .parked(all -> parked = all.stream().mapToLong(ParkedMessage::waiting).sum()));
           return parked;
         });
     metrics.gauge("objects", "Objects in memory.", () -> stats.objects());

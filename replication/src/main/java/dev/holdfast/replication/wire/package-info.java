@@ -1,0 +1,2 @@
+/** The binary form of all that is sent or stored. */
+package dev.holdfast.replication.wire;

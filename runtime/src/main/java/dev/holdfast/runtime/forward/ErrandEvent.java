@@ -1,0 +1,20 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.runtime.turn.Arrival;
+import java.util.function.Consumer;
+
+/** An {@link Errand} that has reached its object's owner. Whatever happens, it has one outcome. */
+public interface ErrandEvent extends Arrival {
+  /** Returns who is told the outcome. Within a turn, tell it only by way of the gate (G1). */
+  Consumer<Outcome> done();
+
+  @Override
+  default void refused() {
+    done().accept(Outcome.Miss.REFUSED);
+  }
+
+  @Override
+  default void abandoned() {
+    done().accept(Outcome.Miss.UNKNOWN);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.holdfast.runtime.forward;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.forward.Outcome.Miss;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The owner's end of forwarding: it runs errands, and says which shards this node serves. */
+final class Responder {
+  private final Peer self;
+  private final ShardMap map;
+  private final Reception reception;
+  private final Forwarder forwarder;
+  private final Channels channels;
+
+  /** By shard, the nodes that were told that this one does not serve it. */
+  private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
+
+  Responder(Peer self, ShardMap map, Reception reception, Forwarder forwarder, Channels channels) {
+    this.self = self;
+    this.map = map;
+    this.reception = reception;
+    this.forwarder = forwarder;
+    this.channels = channels;
+  }
+
+  void onRun(Peer from, Note.Run run) {
+    Consumer<Outcome> answer =
+        outcome -> {
+          if (from.equals(self) || channels.to(from.node()).peerRun() == from.run()) {
+            forwarder.send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
+          }
+        };
+    // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
+    if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
+      answer.accept(Miss.NOT_OWNER);
+    } else if (!forwarder.hasRoom(from.node())) {
+      answer.accept(Miss.REFUSED);
+    } else {
+      reception.receive(run.shard(), run.errand(), answer);
+    }
+  }
+
+  void onProbe(NodeId asker, Note.Probe probe) {
+    Note.Status status = status(probe.shard());
+    if (status.servedEpoch() == 0 && !asker.equals(self.node())) {
+      askers.computeIfAbsent(probe.shard(), _ -> new LinkedHashSet<>()).add(asker);
+    }
+    forwarder.send(asker, status);
+  }
+
+  void onServing(int shard) {
+    Set<NodeId> waiting = askers.remove(shard);
+    if (waiting != null) {
+      waiting.forEach(node -> forwarder.send(node, status(shard)));
+    }
+    forwarder.send(self.node(), status(shard));
+  }
+
+  private Note.Status status(int shard) {
+    return new Note.Status(shard, reception.servedEpoch(shard), map.record(shard));
+  }
+}

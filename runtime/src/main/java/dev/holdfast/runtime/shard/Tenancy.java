@@ -1,0 +1,82 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.replication.Tenant;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.ShardStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runtime's side of one tenure, from its start to its fence. It reads the shard's head, and
+ * then opens a {@link ShardTenant}; or first a {@link SealedShard}, if a backup's data is still to
+ * come.
+ */
+final class Tenancy implements Tenant {
+  private final Tenure tenure;
+  private final ShardStore store;
+  private final Shards node;
+  private @Nullable ShardTenant tenant;
+  private @Nullable SealedShard seal;
+  private boolean fenced;
+
+  Tenancy(Tenure tenure, ShardStore store, Shards node) {
+    this.tenure = tenure;
+    this.store = store;
+    this.node = node;
+  }
+
+  void readHead() {
+    RuntimePorts ports = node.ports();
+    ports
+        .workers()
+        .execute(() -> {
+          Head head = Head.read(store);
+          ports.loop().execute(() -> open(head));
+        });
+  }
+
+  @Override
+  public void advanced() {
+    if (tenant != null) {
+      tenant.advanced();
+    } else if (seal != null) {
+      seal.advanced();
+    }
+  }
+
+  @Override
+  public boolean hasWorkInHand() {
+    return tenant != null && tenant.hasErrands();
+  }
+
+  @Override
+  public void resumed() {
+    node.forwarder().onServing(store.shard());
+  }
+
+  @Override
+  public void fenced() {
+    fenced = true;
+    node.onFenced(store.shard());
+    if (seal != null) {
+      seal.fence();
+    }
+    if (tenant != null) {
+      tenant.fence();
+    }
+  }
+
+  private void open(Head head) {
+    if (fenced) {
+      return;
+    }
+    if (node.awaitsRestore(head)) {
+      seal = new SealedShard(tenure, this::readHead);
+      node.onSealed(store.shard(), seal);
+    } else {
+      tenant = new ShardTenant(tenure, store, head, node);
+      node.onServing(store.shard(), tenant);
+    }
+  }
+}
