@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +49,31 @@ class DetourStoriesTest extends Stories {
 
       assertThat(watcher.version()).isGreaterThan(before).isEqualTo(show.show().newest());
     }
+    itEndsWell();
+  }
+
+  @Test
+  void aRelayThatCannotProbeIsPushedUntilItsLeaseEndsAndCatchesUpWhenItCan() {
+    Watcher watcher = world.addWatcher(show, d).insistOn(d);
+    pass(seconds(2));
+
+    Withheld probes = withhold(from(d));
+    for (int seat = 0; seat < 5; seat++) {
+      long before = watcher.version();
+      hold(a, seat);
+      pass(millis(700));
+
+      assertThat(watcher.version()).isGreaterThan(before).isEqualTo(show.show().newest());
+    }
+    pass(seconds(3));
+    hold(a, 5);
+    pass(seconds(1));
+    assertThat(watcher.version()).isLessThan(show.show().newest());
+
+    probes.stop();
+    pass(seconds(2));
+
+    assertThat(watcher.version()).isEqualTo(show.show().newest());
     itEndsWell();
   }
 

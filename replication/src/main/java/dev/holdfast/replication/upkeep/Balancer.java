@@ -108,10 +108,10 @@ public final class Balancer {
     if (!news || !host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)) {
       return;
     }
-    var survey = new Survey(host.map(), available, weights);
-    var proposals = new ArrayList<>(new HotMoves(survey).propose());
-    proposals.addAll(new ReplicaMoves(survey).propose());
-    proposals.addAll(new OwnerMoves(survey).propose());
+    var draft = new Draft(host.map(), available, weights);
+    var proposals = new ArrayList<>(new HotMoves(draft).propose());
+    proposals.addAll(new ReplicaMoves(draft).propose());
+    proposals.addAll(new OwnerMoves(draft).propose());
     proposals.forEach(this::deliver);
     lastWeights = weights;
     // A proposal may be lost or declined, so only a round with none lets the balancer rest.

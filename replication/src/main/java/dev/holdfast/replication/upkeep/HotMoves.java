@@ -2,7 +2,7 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
-import dev.holdfast.replication.upkeep.Survey.Station;
+import dev.holdfast.replication.upkeep.Draft.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,22 +20,22 @@ final class HotMoves {
   /** A node must have this many times the room for a shard, to be worth copying it to. */
   private static final double GAIN_MIN = 1.25;
 
-  private final Survey survey;
+  private final Draft draft;
 
   private record Owned(ShardRecord record, Station owner) {}
 
-  HotMoves(Survey survey) {
-    this.survey = survey;
+  HotMoves(Draft draft) {
+    this.draft = draft;
   }
 
   List<Message.WithRecord> propose() {
     var busy = new ArrayList<Owned>();
-    for (Station owner : survey.stations()) {
+    for (Station owner : draft.stations()) {
       owner.owned.stream()
-          .filter(record -> survey.weight(record) > 1 && survey.isMovable(record))
+          .filter(record -> draft.weight(record) > 1 && draft.isMovable(record))
           .forEach(record -> busy.add(new Owned(record, owner)));
     }
-    busy.sort(Comparator.comparingInt(shard -> -survey.weight(shard.record())));
+    busy.sort(Comparator.comparingInt(shard -> -draft.weight(shard.record())));
     var moves = new ArrayList<Message.WithRecord>();
     for (Owned shard : busy) {
       handOverToLarger(shard).or(() -> replaceFollower(shard)).ifPresent(moves::add);
@@ -45,33 +45,33 @@ final class HotMoves {
 
   private Optional<Message.WithRecord> handOverToLarger(Owned shard) {
     Station owner = shard.owner();
-    return survey
+    return draft
         .staying(shard.record(), owner)
         .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
         .min(Comparator.comparingDouble(follower -> follower.load / follower.size))
-        .map(follower -> survey.handOver(shard.record(), owner, follower));
+        .map(follower -> draft.handOver(shard.record(), owner, follower));
   }
 
   private Optional<Message.WithRecord> replaceFollower(Owned shard) {
     ShardRecord record = shard.record();
-    return survey
+    return draft
         .staying(record, shard.owner())
         .filter(from -> isHotFor(from, shard))
         .flatMap(from -> roomier(record, from).map(to -> List.of(from, to)).stream())
         .findFirst()
-        .map(pair -> survey.swap(record, pair.getFirst(), pair.getLast()));
+        .map(pair -> draft.swap(record, pair.getFirst(), pair.getLast()));
   }
 
   private Optional<Station> roomier(ShardRecord record, Station from) {
-    int heat = survey.weight(record) - 1;
-    return survey.stations().stream()
-        .filter(to -> to.size > from.size && survey.maySwap(record, from, to))
+    int heat = draft.weight(record) - 1;
+    return draft.stations().stream()
+        .filter(to -> to.size > from.size && draft.maySwap(record, from, to))
         .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
         .min(Comparator.comparingDouble(to -> (to.heat + heat) / to.size));
   }
 
   /** A shard is hot for a node if it weighs more than one for each core. */
   private boolean isHotFor(Station station, Owned shard) {
-    return survey.weight(shard.record()) > station.member.capacity();
+    return draft.weight(shard.record()) > station.member.capacity();
   }
 }

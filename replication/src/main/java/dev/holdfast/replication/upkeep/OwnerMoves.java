@@ -2,7 +2,7 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
-import dev.holdfast.replication.upkeep.Survey.Station;
+import dev.holdfast.replication.upkeep.Draft.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,11 +19,11 @@ final class OwnerMoves {
   private static final int WEIGHT_MAX = 10_000;
   private static final int MOVES_PER_NODE_MAX = 8;
 
-  private final Survey survey;
+  private final Draft draft;
   private final List<Message.HandOver> moves = new ArrayList<>();
 
-  OwnerMoves(Survey survey) {
-    this.survey = survey;
+  OwnerMoves(Draft draft) {
+    this.draft = draft;
   }
 
   static int weightOf(long writesPerSecond) {
@@ -31,7 +31,7 @@ final class OwnerMoves {
   }
 
   List<Message.HandOver> propose() {
-    survey.stations().stream()
+    draft.stations().stream()
         .sorted(Comparator.comparingDouble(station -> -station.load / station.size))
         .forEachOrdered(this::relieve);
     return moves;
@@ -39,26 +39,26 @@ final class OwnerMoves {
 
   private void relieve(Station from) {
     int before = moves.size();
-    from.owned.sort(Comparator.comparingInt(survey::weight));
+    from.owned.sort(Comparator.comparingInt(draft::weight));
     for (ShardRecord record : from.owned) {
-      if (moves.size() - before < MOVES_PER_NODE_MAX && survey.isMovable(record)) {
+      if (moves.size() - before < MOVES_PER_NODE_MAX && draft.isMovable(record)) {
         consider(record, from);
       }
     }
   }
 
   private void consider(ShardRecord record, Station from) {
-    int weight = survey.weight(record);
+    int weight = draft.weight(record);
     Station to =
         record.voters().stream()
-            .map(survey::stationOf)
+            .map(draft::stationOf)
             .filter(station -> weight == 1 || station.size >= from.size)
             .min(Comparator.comparingDouble(station -> station.load / station.size))
             .orElseThrow();
     // The margin keeps a rate that wavers from sending a shard back and forth.
     double margin = 0.75 * weight + 0.25;
     if ((from.load - margin) / from.size > (to.load + margin) / to.size) {
-      moves.add(survey.handOver(record, from, to));
+      moves.add(draft.handOver(record, from, to));
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
-import dev.holdfast.replication.upkeep.Survey.Station;
+import dev.holdfast.replication.upkeep.Draft.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,18 +21,18 @@ final class ReplicaMoves {
   /** A gap below this share of the mean is not worth copying data for. */
   private static final double TOLERANCE = 0.1;
 
-  private final Survey survey;
+  private final Draft draft;
   private final double mean;
   private final List<Message.Move> moves = new ArrayList<>();
 
-  ReplicaMoves(Survey survey) {
-    this.survey = survey;
-    mean = survey.stations().stream().mapToDouble(ReplicaMoves::fullness).average().orElse(0);
+  ReplicaMoves(Draft draft) {
+    this.draft = draft;
+    mean = draft.stations().stream().mapToDouble(ReplicaMoves::fullness).average().orElse(0);
   }
 
   List<Message.Move> propose() {
     List<Station> receivers =
-        survey.stations().stream()
+        draft.stations().stream()
             .sorted(Comparator.comparingDouble(ReplicaMoves::fullness))
             .limit(RECEIVERS_MAX)
             .toList();
@@ -44,7 +44,7 @@ final class ReplicaMoves {
 
   private void fill(Station to) {
     List<Station> givers =
-        survey.stations().stream()
+        draft.stations().stream()
             .filter(from -> isWorthIt(from, to))
             .sorted(Comparator.comparingDouble(from -> -fullness(from)))
             .toList();
@@ -54,7 +54,7 @@ final class ReplicaMoves {
               .filter(record -> fits(record, from, to))
               .min(Comparator.comparingLong(record -> newLinks(record, from, to)));
       if (choice.isPresent()) {
-        moves.add(survey.swap(choice.get(), from, to));
+        moves.add(draft.swap(choice.get(), from, to));
         return;
       }
     }
@@ -67,13 +67,11 @@ final class ReplicaMoves {
   }
 
   private boolean fits(ShardRecord record, Station from, Station to) {
-    return survey.isMovable(record)
-        && survey.weight(record) == 1
-        && survey.maySwap(record, from, to);
+    return draft.isMovable(record) && draft.weight(record) == 1 && draft.maySwap(record, from, to);
   }
 
   private long newLinks(ShardRecord record, Station from, Station to) {
-    return survey
+    return draft
         .staying(record, from)
         .filter(s -> !to.neighbours.contains(s.member.node()))
         .count();

@@ -27,13 +27,13 @@ class BalancingTest {
   void aGrownClusterSettlesEvenlyAndKeepsEachShardAcrossZones() {
     found(members(12));
 
-    Survey survey = settle(members(18), Map.of());
+    Draft draft = settle(members(18), Map.of());
 
-    for (Survey.Station station : survey.stations()) {
+    for (Draft.Station station : draft.stations()) {
       assertThat(station.seats).isBetween(38, 47);
       assertThat(station.load).isBetween(11, 17);
       for (ShardRecord record : station.held) {
-        assertThat(record.voters().stream().map(v -> survey.stationOf(v).member.zone()))
+        assertThat(record.voters().stream().map(v -> draft.stationOf(v).member.zone()))
             .doesNotHaveDuplicates();
       }
     }
@@ -54,10 +54,10 @@ class BalancingTest {
   void aLargeNodeIsGivenShardsInProportion() {
     found(withLarge(members(30), 3));
 
-    Survey survey = settle(withLarge(members(30), 3), Map.of());
+    Draft draft = settle(withLarge(members(30), 3), Map.of());
 
     double seatsForEachCore = 3.0 * SHARDS / (27 + 3 * 4);
-    assertThat(survey.stations())
+    assertThat(draft.stations())
         .allSatisfy(station ->
             assertThat(station.seats / station.size).isCloseTo(seatsForEachCore, within(4.0)));
   }
@@ -68,12 +68,12 @@ class BalancingTest {
     found(members(30));
     int weight = OwnerMoves.weightOf(40_000);
 
-    Survey survey = settle(members, Map.of(100, weight, 200, weight));
+    Draft draft = settle(members, Map.of(100, weight, 200, weight));
 
     List<Member> holders =
         Stream.of(100, 200)
             .flatMap(shard -> map.record(shard).voters().stream())
-            .map(voter -> survey.stationOf(voter).member)
+            .map(voter -> draft.stationOf(voter).member)
             .toList();
     assertThat(holders).doesNotHaveDuplicates().allMatch(member -> member.capacity() == 4);
     assertThat(holders.subList(0, 3)).extracting(Member::zone).doesNotHaveDuplicates();
@@ -82,10 +82,10 @@ class BalancingTest {
   @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
-    var survey = new Survey(map, members(12), Map.of());
+    var draft = new Draft(map, members(12), Map.of());
 
-    assertThat(new ReplicaMoves(survey).propose()).isEmpty();
-    assertThat(new OwnerMoves(survey).propose()).isEmpty();
+    assertThat(new ReplicaMoves(draft).propose()).isEmpty();
+    assertThat(new OwnerMoves(draft).propose()).isEmpty();
   }
 
   private void found(List<Member> members) {
@@ -93,12 +93,12 @@ class BalancingTest {
         .forEach(record -> map.learn(ownedBy(record, record.voters().getFirst().node())));
   }
 
-  private Survey settle(List<Member> members, Map<Integer, Integer> weights) {
+  private Draft settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
-      var survey = new Survey(map, members, weights);
-      List<Message.WithRecord> hot = new HotMoves(survey).propose();
-      var moves = new ArrayList<>(new ReplicaMoves(survey).propose());
-      var handovers = new ArrayList<>(new OwnerMoves(survey).propose());
+      var draft = new Draft(map, members, weights);
+      List<Message.WithRecord> hot = new HotMoves(draft).propose();
+      var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
+      var handovers = new ArrayList<>(new OwnerMoves(draft).propose());
       for (Message.WithRecord proposal : hot) {
         if (proposal instanceof Message.Move move) {
           moves.add(move);
@@ -107,7 +107,7 @@ class BalancingTest {
         }
       }
       if (moves.isEmpty() && handovers.isEmpty()) {
-        return survey;
+        return draft;
       }
       for (Message.Move move : moves) {
         ShardRecord moved = move.record().planning(move.voters()).joint().settled();

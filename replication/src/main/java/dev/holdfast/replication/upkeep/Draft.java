@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The cluster as the balancer sees it in one round, with the moves it has proposed so far. */
-final class Survey {
+final class Draft {
   private final Map<NodeId, Station> stations = new LinkedHashMap<>();
   private final Map<Integer, Integer> weights;
   private final Set<Integer> moving = new HashSet<>();
@@ -51,7 +51,7 @@ final class Survey {
     }
   }
 
-  Survey(ShardMap map, List<Member> available, Map<Integer, Integer> weights) {
+  Draft(ShardMap map, List<Member> available, Map<Integer, Integer> weights) {
     this.weights = weights;
     int typical = Member.typicalCapacity(available);
     available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
