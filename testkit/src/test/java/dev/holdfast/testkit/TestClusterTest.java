@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class TestClusterTest {
-  @RegisterExtension final TestCluster cluster = TestCluster.of(this::define);
+  @RegisterExtension
+  final TestCluster cluster = TestCluster.of(this::define).withSetting("greeting", "hello");
 
   private int runs;
 
@@ -49,7 +50,9 @@ class TestClusterTest {
     app.destination(Destination.at("office", URI.create("http://office.invalid")));
     app.authenticator(knock ->
         knock.path().startsWith("/private") ? knock.header("x-user") : Optional.of("anyone"));
+    String greeting = app.setting("greeting").orElse("none");
     app.type("other", Tally::new)
+        .get("/others/{id}/greeting", (_, _) -> Reply.ok(greeting))
         .get("/private/{id}", (_, request) -> Reply.ok(request.caller().orElseThrow()))
         .post("/others/{id}", (it, _) -> Reply.ok(it.count.next()));
     app.type("tally", Tally::new)
@@ -124,6 +127,24 @@ class TestClusterTest {
 
     assertThat(office.calls()).containsExactly(new Service.Call("/reports", "7"));
     assertThat(cluster.get("/tallies/a").body()).isEqualTo("14");
+  }
+
+  @Test
+  void aServiceThatHasGoneDownIsTriedAndActsOnNothing() {
+    Service office = cluster.service("office");
+    office.answer(_ -> 1);
+    office.goDown();
+
+    cluster.post("/tallies/a/reports", "");
+    cluster.advance(Duration.ofSeconds(1));
+
+    assertThat(office.attempts()).isPositive();
+    assertThat(office.calls()).isEmpty();
+  }
+
+  @Test
+  void theApplicationGetsItsSettings() {
+    assertThat(cluster.get("/others/o/greeting").as(String.class)).isEqualTo("hello");
   }
 
   @Test

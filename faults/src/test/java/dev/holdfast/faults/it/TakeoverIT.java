@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The brief's four promises, each told as a story about three real nodes. */
+/** The four main promises, each told as a story about three real nodes. */
 class TakeoverIT {
   @AutoClose private static final Site SITE = new Site("takeover", "--nodes=3");
 

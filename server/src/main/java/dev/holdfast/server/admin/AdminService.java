@@ -125,7 +125,7 @@ public final class AdminService implements Service {
 
   @Override
   public void serve(Exchange exchange) {
-    String path = exchange.target().split("\\?", -1)[0];
+    String path = exchange.path();
     var methods = new ArrayList<String>();
     for (Route route : routes) {
       Matcher match = route.path().matcher(path);

@@ -70,8 +70,7 @@ public final class SegmentedLog implements WriteAheadLog {
 
   @Override
   public void trim(long offset) {
-    // The byte before the offset stays too, so that a log which ends there is not taken for
-    // missing.
+    // The byte before the offset stays too, or a log that ends there would be taken for missing.
     segments.releaseBefore(Segment.indexOf(Math.max(0, offset - 1)));
   }
 

@@ -7,6 +7,8 @@
  * wal/        the write-ahead log's segments
  * store/      RocksDB
  * set-aside/  the last disk that was found damaged, kept for the operator
+ * room        written each second, to find a full disk early
+ * rehearsal/  the throw-away cluster's, while the node starts
  * </pre>
  *
  * <p>Start at {@link dev.holdfast.server.disk.DataFolder}.

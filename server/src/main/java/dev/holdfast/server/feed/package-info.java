@@ -3,7 +3,4 @@
  * to one of a few {@code Pusher} threads, which do nothing else, so that no request waits behind a
  * push.
  */
-@NullMarked
 package dev.holdfast.server.feed;
-
-import org.jspecify.annotations.NullMarked;

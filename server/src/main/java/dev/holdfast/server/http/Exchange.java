@@ -36,6 +36,11 @@ public final class Exchange {
     return head.uri();
   }
 
+  /** The target without its query. */
+  public String path() {
+    return target().split("\\?", -1)[0];
+  }
+
   public @Nullable String header(CharSequence name) {
     return head.headers().get(name);
   }

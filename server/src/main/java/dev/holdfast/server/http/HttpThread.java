@@ -109,8 +109,7 @@ final class HttpThread {
       service.serve(exchange);
     } catch (RuntimeException unexpected) {
       // A query may hold a caller's credentials.
-      String path = exchange.target().split("\\?", -1)[0];
-      log.error("Failed to serve {} {}", exchange.method(), path, unexpected);
+      log.error("Failed to serve {} {}", exchange.method(), exchange.path(), unexpected);
       exchange.respond(SERVER_FAILED);
     }
   }

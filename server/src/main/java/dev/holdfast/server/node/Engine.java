@@ -21,11 +21,14 @@ import dev.holdfast.server.security.Security;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** All that runs on a node's loop: its links, the {@link Node} that they feed, and the census. */
+/**
+ * All that runs on a node's loop: its links, and what they feed, which is the {@link Node} and the
+ * operator's {@link Census} and {@link Lookout}.
+ */
 final class Engine implements Links.Receiver {
   private final Loop loop;
   private final Pulse pulse;
-  private final Membership coordinator;
+  private final Membership membership;
   private final Links links;
   private final Node node;
   private final Census census;
@@ -34,32 +37,32 @@ final class Engine implements Links.Receiver {
   Engine(
       Loop loop,
       Pulse pulse,
-      Membership coordinator,
+      Membership membership,
       Registration registration,
       Security security,
       Metrics metrics,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
     this.pulse = pulse;
-    this.coordinator = coordinator;
+    this.membership = membership;
     links =
         new Links(
             loop,
-            coordinator.clusterId(),
+            membership.clusterId(),
             registration.self(),
-            coordinator::peerAddress,
+            membership::peerAddress,
             this,
             LinkTimings.DEFAULTS,
             security);
     node = nodeOn.apply(links);
-    lookout = new Lookout(loop, links, node, coordinator::members, metrics);
+    lookout = new Lookout(loop, links, node, membership::members, metrics);
     census =
         new Census(
             loop,
             links,
             registration.self(),
             node.replicator().map(),
-            coordinator::members,
+            membership::members,
             node.replicator()::status,
             shard -> node.shards().sealed().containsKey(shard));
   }
@@ -71,7 +74,7 @@ final class Engine implements Links.Receiver {
       Replicator replicator = node.replicator();
       replicator.observe(monitor::onEvent);
       node.start(() -> ready.complete(null));
-      coordinator.follow(replicator.map()::learn, this::onRoster);
+      membership.follow(replicator.map()::learn, this::onRoster);
       // Appends leave before anything else that a burst produced, as every reply waits for them.
       loop.afterEachBurst(node::flush);
       loop.afterEachBurst(links::flush);
@@ -92,7 +95,7 @@ final class Engine implements Links.Receiver {
   }
 
   Membership membership() {
-    return coordinator;
+    return membership;
   }
 
   Links links() {
