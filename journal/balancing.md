@@ -30,3 +30,7 @@ looks fuller than a small one with a single hot shard. `HotMoves` therefore coun
 which also makes it end. It changes one seat at a time: replacing all three at once would have the overloaded owner send three snapshots
 and five streams. An operator's pin was the alternative. It would be in place before the first buyer, but needs a record of its own and
 someone who knows what will be hot. It is still worth adding for announced on-sales, since a move takes seconds.
+
+## Commits
+
+b26ad51 has the first rules, for nodes of one size. 63a3104 made them count by capacity.

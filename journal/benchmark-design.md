@@ -47,3 +47,5 @@ The first full `onsale`, on a busy machine, fell seven seconds behind, answered 
 **A fixed number of connections.** Opening more whenever all are busy is what a real crowd does, but it would make every
 stall end in a storm of connections whose size differs from run to run. The price is that beyond 50 ms of backlog the
 queue is in the generator, where no server can refuse it. The wait still counts, and `untilSentMs` shows when it happens.
+
+**Commits.** fa25622 counted rates by when requests were due, and 3213bd0 mended that.

@@ -1,6 +1,6 @@
 # Bugs found by review
 
-Someone who had written none of it read `replication`, `runtime`, `server` and Larkfield, looking for
+`replication`, `runtime`, `server` and Larkfield were read afresh, apart from their writing, for
 lost writes, stale answers, repeated effects, shards that stay shut, crashes and unbounded memory.
 Each suspicion was made to happen before it was fixed. The reading found nothing that loses a saved
 write or gives a wrong answer. What it did find has one theme: **a bound that holds for each part, and
@@ -51,7 +51,10 @@ together with its log. Followers now keep to the owner's rule. (`CopiesTest`)
   the fix. (`NodeServerIT`)
 - **A merge dropped the probe for a full disk**: the class stayed, and nothing started it.
 
-## Doubts that remain
+## Doubts that remained
+
+All but the first have since been dealt with, in this order: by [one budget for the heap](one-heap.md) (ede6cb0),
+[below](#an-accepted-loss-and-a-disk-that-remembers) (63ce0b8), by a seeded hash (ad1cdfb) and by paging (f909110).
 
 - An object's size is an estimate. An application whose instances hold much more than they read can
   still fill the heap. Evicting on real heap pressure would close this for all applications.

@@ -23,16 +23,17 @@ epoch, and a promise from its first copy arrived three seconds late. The owner s
 stale log matched, it would have counted entries that no longer existed. A promise now carries the record's version, and one
 from before the node joined is ignored.
 
-**5. Folding capped the write rate.** 6 of 10,000 seeds, as followers that lagged and buyers who were refused for 90 seconds. I
-first put it down to absurdly small settings. But each fold took one window of entries and then waited a whole period, whatever
+**5. Folding capped the write rate.** 6 of 10,000 seeds, as followers that lagged and buyers who were refused for 90 seconds. We first put it down to absurdly small settings. But each fold took one window of entries and then waited a whole period, whatever
 was left. A fold that leaves a backlog is now followed by the next at once.
 
 **6. Calls starved behind calls that never succeed.** 16 of 2,000 seeds, as charges that never reached the provider. An outbox
 sets stuck rows aside to load others, and brought them back after a fixed time. If the next rows were stuck too, and slower to
-show it, the two groups took turns for ever. My first fix waited for any one call to succeed, which made the work quadratic: 12
+show it, the two groups took turns for ever. Our first fix waited for any one call to succeed, which made the work quadratic: 12
 of 10,000 still failed. Rows now stay aside for as long as it took to get past them.
 
 **7. Tickets stuck after an outage.** 1 of 10,000 seeds. Messages that came back from being set aside joined their old
 conversation, which was still backing off and still counted as stuck. So they were set aside again before they were sent, and
 only later ones, which the receiver had to refuse, ever went out. They now start afresh. The runtime's own tests met
 this one at about the same time.
+
+**Commits.** 31cab8e mends the first five, 5f108c5 the sixth and f2aaabf the seventh.

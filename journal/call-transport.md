@@ -65,7 +65,7 @@ cannot say whether the design did that.
 
 Spreading moves work off threads that were far from full, and takes none off the two that are: the loop still
 handles every attempt, and now encodes it too. It also makes a charge depend on one more node, whose death costs a
-whole time-out. So the owner sends. On a host with few cores, or under HTTP/1.1, spreading might still pay.
+whole time-out. So the owner sends (c93f969). On a host with few cores, or under HTTP/1.1, spreading might still pay.
 
 The loop's own share was cut: a new call is no longer decoded from what its turn has just encoded, an outcome is
 no longer posted to the loop twice, and a key is no longer printed by way of `BigInteger`.

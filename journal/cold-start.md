@@ -35,7 +35,7 @@ and the switches are in commit b5f0c1d. The rehearsal then had two acts.
 
 The AOT cache of JDK 25 does work with ZGC. But it holds classes and profiles and no compiled code, so the first buyers
 still wait for C2. It needs a training run for each build, and 46 MB. Any gain on top of a rehearsal was within the noise,
-as was that of lower thresholds. Both were dropped.
+as was that of lower thresholds. Both were dropped (b2ef8fc).
 
 ## The design
 
@@ -98,4 +98,4 @@ each, on a busy machine).
 
 ## Not rehearsed
 
-TLS, snapshots, changes of replicas, and the first connection to a real service.
+Snapshots, changes of replicas, and the first connection to a real service. TLS [is rehearsed](security.md) where it is on.

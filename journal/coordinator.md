@@ -59,3 +59,8 @@ We went through everything that grows when the coordinator is slow or much is ch
 - **Spare sessions.** Each waiting node opened a new one every 400 ms, and each is a write. First claims now use none, and others back off.
 - **Followers.** They claimed a new shard after 4 s, even though its first voter was up and in the queue. They now wait a minute for one that
   they can hear. This is the only one of the four that the simulator can show, since it replaces the whole client of ZooKeeper.
+
+## Commits
+
+bcfbcbf has the first map, with its one znode of changes, and a transaction for each claim. b77c7eb replaced both.
+Options 1 and 2 were never built.

@@ -71,3 +71,8 @@ figure is set by a few bad seconds, and says little about the tick. The tick is 
 
 The congestion control (BBR, CUBIC, Reno) made no difference that the C program could show. Batched submission
 through io_uring was not tried: entering the kernel is a small part of a write.
+
+## Commits
+
+ed658c5 has both wrong guesses about relays: 048e97e stopped sending the whole view after a takeover, and f27a9c4 kept a
+slice together. Each socket got a copy of its own until 7f046a5.

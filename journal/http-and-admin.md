@@ -35,3 +35,7 @@ A shard counts as whole only if, in that same round, its newest owner says so *a
 answers and is trusted: for a moment after a voter dies or returns with an empty disk, its owner
 still believes in it. It costs one small exchange with each node for each call, and concurrent calls
 share rounds. Dashboards should use each node's `holdfast_under_replicated_shards` instead.
+
+## Commits
+
+d5ff6ef has the first version, which counted only bodies and never stopped reading. 9204a25 mended both.

@@ -37,3 +37,7 @@ A hot shard's writes share packets and syncs. In a fleet, each write has its own
   a takeover repeats some 50 ms more of answered calls, under the same keys.
 
 Together they took a sync from 1.9 writes to 2.7, and six nodes from 5.0 cores to 4.7 (one run each). Loopback makes packets cheap.
+
+## Commits
+
+63a3104 lets replicas rest, 61b7a42 halves the heartbeats, da0b8b4 gives memory back, and bc608c5 lets entries linger.

@@ -27,3 +27,7 @@ MiB of open calls, and would not have had that on a node with many shards.
 
 RocksDB (320 MiB), socket buffers, and the links' and watchers' queues are not on the heap, and have bounds of their own. An object's
 fields are judged by what its constructor read, so one that makes much out of little can still mislead the count.
+
+## Commits
+
+The separate bounds lasted until ede6cb0. The other two options were never built.

@@ -41,3 +41,6 @@ put each into a tree and took it out again. Worse, once more were open than the 
 as they were cancelled and was paged in again, over and over. Now rows that are over ten seconds off get a
 sixteenth of the window, and are read back only three seconds before their time. So a hot show's horizon
 soon lies below its new timers, and each costs the loop one comparison. This was not measured by itself.
+
+**Commits.** 83094a1 has the first version. 5f108c5 and f2aaabf mended the setting aside of rows, and 8e5ab18 keeps
+distant timers on disk.

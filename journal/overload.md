@@ -45,3 +45,9 @@ With it the other shows' p99 was 20 ms in one run, and 33 in another, minutes af
 Two things are open. A show that had reached 69,000 a second granted 51,000 once it was held to 256 at a time, so that number may now be
 too small. And a show that is only just overloaded may shed nothing if its clients have few connections; we think that its wait is
 then at the gate (100 ms in that run), which `Backlog` leaves out.
+
+## Commits
+
+2937253 has `Crowds` alone, as in the bad run. 0b26e14 added `Backlog` with its fixed 256, and f99f971 `/health/spare`.
+Since 8f8aa84 a crowded object may queue 20 ms of work while the loop keeps up, and 256 is only the least that it is
+held to.

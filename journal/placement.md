@@ -26,3 +26,5 @@ small zone carry more. That is why a cluster on one machine has one zone unless 
 
 **Replacing a voter** prefers the zone that the shard lacks, then a node that is not overloaded, then one that needs no new
 link. Ties are broken by a hash of the shard, since many owners choose at the same moment from the same map.
+
+**Commits.** bcfbcbf has the first version, and 3be154e replaced it with rounds.

@@ -39,7 +39,7 @@ writes in each, against 14. But the show fell behind. The cap counts the store's
 
 ## Two changes to the check, looked at again
 
-Both were made by the person who ran the check, so somebody else went over them.
+Both were made in the course of running the check, so each was judged again, apart from that.
 
 **Keeping the clocks in step.** The test was wrong, and not the system. The contract and `Timers` both say "by its owner's
 clock", and `ShardTimers` compares a deadline with that clock inside the very turn that fires it. The check used its own

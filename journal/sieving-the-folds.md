@@ -70,3 +70,8 @@ We stayed with four, which also finds a damaged table sooner.
 **Not tried:** writing tables ourselves and ingesting them, which would save the memtable and its flush, but
 needs a second path for small batches; column families; other memtables; and the disk capped at 1,000
 operations a second, under which the show had fallen behind.
+
+## Commits
+
+903c9d1 cuts dead tables down. The design without a sieve lasted until 935afda, whose scans looked through the whole
+table until c23767c. 2937253 compacted from eight tables, and 9992fbd went back to four.

@@ -59,3 +59,8 @@ rate did not show in the p99 at all, and took 105 s. We had blamed the hot shard
 The last to finish were ordinary shards: with three zones, a lost node's 48 replicas can go only to the three other nodes of its zone,
 16 each, and the owners that shared its copysets are few as well. So the pace is one node's credit. The default is now 40 MiB/s, and
 four parts are under way at once; we changed both together, and do not know what the second is worth alone.
+
+## Commits
+
+b26ad51 has the rate of 32 MiB/s, 2937253 that of 12, and ede6cb0 that of 40, with four parts under way. The two designs
+that freeze were never built.

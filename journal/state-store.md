@@ -2,7 +2,7 @@
 
 ## Folding fast enough
 
-This was the first design. [Sieving the folds](sieving-the-folds.md) has replaced it.
+This was the first design (c65da3f). [Sieving the folds](sieving-the-folds.md) has replaced it (935afda).
 
 A hot shard should fold 60,000 entries a second, and later 200,000, with about six changes each, on
 one thread. A fold is built in Java in RocksDB's serialized form and crosses JNI once. Its writes are
@@ -56,7 +56,7 @@ checkpoint goes back with the data, and the log then either covers the gap or is
 We assumed that any background error would fail the next write, and had an idle store make an empty
 one every second. That holds for corruption. On a real file system of 60 MB that we filled, the node
 did not stop: the flush waited for space, and writes went on succeeding. The store now asks for
-RocksDB's count of background errors instead.
+RocksDB's count of background errors instead (ed0ca7a).
 
 ## The native library
 

@@ -73,6 +73,8 @@ With the pause made endless and detours switched off, 20 of the first 36 seeds f
 were 204 and 387 ms, where we want well under 100. In the second, the protocol took 11 ms from the pause to serving. Reading the shard's
 head then took 182 ms, and the show's first 300 turns 209 ms. Both scan the store. We suspect its table of recent writes, which every
 scan looks through whole, but have not profiled it. A takeover after a failure reads the same things.
+Scans no longer look through that table whole ([sorted runs](sieving-the-folds.md), c23767c). In a later restart on separate machines,
+the slowest buyer of the hot show waited 150 ms for its handover (ebe38e1).
 
 ## Where the time goes after a failure
 
@@ -97,3 +99,8 @@ once, and a node that had to say "not me" tells the askers as soon as it serves.
 **1,630 ms after a cut** fits 600 ms of silence, 400 on a session with the member that was cut off, and 400 more because the
 spare session picked that same member. That is a reading of the code, not of a log. The first wait is now 250 ms, and two members
 are then asked at once. It has not been timed on separate machines since.
+
+## Commits
+
+2bb92c1 has the first design, in which a claimant never fetches and a handover is final. 6a7b4e6 is the first fix, and
+9ba361a the pause and the fetch.

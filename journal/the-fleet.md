@@ -1,7 +1,8 @@
 # From 12 nodes to 1,000: what broke at each step
 
 The figures are in [performance.md](../docs/performance.md#the-fleet). No step showed a wrong answer. All that follows is about
-being slow or unavailable, and only the simulator's own troubles have been mended: the rest each need a change of design.
+being slow or unavailable, and is told as we found it. Most needed a change of design: see [detours](detours.md),
+[the coordinator](coordinator.md), [balancing](balancing.md) and [idle nodes](idle-and-nearly-idle.md).
 
 ## The simulator, with 1,000 nodes
 

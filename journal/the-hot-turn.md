@@ -91,3 +91,8 @@ A hold and its answer are 16 changes and a kilobyte of log. JSON is a quarter of
 a quarter, and nothing else a tenth. It is the turn's one thread that ends the headroom of a show
 ([performance.md](../docs/performance.md)). The next step would be to read and write JSON on other threads, which costs
 more CPU in all and two more hand-offs for each request.
+
+## Commits
+
+The LRU cache is in `baseline`. 0a238f9 replaced it with hash maps, and 93e7cdd those with arrays. 16c3c6b has the first
+filter, and 57a0344 the one that a new owner fills. The figures for ad1cdfb are from just before it was rebased.

@@ -15,3 +15,5 @@ for each batch, before its sync. Only the marks of empty appends are echoed.
 
 **The check.** The simulator now also demands, at the end, that every copy knows its whole log to be
 durable. That failed 6 of 2,000 seeds before the fix, and none of 10,000 after it.
+
+**Commits.** cbd3f3b is the fix.

@@ -24,7 +24,8 @@ Nobody can tell whether a write was synchronous except through what comes out af
 the program run ahead, and delay only its output (Nightingale and others, "Rethink the Sync", 2006;
 Remus does the same for a whole virtual machine). The commit time then adds to each buyer's wait,
 but no longer limits the rate. Remus releases on a timer of 25 ms or more, which alone would spend
-our budget, so we batch by whatever arrived during the last sync, and use no timer.
+our budget, so we batch by whatever arrived during the last sync, and use no timer. (A busy node later got
+[a beat of half a millisecond](beats.md), to save wake-ups.)
 
 ## Gates
 

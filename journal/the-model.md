@@ -23,3 +23,5 @@ round, and it let an owner meet its own successor.
 may take any prefix of it at any time, which covers delay, loss, repetition and reordering with no
 state at all. Only reads that would be stale are followed. That brings four epochs, which the missing
 barrier needs in order to show, down to half a million states.
+
+**Commits.** c738248 adds the model, and mends the bug.

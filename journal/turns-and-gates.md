@@ -37,3 +37,7 @@ instance's own fields cannot be measured; the bytes that its constructor read st
 **What a hold costs.** Larkfield's hold with a key, and the turn for its payment's answer, in one
 process with a fake store: 2 entries, about 830 bytes of log, 1 read of the store (the key), no
 scan, and about 21 KB allocated, of which over a quarter is JSON. The profile was flat.
+
+**Commits.** 83094a1 has the first rule of admission, and 2759cac the forecast. Two of these choices were later
+reversed. Results do go back to the loop in batches, [one for each beat](beats.md) (da4bf16), and the overlay became [a
+packed table](the-hot-turn.md) (93e7cdd).

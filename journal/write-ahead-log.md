@@ -58,3 +58,8 @@ log then ends before the mark does.
 Two slots with a checksum each, newest wins, was the first idea. But a flipped bit in the newer slot
 would then bring back the older mark, which vouches for a disk that is behind. Now one word, stored
 atomically, is both the checksum and the choice of slot. Damage leaves no mark at all.
+
+## Commits
+
+c65da3f has the buffered log, and 3a0700b made it direct. 540c26d has [RocksDB's log in its
+place](three-other-designs.md).

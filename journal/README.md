@@ -1,0 +1,85 @@
+# The journal
+
+Why Holdfast is as it is. Each file tells of one decision or one search for bugs: the problem, the options, what was
+measured, and what we got wrong. [The architecture](../docs/architecture.md) says what is true now, and defines the rules
+(G3, T2, D1) that these files cite. Start with [the main job](the-main-job.md), [takeover](takeover.md) and
+[the hot turn](the-hot-turn.md).
+
+A file tells what was known when it was written. Most of its figures are single runs, good for choosing between designs
+and no more, and were often taken just before their commit was rebased. The figures that count are in
+[performance.md](../docs/performance.md). Where a design that lost was committed, its file names the commit. The rest
+were only weighed, or tried and thrown away.
+
+## The shape of the system
+
+- [The main job](the-main-job.md): the target, why one commit at a time cannot meet it, and what gates and fencing taught us.
+- [Shards](shards.md): why objects share an epoch, and shards share a log.
+- [One loop](one-loop.md): one thread for the protocol, the gates and the links, with turns beside it.
+- [The build](build.md): one command on a machine with the wrong JDK.
+
+## Replication
+
+- [The record is the promise](the-record-is-the-promise.md): why no promise is written to disk.
+- [Takeover and handover](takeover.md): who claims, why a claimant now fetches, and a handover that is never final.
+- [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
+- [Snapshots that freeze nothing](snapshots-without-freezing.md): copying a shard that keeps growing, and how fast.
+- [Links](links.md): one connection for a pair of nodes, and how its death is noticed.
+
+## Objects
+
+- [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
+- [Turns and their gates](turns-and-gates.md): a gate for each object, and admission by forecast.
+- [Threads for turns](turn-threads.md): a small pool that outgrows its stuck threads.
+- [Forwarding and keys](forwarding-and-keys.md): resending only on evidence, and three ways to charge a refused buyer.
+- [Detours](detours.md): reaching an owner through one of its voters.
+- [Outboxes and timers](outboxes-and-timers.md): one paged index for calls, messages and timers.
+- [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
+- [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
+- [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
+- [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
+- [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
+
+## Storage
+
+- [The write-ahead log](write-ahead-log.md): recycled segments, direct I/O, and telling a tear from damage.
+- [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
+- [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
+- [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
+
+## The fleet
+
+- [Choosing a coordinator](choosing-a-coordinator.md): ZooKeeper, and what it did with 1,000 clients.
+- [What is kept in ZooKeeper](coordinator.md): unknown outcomes, and a map that a thousand nodes can read.
+- [The coordinator's own disks](coordinator-disks.md): a member that comes back old must not vote (D6).
+- [Placement](placement.md): copysets, built in rounds.
+- [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
+- [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
+- [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
+
+## Speed, and too much load
+
+- [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
+- [The baseline](baseline.md): the first version that was right, and how slow it was.
+- [The hot turn](the-hot-turn.md): profiles of the one thread that limits a show, and the choice of collector.
+- [Starting warm](cold-start.md): a rehearsal, against the AOT cache and compiler flags.
+- [Beats](beats.md): fewer wake-ups, and what they cost in waiting.
+- [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.
+- [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer.
+- [One heap, one budget](one-heap.md): adding up all the bounds.
+
+## Operating
+
+- [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.
+- [The operator's commands](operators-commands.md): making it hard to lose data by hand.
+- [Watching a cluster](watching-a-cluster.md): the console, alerts and traces.
+- [Security](security.md): one switch for every port; configuration and the release.
+
+## Checking, and what it found
+
+- [The simulator](simulator.md): making sure that it can fail.
+- [Bugs found by the simulator](bugs-found-by-the-simulator.md): seven, with how rare each was.
+- [The last durable mark](the-last-durable-mark.md): one seed in 10,000, in which two nodes waited for each other.
+- [The model](the-model.md): one bug, and one rule that is stronger than it need be.
+- [The history check](history-check.md): judging real processes from outside, and the verdicts on changed fault tests.
+- [Separate machines](separate-machines.md): clocks, cold memory and power cuts.
+- [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
