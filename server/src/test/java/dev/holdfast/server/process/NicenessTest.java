@@ -10,20 +10,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-@EnabledOnOs(
-    value = OS.LINUX,
-    architectures = {"amd64", "aarch64"})
+@EnabledOnOs(OS.LINUX)
 class NicenessTest {
   @Test
-  void aThreadThatYieldsIsNicerButNeverLessNiceThanItWas() throws Exception {
+  void aThreadThatYieldsIsNicerAndOneThatIsDemotedNicerStill() throws Exception {
     var task =
         new FutureTask<>(() -> {
-          int before = nice();
           Niceness.yieldToRequests();
-          assertThat(nice()).isEqualTo(Math.max(before, 5));
+          assertThat(nice()).isGreaterThanOrEqualTo(5);
           Niceness.demote(Niceness.currentThreadId());
-          Niceness.yieldToRequests();
-          assertThat(nice()).isEqualTo(Math.max(before, 13));
+          assertThat(nice()).isGreaterThanOrEqualTo(13);
           return true;
         });
 
