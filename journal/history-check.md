@@ -80,6 +80,15 @@ got 429 too. So an overload kept it out, as is allowed. But the new trial no lon
 that its watcher had got in or stayed on that node, and gave a silent read ten times as many tries. Now the watcher must get in and
 stay, every buyer must be served and a second watcher must join while the link is still cut, and only a 429 earns a quick retry.
 
+**Five holds, then two.** The detour's push story was first tightened to five holds, while nothing that the relay sent
+got through. That failed, and it was cut to two. That version was not kept, so the committed loop was run with five: **the test was wrong, not the system.** The
+holds at 0, 2 and 4 s were pushed, and those at 6 and 8 s were not. An owner forgets a relay that has not probed for 5 s, and with only
+that lease raised to 60 s all five arrived, so the detour was not at fault. No promise covers a node that cannot send at all, and its
+watcher was behind, never wrong: it had the newest version 0.6 s after the silence ended. Two holds ask more than the one that the story
+had before, but fewer than five, and nothing showed the lapse. So a second story was added beside it: five holds within the lease,
+each pushed in 0.7 s, then one after it, which must arrive once the relay can probe again. The changes to `Trials` were read too:
+they add demands, and take the quick retry away from all but a 429.
+
 **Waits of 22 and 37 s** after two nodes were killed were no outages of that length. The report timed the return to *full strength*,
 and called it a wait for service; it now says which. In the records, the longest silence of any show was 16.5 and 18.2 s, on shards
 that had lost two of three voters. Most of that was the fault itself, and a JVM taking about 10 s to start on an overloaded machine. Shows answered
