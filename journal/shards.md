@@ -1,7 +1,7 @@
 # Shards, and one log for a node
 
 **Problem.** Each object has its own order of writes and its own gate. But there are 2 million objects, and a lost
-host's share of them must have new owners within a second or so.
+host's share of them must get new owners quickly.
 
 **Options.** These were weighed before any code was written. Only the last was built.
 

@@ -45,7 +45,7 @@ trips.
 - All calls had to reach the provider within 90 seconds, which an outbox with room for two or three cannot do with 600. Now
   the number still missing must fall every 45 seconds: stricter on a standstill, and silent on speed.
 
-Someone else checked these four. The first two only keep the faults within rule D3. The last two had become weaker than what
+These four were judged again, apart from the changes. The first two only keep the faults within rule D3. The last two had become weaker than what
 they replaced, so `PaceStoriesTest` now times both under load, with the shipped bounds.
 
 **Speed.** 15,000 seeds took 100 s on 8 threads of a busy machine: 58 simulated hours, 479,000 faults, 178,000 takeovers and
