@@ -49,3 +49,9 @@ stall end in a storm of connections whose size differs from run to run. The pric
 queue is in the generator, where no server can refuse it. The wait still counts, and `untilSentMs` shows when it happens.
 
 **Commits.** fa25622 counted rates by when requests were due, and 3213bd0 mended that.
+
+## A lag filed under the wrong second
+
+On two cores, `BenchIT` once counted 36,133 pairs of a hold and a watcher where there were 36,150. The holds of a long message are
+timed in slices, and a slice that began in the warm-up took a measured hold with it. A unit test shows that flaw, and a slice now ends
+where its second does. The run's record was not kept, so that this was its cause is inferred. `BenchIT` is unchanged.

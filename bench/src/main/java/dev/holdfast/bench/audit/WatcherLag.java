@@ -4,6 +4,7 @@ import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.record.Timeline;
 
 /**
@@ -16,6 +17,9 @@ final class WatcherLag {
   private final long[] dueMicros;
   private final int[] holdsUpToVersion;
 
+  /** For each hold, the next that fell due in another second. A slice is filed under only one. */
+  private final int[] nextInAnotherSecond;
+
   WatcherLag(History history) {
     dueMicros = new long[history.holds().size()];
     holdsUpToVersion = new int[history.lastVersion() + 1];
@@ -25,6 +29,11 @@ final class WatcherLag {
       if (hold != null) dueMicros[holds++] = Math.max(0, Buyer.dueMicros(hold.buyer));
       holdsUpToVersion[version] = holds;
     }
+    nextInAnotherSecond = new int[holds];
+    for (int hold = holds - 1; hold >= 0; hold--) {
+      boolean same = hold + 1 < holds && secondOf(hold) == secondOf(hold + 1);
+      nextInAnotherSecond[hold] = same ? nextInAnotherSecond[hold + 1] : hold + 1;
+    }
   }
 
   void record(Fact.Arrival arrival, Timeline timeline) {
@@ -32,9 +41,14 @@ final class WatcherLag {
     int first = holdsUpToVersion[(int) arrival.from()];
     int end = holdsUpToVersion[(int) arrival.version()];
     int slice = Math.ceilDiv(end - first, SLICES_MAX);
-    for (int hold = first; hold < end; hold += slice) {
-      long pairs = Math.min(slice, end - hold) * arrival.watchers();
+    for (int hold = first, next; hold < end; hold = next) {
+      next = Math.min(Math.min(hold + slice, end), nextInAnotherSecond[hold]);
+      long pairs = (next - hold) * arrival.watchers();
       timeline.record(Traffic.HOT, Measure.WATCHER_LAG, dueMicros[hold], arrival.atMicros(), pairs);
     }
+  }
+
+  private long secondOf(int hold) {
+    return dueMicros[hold] / RunClock.SECOND_MICROS;
   }
 }

@@ -194,6 +194,21 @@ class ShowAuditTest {
     assertThat(List.of(50L, 100L, 1100L)).allMatch(micros -> times.getCountAtValue(micros) == 10);
   }
 
+  @Test
+  void aLongMessagesHoldsAreEachFiledUnderTheirOwnSecond() {
+    var holds = new ArrayList<ListedHold>();
+    for (int i = 1; i <= 200; i++) {
+      long buyer = Buyer.of(i < 100 && i != 90 ? i : 1_000_000 + i, 0, false);
+      holds.add(new ListedHold(i, buyer, Block.of(i, 1), HoldState.HELD, i, 0, 0));
+    }
+    var timeline = new Timeline();
+    new WatcherLag(new History(300, 200, holds, _ -> {}))
+        .record(new Fact.Arrival(200, 0, 1_100_000, 1), timeline);
+    var lags = List.of(Measure.WATCHER_LAG);
+    assertThat(timeline.sum(Traffic.HOT, lags, 0, 1).getTotalCount()).isEqualTo(98);
+    assertThat(timeline.sum(Traffic.HOT, lags, 1, 2).getTotalCount()).isEqualTo(102);
+  }
+
   private void expect(String complaint) {
     assertThat(audit()).anyMatch(wrong -> wrong.contains(complaint));
   }
