@@ -19,8 +19,9 @@ compiler**, which goes on for minutes because idle code gets warm so slowly. The
 ## Memory
 
 Half the heap was touched at the start, because [first touches slowed a rush](cold-start.md). No one heap gives both. But hot shards now
-move to large hosts, so the launcher goes by the host: with eight cores or more it touches the heap, and with fewer the heap starts
-small, and both it and `malloc` give memory back. Small nodes settled at 212 to 253 MB, a minute after their rehearsal.
+move to large hosts, so the launcher goes by the host: with eight cores or more it keeps the heap, and with fewer both the heap and
+`malloc` give back what lies unused. We first let that heap start at 64 MB. Nodes settled at 212 to 253 MB within a minute, but under load the p99 [doubled](the-fleet.md#the-second-climb).
+It now starts touched, like a large host's, and takes six minutes to shrink to 355 MB.
 
 An object that is not in memory costs no heap: 14.7 MB were live in an empty node, and 15.9 MB after a restart with a million shows.
 One that is in memory cost 6 kB, where the cache counted 2.6, so a full cache was over twice its bound. It now counts 4 kB and the state.

@@ -1,8 +1,8 @@
 # From 12 nodes to 1,000: what broke at each step
 
 The figures are in [performance.md](../docs/performance.md#the-fleet). No step showed a wrong answer. All that follows is about
-being slow or unavailable, and is told as we found it. Most needed a change of design: see [detours](detours.md),
-[the coordinator](coordinator.md), [balancing](balancing.md) and [idle nodes](idle-and-nearly-idle.md).
+being slow or unavailable. We climbed twice: the first four sections tell of the first time, and [the last](#the-second-climb) of what
+was changed, and what broke then.
 
 ## The simulator, with 1,000 nodes
 
@@ -15,7 +15,7 @@ against 17 at the start: owners choose newcomers all at once, from the same map,
 
 The drill takes 14 minutes for 70 simulated seconds. The few stack samples that we took were all in ticks, which visit each
 of a node's 48 replicas 100 times a second, whether or not it has anything to do. That is also our first suspect for the 4% of a
-core that a real idle node uses. It has not been profiled.
+core that a real idle node uses. It was [the smaller part](idle-and-nearly-idle.md).
 
 ## 30 machines
 
@@ -56,3 +56,34 @@ A coordinator with a limited rate is the next thing to give it.
 ended in the same instant, and the p99 was near a second for the next 20. The shards were almost empty, so the throttle on bytes
 held nothing back. The simulator counts 65,000 operations on the coordinator for that repair. Spreading the grace periods is the
 obvious thing to try. So is not repairing at all while a whole zone is away, since each shard ends with two copies in one zone.
+
+## The second climb
+
+In between we [unburdened the coordinator](coordinator.md#a-slow-coordinator-must-not-be-given-more-work), gave nodes
+[sizes](balancing.md#nodes-of-different-sizes), cut [what idle and nearly idle nodes cost](idle-and-nearly-idle.md), and spread repairs to 300
+a second for the whole cluster. We kept repairing while a zone is away, as two copies for hours seemed the greater risk. The benchmark learned to go
+straight to owners, and to keep one show from taking all its connections.
+
+**What held.** 1,000 nodes start on the small coordinator. Zipf's exponent 1 is answered at the full rate.
+
+**A heap that starts small was a mistake.** It met the goal for idle memory, and on 30 machines the p99 was 70 to 101 ms. The same run with a touched heap
+had 39. A small host now touches its heap too, and gives it back when idle. A node that has been idle will pay for that when load returns.
+
+**The on-sale collapsed, and that is not mended.** We had expected its owner to shed what it could not do, as it does in a small cluster. But the queue
+that filled was the machine's network, in front of the node, where nothing of ours can choose. Three things in the design made it worse:
+
+- An owner pushes to each relay itself. That is 62 packets a tick in the on-sale that we had measured, and about 280 here. Relays should pass pushes on, in a tree.
+- Heartbeats wait in that same queue, so a swamped owner is replaced. The next one is swamped too, and each change makes every relay probe and every buyer repeat.
+- Heat is counted in writes, by the owner. A shard that gets nothing done is not hot, so it never left its small hosts. It should be counted in what is asked,
+  and an operator should be able to place an announced show beforehand.
+
+Going straight to the owner is part of it too: a forwarder batches, and 83 load machines with up to 512 connections each do not. We did not get to separate these causes.
+
+**Spreading the repair did not make it painless.** The simulator's coordinator had no queue to speak of, and the real run was as rough as before, and
+took several times as long. So the stampede was not the cause, or not the only one. Those nodes were two minutes old, with three or four compilers to two cores; every node also reads and applies
+every change, and an owner reads the whole map to choose a newcomer. None of that was profiled.
+
+**Many nodes on one machine** are limited by their compilers, long before memory: a hundred on eight cores made each other late.
+
+**The machines.** In the run at full rate, some 20 of 300 lost their links to many others, and a few more did in each later run. We cannot tell their share of those waits from that of the hot shards moving.
+Two of our own slips, a launcher that tried to rebuild itself and a wait with no end, cost the time in which that run would have been repeated and audited.
