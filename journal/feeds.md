@@ -76,3 +76,12 @@ through io_uring was not tried: entering the kernel is a small part of a write.
 
 ed658c5 has both wrong guesses about relays: 048e97e stopped sending the whole view after a takeover, and f27a9c4 kept a
 slice together. Each socket got a copy of its own until 7f046a5.
+
+## A probe flushed the feed to everybody
+
+After an on-sale collapsed among 280 relays ([the-fleet.md](the-fleet.md)), we read the owner's side again. A probe's answer must not
+overtake the changes that it counts, so each probe first sent what was waiting, and it sent that to *every* relay. Each relay probes
+once a second, and up to once a tick while watchers join or it is behind. So pushes grew with the square of the relays, and fastest just
+when the owner was in trouble. With five relays nobody noticed. In `SubscribersTest`, one round of probes from 300 relays sent 90,000
+frames. Now only the prober is sent the changes ahead, and the same round sends under 600. **The fleet has not been run since**, so
+we do not know that this was enough; the bytes still grow with the relays.

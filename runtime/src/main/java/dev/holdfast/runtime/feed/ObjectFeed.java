@@ -78,7 +78,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
       return NOTHING_TO_WATCH;
     }
     recent.watched(version(), answer.get().extra() == Extra.VIEW ? answer.get().bytes().length : 0);
-    // The gate keeps the order of turns, so the relay will be pushed exactly the later changes.
+    // The gate keeps the order of turns, so the relay will be pushed all the later changes.
     gate.accept(() -> subscribers.probed(topic, probe.relay()));
     return answer.get().toResponse();
   }

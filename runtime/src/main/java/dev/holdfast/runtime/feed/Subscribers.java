@@ -36,9 +36,11 @@ public final class Subscribers {
   void probed(Topic topic, NodeId relay) {
     Outlet outlet = outlets.computeIfAbsent(topic, Outlet::new);
     // Changes must not be overtaken by an answer that counts them: the relay would take them for
-    // lost, and ask for them.
-    outlet.send();
-    outlet.probedAtNanos.put(relay, clock.nanos());
+    // lost, and ask for them. The other relays wait for the tick, or pushes would grow with the
+    // square of their number.
+    if (outlet.probedAtNanos.put(relay, clock.nanos()) != null) {
+      outlet.sendAheadTo(relay);
+    }
   }
 
   boolean has(Topic topic) {
@@ -90,6 +92,13 @@ public final class Subscribers {
       }
       version = next;
       changes.bytes(change);
+    }
+
+    /** The next push to all has these changes again, and a relay skips those that it has. */
+    void sendAheadTo(NodeId relay) {
+      if (from < version) {
+        sender.accept(Set.of(relay), new Push(topic, from, version, changes.toBytes()));
+      }
     }
 
     void send() {

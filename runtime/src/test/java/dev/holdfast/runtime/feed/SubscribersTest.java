@@ -1,0 +1,47 @@
+package dev.holdfast.runtime.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SubscribersTest {
+  private static final int RELAYS = 300;
+  private static final Topic TOPIC = new Topic(Newsroom.OBJECT, "words");
+
+  private final Map<NodeId, Long> versions = new HashMap<>();
+  private final Subscribers subscribers = new Subscribers(new Newsroom(), this::receive);
+  private int frames;
+
+  @Test
+  void aProbeCostsOnePushHoweverManyRelaysThereAre() {
+    List<NodeId> relays = IntStream.range(0, RELAYS).mapToObj(n -> new NodeId("n" + n)).toList();
+    relays.forEach(relay -> subscribers.probed(TOPIC, relay));
+
+    long version = 0;
+    for (NodeId relay : relays) {
+      subscribers.released(TOPIC, ++version, new byte[1]);
+      subscribers.probed(TOPIC, relay);
+      assertThat(versions.get(relay))
+          .as("the answer does not overtake a change")
+          .isEqualTo(version);
+    }
+    subscribers.send();
+
+    assertThat(versions.values()).hasSize(RELAYS).containsOnly(version);
+    assertThat(frames).isLessThanOrEqualTo(2 * RELAYS);
+  }
+
+  private void receive(Set<NodeId> relays, Push push) {
+    for (NodeId relay : relays) {
+      assertThat(push.from()).isLessThanOrEqualTo(versions.getOrDefault(relay, 0L));
+      versions.put(relay, push.version());
+      frames++;
+    }
+  }
+}
