@@ -51,3 +51,7 @@ then at the gate (100 ms in that run), which `Backlog` leaves out.
 2937253 has `Crowds` alone, as in the bad run. 0b26e14 added `Backlog` with its fixed 256, and f99f971 `/health/spare`.
 Since 8f8aa84 a crowded object may queue 20 ms of work while the loop keeps up, and 256 is only the least that it is
 held to.
+
+The allowance now follows the loop (8f8aa84). While it takes turns back within 2 ms, a queue in the mailbox hurts nobody else, and the
+object may have 20 ms of work waiting; otherwise the allowance halves, down to 256. That rests on reasoning and a unit test. The only run since
+was on a machine that the load alone had filled.
