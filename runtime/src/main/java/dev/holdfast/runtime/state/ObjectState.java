@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,15 @@ public final class ObjectState {
   /** An array's header, an object around it, a boxed key and a map's node. */
   private static final int KEPT_VALUE_OVERHEAD_BYTES = 112;
 
+  /** Ends a turn whose tenure is over: the store may have moved on, or be gone (G4). */
+  public static final class Fenced extends Error {
+    private Fenced() {
+      super("the tenure ended during this turn", null, false, false);
+    }
+  }
+
   private final ShardStore store;
+  private final BooleanSupplier fenced;
   private final KeyHash hash;
   private final Overlay overlay;
   private final Writes written = new Writes();
@@ -34,8 +43,9 @@ public final class ObjectState {
   private @Nullable String writeBan;
 
   /** Makes the state of an object that has no entry left to fold. */
-  public ObjectState(ShardStore store, KeyHash hash) {
+  public ObjectState(ShardStore store, BooleanSupplier fenced, KeyHash hash) {
     this.store = store;
+    this.fenced = fenced;
     this.hash = hash;
     overlay = new Overlay(hash);
   }
@@ -63,6 +73,7 @@ public final class ObjectState {
       return known.value();
     }
     byte[] stored = store.get(key);
+    requireUnfenced();
     storeBytesRead += stored == null ? 0 : KEPT_VALUE_OVERHEAD_BYTES + stored.length;
     if (isRequestKey) {
       // Nearly every one is new, and is never asked for again, so it is not worth keeping.
@@ -100,6 +111,7 @@ public final class ObjectState {
           takeRows(newer, key, rows, limit);
           return rows.size() < limit;
         });
+    requireUnfenced();
     takeRows(newer, to, rows, limit);
     return rows;
   }
@@ -213,6 +225,13 @@ public final class ObjectState {
       if (next.value() != null) {
         rows.add(Map.entry(next.key(), next.value()));
       }
+    }
+  }
+
+  /** Asked after a read, since the fence comes before anybody else changes the store. */
+  private void requireUnfenced() {
+    if (fenced.getAsBoolean()) {
+      throw new Fenced();
     }
   }
 }

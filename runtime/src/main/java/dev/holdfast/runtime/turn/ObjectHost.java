@@ -26,7 +26,7 @@ public final class ObjectHost {
   private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
   private volatile boolean logHasRoom = true;
   private long windowBytes;
-  private boolean fenced;
+  private volatile boolean fenced;
 
   private record Unfolded(long position, Resident author) {}
 
@@ -155,7 +155,10 @@ public final class ObjectHost {
   private Resident load(ObjectAddress object) {
     Invariant.check(!fenced, "an event reached a fenced shard");
     var resident =
-        new Resident(this, residents, new Turn(object, new ObjectState(store, hash), loader));
+        new Resident(
+            this,
+            residents,
+            new Turn(object, new ObjectState(store, this::isFenced, hash), loader));
     residents.add(resident);
     ports.metrics().count(Count.LOADED_OBJECTS);
     return resident;

@@ -186,7 +186,7 @@ final class Resident {
     objectBytes = EMPTY_BYTES + stateBytes;
   }
 
-  private static void abandon(Event event) {
+  static void abandon(Event event) {
     if (event instanceof Arrival arrival) {
       arrival.abandoned();
     }

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.turn;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -44,8 +45,13 @@ final class TurnRunner implements Runnable {
       if (letter.event() instanceof Arrival arrival && !resident.hasRoom()) {
         ports.loop().execute(() -> resident.shed(arrival));
       } else {
-        TurnResult result = runTurn(letter.event(), Math.max(0, now - letter.postedAtNanos()));
-        ports.loop().execute(() -> resident.commit(result));
+        try {
+          TurnResult result = runTurn(letter.event(), Math.max(0, now - letter.postedAtNanos()));
+          ports.loop().execute(() -> resident.commit(result));
+        } catch (ObjectState.Fenced _) {
+          ports.loop().execute(() -> Resident.abandon(letter.event()));
+          return;
+        }
       }
     }
     // Objects that are waiting for a worker go first.
@@ -61,8 +67,8 @@ final class TurnRunner implements Runnable {
       event.run(turn);
       turn.end();
       entry = turn.state().commit();
-    } catch (ShardStore.Failure | Invariant.Violation fatal) {
-      throw fatal;
+    } catch (ObjectState.Fenced | ShardStore.Failure | Invariant.Violation notTheHandlers) {
+      throw notTheHandlers;
     } catch (Throwable failure) {
       failed = true;
       report(failure);

@@ -81,6 +81,28 @@ class TurnTest {
         .isInstanceOf(ShardStore.Failure.class);
   }
 
+  /** The replica may be dropped next, and a handler that found half its state could spin. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTurnThatIsFencedEndsAtItsNextReadOfTheStoreAndIsRepeatedElsewhere(boolean scans) {
+    var steps = new ArrayList<String>();
+    Answer answer =
+        rig.turn(
+            "x",
+            thing -> {
+              steps.add("began");
+              if (steps.size() == 1) {
+                rig.takeOver(rig.b);
+              }
+              var _ = scans ? thing.items.first(1) : thing.items.get(1L);
+              steps.add("read");
+            });
+    rig.passMillis(10);
+
+    assertThat(steps).containsExactly("began", "began", "read");
+    assertThat(answer.status).isEqualTo(200);
+  }
+
   @Test
   void anObjectIsEvictedOnlyOnceTheStoreHasItsWrites() {
     rig.log.folds = false;
