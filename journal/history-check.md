@@ -46,6 +46,11 @@ before a client was misled. That counts as caught, but says nothing of the judge
 no episode let a deposed owner reach a follower while it could not hear the news. The *split brain*
 episode and the `unfenced-ack` plant were added for that.
 
+**With TLS** (b603f79; same seed and sizes), seven of the eight were caught again. `no-g3` was not, in 63,835 operations. We suspected the
+handshake: it holds back a read sent to a paused node until the node is awake. That guess was wrong. With only *zombie* episodes, the plant broke
+`FRESH` 13 times with TLS and 9 times without, in ten faults each; with pauses and no partitions, it was missed both ways. That deal of 25 faults
+simply had one zombie. TLS changed how the check connects, and nothing in what it sends, records or judges.
+
 ## False alarms
 
 - A node "stopped by itself" in mid-pause. Its log showed an orderly stop, in the second in which the

@@ -37,6 +37,12 @@ own. With 62 of those, the owner used two cores, and 143 GB reached the watchers
 **A slow disk costs throughput, and not only waiting.** We expected batching to absorb slow syncs, and the log did put 45 to 64
 writes in each, against 14. But the show fell behind. The cap counts the store's writes too; which of the two held it back is not known.
 
+**The checker held the load back, not the nodes.** Earlier runs granted under 20,000 holds a second. The check has an I/O thread for every four cores,
+and on eight both were over 90% busy at 29,000 operations a second. With four, the same machines answered 44,000.
+
+**`O_DIRECT` would have emptied the test.** These machines' power loss drops the page cache, and is documented to spare direct writes. Once the log used
+them, a missing sync could not have shown. So a preloaded library refused the flag, for the real server and the plant alike.
+
 ## Two changes to the check, looked at again
 
 Both were made in the course of running the check, so each was judged again, apart from that.

@@ -48,5 +48,11 @@ trips.
 These four were judged again, apart from the changes. The first two only keep the faults within rule D3. The last two had become weaker than what
 they replaced, so `PaceStoriesTest` now times both under load, with the shipped bounds.
 
+**One seed in 100,000 never ended.** At fadd3ae, seed 71681 had a turn of `Account.tickets` under way when its owner was fenced and its replica dropped.
+The turn had read a count of tickets, found none of them, and kept looking. Its output could never have left, but on a real node it would have
+kept a core busy for good. The handler was right to trust its state, so the runtime changed: a turn now ends at its first read of the store after
+the fence (`TurnTest`). That the seed then passed proved nothing, since the fix changes its course earlier. Ending only a fenced turn that had
+read 300 times left the course alone, and ended the hang. Such a seed does not fail quickly, so look for every sweep's last line.
+
 **Speed.** 15,000 seeds took 100 s on 8 threads of a busy machine: 58 simulated hours, 479,000 faults, 178,000 takeovers and
 1.4 million holds.
