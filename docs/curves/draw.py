@@ -1,64 +1,98 @@
 #!/usr/bin/env python3
-"""Draws fleet.svg from fleet.tsv, which holds runs from the tables in ../performance.md."""
+"""Draws each .svg here from the .tsv of its name, which holds runs from the tables in ../performance.md."""
 import csv
 import math
 from pathlib import Path
+from typing import Callable, NamedTuple
 
 HERE = Path(__file__).parent
-COLOURS = ["#9db8d9", "#e6b08f", "#7a7a7a", "#1f5fa8", "#c2450f"]
+PALE_BLUE, PALE_RED, GREY, BLUE, RED = "#9db8d9", "#e6b08f", "#7a7a7a", "#1f5fa8", "#c2450f"
 WIDTH, HEIGHT, TOP = 320, 190, 30
-LOAD_MAX = 1500
+
+
+class Axis(NamedTuple):
+    """Runs from the first tick to the last, spaced by `scale`."""
+
+    title: str
+    column: str
+    ticks: list
+    scale: Callable = float
+
+    def share(self, value):
+        low, high = self.scale(self.ticks[0]), self.scale(self.ticks[-1])
+        return (self.scale(float(value)) - low) / (high - low)
 
 
 def text(x, y, words, anchor="middle"):
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}">{words}</text>'
 
 
-def panel(series, left, title, column, ticks, scale):
-    """One chart, whose y axis runs from the first tick to the last, spaced by `scale`."""
-    low, high = scale(ticks[0]), scale(ticks[-1])
-
-    def x(load):
-        return left + WIDTH * load / LOAD_MAX
+def panel(series, colours, left, width, across, up):
+    def x(value):
+        return left + width * across.share(value)
 
     def y(value):
-        return TOP + HEIGHT * (high - scale(value)) / (high - low)
+        return TOP + HEIGHT * (1 - up.share(value))
 
-    yield text(left, TOP - 12, title, "start")
-    yield text(left + WIDTH / 2, TOP + HEIGHT + 32, "writes a second for each host")
-    for load in range(0, LOAD_MAX + 1, 500):
-        yield text(x(load), TOP + HEIGHT + 16, f"{load:,}")
-    for tick in ticks:
-        yield f'<path d="M{left} {y(tick):.0f}h{WIDTH}" stroke="#ddd"/>'
+    yield text(left, TOP - 12, up.title, "start")
+    yield text(left + width / 2, TOP + HEIGHT + 32, across.title)
+    for tick in across.ticks:
+        yield text(x(tick), TOP + HEIGHT + 16, f"{tick:,}")
+    for tick in up.ticks:
+        yield f'<path d="M{left} {y(tick):.0f}h{width}" stroke="#ddd"/>'
         yield text(left - 6, y(tick) + 4, f"{tick:,}", "end")
-    for colour, runs in zip(COLOURS, series.values()):
-        points = [(x(float(run["writes_per_host"])), y(float(run[column]))) for run in runs]
+    for colour, rows in zip(colours, series.values()):
+        points = [(x(row[across.column]), y(row[up.column])) for row in rows]
         line = " ".join(f"{px:.0f},{py:.0f}" for px, py in points)
-        yield f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="2"/>'
-        for px, py in points:
+        dense = len(points) > 20
+        yield f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="{1 if dense else 2}"/>'
+        for px, py in [] if dense else points:
             yield f'<circle cx="{px:.0f}" cy="{py:.0f}" r="4" fill="{colour}"/>'
 
 
-def legend(series):
-    for i, (colour, name) in enumerate(zip(COLOURS, series)):
+def legend(series, colours):
+    for i, (colour, name) in enumerate(zip(colours, series)):
         yield f'<circle cx="{24 + 150 * i}" cy="276" r="4" fill="{colour}"/>'
         yield text(32 + 150 * i, 280, name, "start")
 
 
-def main():
+def draw(name, colours, across, *ups):
+    """One wide panel, or two side by side."""
     series = {}
-    with open(HERE / "fleet.tsv", newline="") as table:
-        for run in csv.DictReader(table, delimiter="\t"):
-            series.setdefault(run["series"], []).append(run)
+    with open(HERE / f"{name}.tsv", newline="") as table:
+        for row in csv.DictReader(table, delimiter="\t"):
+            series.setdefault(row["series"], []).append(row)
     parts = [
         '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 780 295" font-family="sans-serif" font-size="11">',
         '<rect width="780" height="295" fill="white"/>',
-        *panel(series, 55, "Buyers' p99, ms (the goal is 25)", "p99_ms", [5, 25, 100, 1000, 5000], math.log),
-        *panel(series, 440, "Nodes' CPU for a write, µs", "cpu_us", [0, 250, 500, 750, 1000], float),
-        *legend(series),
-        "</svg>\n",
     ]
-    (HERE / "fleet.svg").write_text("\n".join(parts), encoding="utf-8")
+    for left, up in zip([55, 440], ups):
+        parts += panel(series, colours, left, WIDTH if len(ups) == 2 else 705, across, up)
+    parts += [*legend(series, colours), "</svg>\n"]
+    (HERE / f"{name}.svg").write_text("\n".join(parts), encoding="utf-8")
+
+
+def main():
+    draw(
+        "fleet",
+        [PALE_BLUE, PALE_RED, GREY, BLUE, RED],
+        Axis("writes a second for each host", "writes_per_host", [0, 500, 1000, 1500]),
+        Axis("Buyers' p99, ms (the goal is 25)", "p99_ms", [5, 25, 100, 1000, 5000], math.log),
+        Axis("Nodes' CPU for a write, µs", "cpu_us", [0, 250, 500, 750, 1000]),
+    )
+    draw(
+        "holds",
+        [BLUE, RED, GREY],
+        Axis("thousands of holds a second, on one show", "thousands", [0, 50, 100, 150, 200]),
+        Axis("Worst run's p99, ms", "p99_ms", [1, 3, 10, 30, 100], math.log),
+        Axis("Servers' cores, at most", "cores", [0, 4, 8, 12, 16]),
+    )
+    draw(
+        "failure",
+        [BLUE, RED, GREY],
+        Axis("seconds after the fault", "second", list(range(-4, 5))),
+        Axis("Buyers' p99 in each second, worst of three runs, ms", "p99_ms", [3, 10, 100, 1000], math.log),
+    )
 
 
 if __name__ == "__main__":
