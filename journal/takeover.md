@@ -76,6 +76,16 @@ scan looks through whole, but have not profiled it. A takeover after a failure r
 Scans no longer look through that table whole ([sorted runs](sieving-the-folds.md), c23767c). In a later restart on separate machines,
 the slowest buyer of the hot show waited 150 ms for its handover (ebe38e1).
 
+## What a handover can still shut
+
+One seed in 100,000 found what is left (`./holdfast simulate --trace --seed 46705`, at dfda18e). The successor's claim was written, and the
+coordinator went away before the successor acted on it. The old owner resumed, as it should. In the next half second the successor fell so far
+behind that the entries it lacked were dropped from memory, which that seed keeps very small, and it was being sent a snapshot. Then it learned
+that it held the epoch, and fenced everybody. It could not fetch its tail, so it gave up and invited a better log, whose claim needed the coordinator.
+
+Nothing is lost, but the shard is shut until the coordinator returns. **This is not mended.** The mend is the one that we avoided at the start:
+a claimant that cannot fetch entries must be able to fetch a snapshot from a voter. Retaining more entries would only make it rarer.
+
 ## Where the time goes after a failure
 
 **After `kill -9`, mostly in the kernel.** Linux frees a process's memory before it closes its sockets, and the closed socket is
