@@ -43,6 +43,29 @@ and on eight both were over 90% busy at 29,000 operations a second. With four, t
 **`O_DIRECT` would have emptied the test.** These machines' power loss drops the page cache, and is documented to spare direct writes. Once the log used
 them, a missing sync could not have shown. So a preloaded library refused the flag, for the real server and the plant alike.
 
+## The on-sale again, at a4f49f5
+
+The first runs with 50,000 watchers were one of each kind, of 25 s, with a 3 GB heap (30684ed): a buyers' p99 of 22.7 ms, and stalls of 331 ms after a kill
+and 619 after a pause. With five nodes and 1,000 watchers (8df149c), kills stalled for 239 to 464 ms and one cut for 1,630, and a disk capped at
+1,000 operations a second left the show behind, with a p99 of 1.9 to 9.4 s. Now, with defaults, kills stall for 128 to 198 ms, cuts for at most 878, and
+the show keeps up at 500 operations. Much changed in between (the touched heap is 1 GB, the log is written directly, the store gathers
+its writes), and we did not measure which change did what. The p99 with no fault is no better: 17 to 34 ms, by which machine owns the show.
+
+**Wrong guess: the stall is what a failure costs.** All nineteen stalls met their goals, and yet after six of them buyers were turned away, some
+for longer than the stall itself. One stall of 0.7 s ended in a request that took 5.7 s.
+A successor starts with a queue that looks just like a crowd, so `Backlog` sheds it, and the repeats keep it looking like one. We read that
+from the 429s and the code; we did not trace it.
+
+It showed only because several faults shared a run. The pause came 20 s after the kill, and all three times the show fell to the node that had
+just been restarted. In the third we sampled its threads: for two seconds the compiler used 2.1 and 2.4 cores and turns 1.2, against 0.55 afterwards.
+So [the rehearsal](cold-start.md) does not make a node as quick as one that has served. To tell a cold node from a bad pause, we then paused four owners whose
+successors had run for minutes, and saw no 429. But a stall of 1.7 s, with the coordinator's leader paused too, brought them on warm nodes as well.
+
+Two cures suggest themselves, and neither was tried: let a new owner work off the queue that it inherits before it judges its crowd, and
+prefer a successor that has been up for a while, when the logs are equal.
+
+**Killing the coordinator's leader is the easy case.** Its sockets close, and the stall was 0.5 to 0.8 s. Pausing it gave 1.7 s.
+
 ## Two changes to the check, looked at again
 
 Both were made in the course of running the check, so each was judged again, apart from that.

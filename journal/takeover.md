@@ -108,7 +108,8 @@ once, and a node that had to say "not me" tells the askers as soon as it serves.
 
 **1,630 ms after a cut** fits 600 ms of silence, 400 on a session with the member that was cut off, and 400 more because the
 spare session picked that same member. That is a reading of the code, not of a log. The first wait is now 250 ms, and two members
-are then asked at once. It has not been timed on separate machines since.
+are then asked at once. Two later cuts of an owner that shared its machine with a follower of the coordinator
+stalled for 780 and 878 ms ([on separate machines](separate-machines.md)).
 
 ## Commits
 
