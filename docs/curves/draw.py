@@ -81,6 +81,12 @@ def main():
         Axis("Nodes' CPU for a write, µs", "cpu_us", [0, 250, 500, 750, 1000]),
     )
     draw(
+        "onsale",
+        [BLUE, GREY],
+        Axis("seconds", "second", list(range(0, 301, 60))),
+        Axis("Buyers' p99 in each second of the worst run, ms (the goal is 10)", "p99_ms", [3, 10, 100, 1000, 10000], math.log),
+    )
+    draw(
         "holds",
         [BLUE, RED, GREY],
         Axis("thousands of holds a second, on one show", "thousands", [0, 50, 100, 150, 200]),
