@@ -34,7 +34,7 @@ adds one small key to each entry. In the same test with 50,000 watchers, the onl
 until the next push. On a starved machine the 99th percentile went to 23 s, and in a smaller test it never
 came back. A slow slice is overtaken by pushes, so neighbours end at different versions, each of which
 costs the next round an encoding, which makes it slower still. Now a slice keeps its messages to its end
-(`Serving`), so a group never splits, and all laggards at one version are served by one encoding. After
+(`Pass`), so a group never splits, and all laggards at one version are served by one encoding. After
 eight seconds with its four threads on a thirteenth of one core, a relay was back to 150 ms within a
 second. After all 10,000 readers stopped for six seconds, it took two.
 

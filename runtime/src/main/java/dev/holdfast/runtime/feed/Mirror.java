@@ -131,9 +131,9 @@ final class Mirror {
    *
    * @param atLeast the lowest version that the watcher may be shown
    */
-  Watch.@Nullable Message messageAfter(long from, long atLeast, Serving serving) {
+  Watch.@Nullable Message messageAfter(long from, long atLeast, Pass pass) {
     catchUp();
-    return ended || version < atLeast ? null : encode(from, atLeast, serving);
+    return ended || version < atLeast ? null : encode(from, atLeast, pass);
   }
 
   /** The lock is taken only when there is work, since another thread may be encoding at length. */
@@ -143,16 +143,16 @@ final class Mirror {
     }
   }
 
-  private synchronized Watch.@Nullable Message encode(long from, long atLeast, Serving serving) {
+  private synchronized Watch.@Nullable Message encode(long from, long atLeast, Pass pass) {
     if (ended) {
       return null; // The copy may be half changed.
     }
     try {
       if (from < oldest) {
-        return whole(atLeast, serving.nowNanos());
+        return whole(atLeast, pass.nowNanos());
       }
       Watch.Message changes = messagesByFrom.computeIfAbsent(from, this::encodeChanges);
-      serving.remember(this, from, changes);
+      pass.remember(this, from, changes);
       return changes;
     } catch (RuntimeException e) {
       fail(e);

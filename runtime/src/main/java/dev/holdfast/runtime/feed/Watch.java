@@ -28,10 +28,10 @@ public final class Watch implements AutoCloseable {
   }
 
   /** Returns the message that the watcher must now be sent, or null if there is none yet. */
-  public @Nullable Message next(Serving serving) {
-    Message message = serving.changesAfter(mirror, version);
+  public @Nullable Message next(Pass pass) {
+    Message message = pass.changesAfter(mirror, version);
     if (message == null) {
-      message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), serving);
+      message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), pass);
     }
     if (message != null) {
       version = message.version();
@@ -39,14 +39,14 @@ public final class Watch implements AutoCloseable {
     return message;
   }
 
-  /** Like {@link #next(Serving)}, for a watcher that is served alone. */
+  /** Like {@link #next(Pass)}, for a watcher that is served alone. */
   public @Nullable Message next(long nowNanos) {
-    return next(new Serving(nowNanos));
+    return next(new Pass(nowNanos));
   }
 
   /** Returns whether the next message has already been encoded, for another watcher. */
-  public boolean canShare(Serving serving) {
-    return serving.changesAfter(mirror, version) != null;
+  public boolean canShare(Pass pass) {
+    return pass.changesAfter(mirror, version) != null;
   }
 
   /** Returns whether the next message is a whole view, which may be large. */

@@ -74,12 +74,12 @@ class FeedsTest {
     Reader first = watching();
     Reader second = watching();
     write("a");
-    var serving = new Serving(0);
+    var pass = new Pass(0);
 
-    Watch.Message message = first.watch.next(serving);
+    Watch.Message message = first.watch.next(pass);
     write("b");
 
-    assertThat(second.watch.next(serving)).isSameAs(message);
+    assertThat(second.watch.next(pass)).isSameAs(message);
     assertThat(second.read()).isEqualTo("{'from':1,'version':2,'changes':['b']}");
   }
 

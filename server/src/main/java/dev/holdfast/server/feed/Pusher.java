@@ -1,7 +1,7 @@
 package dev.holdfast.server.feed;
 
 import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Serving;
+import dev.holdfast.runtime.feed.Pass;
 import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
@@ -95,15 +95,15 @@ final class Pusher implements AutoCloseable {
     long sliceNanos = Math.max(SLICE_NANOS, tickNanos / SLICES_MAX);
     long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
     lastSliceNanos = now;
-    var serving = new Serving(now);
+    var pass = new Pass(now);
     for (long due = Math.ceilDiv(ring.size() * elapsedNanos, tickNanos); due > 0; due--) {
-      visit(ring.remove(), serving);
+      visit(ring.remove(), pass);
     }
     forChanges.earn(elapsedNanos);
     forWholeViews.earn(elapsedNanos);
-    serve(needChanges, forChanges, serving);
+    serve(needChanges, forChanges, pass);
     if (!isUnderPressure()) {
-      serve(needWholeView, forWholeViews, serving);
+      serve(needWholeView, forWholeViews, pass);
     }
     spool.clear();
     frames.sweep();
@@ -113,8 +113,8 @@ final class Pusher implements AutoCloseable {
     }
   }
 
-  private void visit(Watcher watcher, Serving serving) {
-    long now = serving.nowNanos();
+  private void visit(Watcher watcher, Pass pass) {
+    long now = pass.nowNanos();
     if (dismisses(watcher, now)) {
       return;
     }
@@ -128,7 +128,7 @@ final class Pusher implements AutoCloseable {
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
     } else {
-      if (send(watcher, serving) == 0
+      if (send(watcher, pass) == 0
           && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
         watcher.ping(now);
       }
@@ -137,15 +137,15 @@ final class Pusher implements AutoCloseable {
   }
 
   /** Encoding is the dear part, so all who can share a message get it, allowance or none. */
-  private void serve(Queue<Watcher> queue, Allowance allowance, Serving serving) {
+  private void serve(Queue<Watcher> queue, Allowance allowance, Pass pass) {
     for (int left = queue.size(); left > 0; left--) {
       Watcher watcher = queue.remove();
-      if (allowance.isSpent() && !watcher.watch.canShare(serving)) {
+      if (allowance.isSpent() && !watcher.watch.canShare(pass)) {
         queue.add(watcher);
-      } else if (!dismisses(watcher, serving.nowNanos())) {
+      } else if (!dismisses(watcher, pass.nowNanos())) {
         long start = System.nanoTime();
         boolean whole = watcher.watch.needsWholeView();
-        int sent = send(watcher, serving);
+        int sent = send(watcher, pass);
         allowance.spend(System.nanoTime() - start, sent);
         counters.wholeViews().add(whole && sent > 0 ? 1 : 0);
         watcher.isOutOfStep = false;
@@ -155,14 +155,14 @@ final class Pusher implements AutoCloseable {
   }
 
   /** Sends the watcher its next message, if there is one, and returns how many bytes that took. */
-  private int send(Watcher watcher, Serving serving) {
-    Watch.Message message = watcher.watch.next(serving);
+  private int send(Watcher watcher, Pass pass) {
+    Watch.Message message = watcher.watch.next(pass);
     if (message == null) {
       return 0;
     }
     var frame = frames.share(message, watcher.watch.isText() ? Frames.TEXT : Frames.BINARY);
     int bytes = frame.readableBytes();
-    watcher.send(frame, spool, serving.nowNanos());
+    watcher.send(frame, spool, pass.nowNanos());
     counters.messages().increment();
     counters.bytes().add(bytes);
     return bytes;

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * however long the pass takes and whatever is pushed meanwhile. Otherwise a slow pass would leave
  * them at different versions, each of which costs the next pass an encoding, and so slows it more.
  */
-public final class Serving {
+public final class Pass {
   private record Place(Mirror mirror, long version) {}
 
   private final Map<Place, Watch.Message> changes = new HashMap<>();
   private final long nowNanos;
 
   /** Begins a pass. */
-  public Serving(long nowNanos) {
+  public Pass(long nowNanos) {
     this.nowNanos = nowNanos;
   }
 
