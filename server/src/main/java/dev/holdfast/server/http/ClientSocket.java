@@ -1,0 +1,114 @@
+package dev.holdfast.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.holdfast.server.http.Answer.Persistence;
+import dev.holdfast.server.loop.Loop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.socket.SocketChannel;
+import java.util.function.Consumer;
+
+/**
+ * The socket under an {@link HttpConnection}. Its two directions end apart, since a client may stop
+ * writing and still await its answers.
+ */
+final class ClientSocket {
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+  private final SocketChannel channel;
+  private final ChannelHandler reader;
+  private final ChannelHandler connection;
+
+  ClientSocket(SocketChannel channel, ChannelHandler reader, ChannelHandler connection) {
+    this.channel = channel;
+    this.reader = reader;
+    this.connection = connection;
+  }
+
+  void open() {
+    channel.config().setAllowHalfClosure(true);
+    channel.pipeline().addLast(reader, connection);
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
+  }
+
+  /** False while the client is behind with reading what it has been sent. */
+  boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  /** Netty's epoll transport fails if asked to read a channel whose input has ended. */
+  void setReading(boolean reading) {
+    if (!channel.isInputShutdown()) {
+      channel.config().setAutoRead(reading);
+    }
+  }
+
+  void inviteBody() {
+    channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+  }
+
+  /** Nothing leaves before {@link #flush}. After the {@code last} answer, the client is to close. */
+  ChannelFuture write(Exchange exchange, Answer answer, boolean last) {
+    Persistence persistence = Persistence.IMPLIED;
+    if (last) {
+      persistence = Persistence.CLOSE;
+    } else if (!exchange.head().protocolVersion().isKeepAliveDefault()) {
+      persistence = Persistence.KEEP_ALIVE;
+    }
+    return channel.write(answer.encode(channel.alloc(), persistence, exchange.isHead()));
+  }
+
+  void flush() {
+    channel.flush();
+  }
+
+  ChannelFuture leaveThread() {
+    return channel.deregister();
+  }
+
+  void joinThread(Loop loop) {
+    if (channel.isInputShutdown()) {
+      channel.config().setAutoRead(false);
+    }
+    loop.eventLoop().register(channel);
+  }
+
+  /** Gives it to another protocol, as {@link Exchange#upgrade} says, unless it is {@code ending}. */
+  void handTo(Consumer<Channel> successor, boolean ending) {
+    channel.flush();
+    channel.config().setAutoRead(false).setAllowHalfClosure(false);
+    if (ending || !channel.isActive()) {
+      channel.close();
+      return;
+    }
+    channel.pipeline().remove(connection).remove(reader);
+    successor.accept(channel);
+  }
+
+  /**
+   * Closing with bytes unread would send a reset, which can destroy the last answer before the
+   * client has read it. So this end stops writing, and discards input until the other end closes.
+   */
+  void hangUp() {
+    setReading(true);
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> {
+          if (channel.isInputShutdown()) {
+            channel.close();
+          } else {
+            channel.shutdownOutput();
+          }
+        });
+  }
+
+  void close() {
+    channel.close();
+  }
+}
