@@ -44,11 +44,12 @@ public final class Dispatcher {
     refilledAtNanos = ports.clock().nanos();
   }
 
-  /** Starts as many attempts as the limits allow. */
-  void flush() {
+  /** Starts as many attempts as the limits allow, and returns whether there were any. */
+  boolean flush() {
     if (ready.isEmpty() && retries.isEmpty()) {
-      return;
+      return false;
     }
+    int inFlightBefore = inFlight;
     long now = ports.clock().nanos();
     while (!retries.isEmpty() && now - retries.peek().atNanos >= 0) {
       ready.add(retries.remove().call);
@@ -60,9 +61,10 @@ public final class Dispatcher {
       } else if (inFlight < destination.concurrency() && permits >= 1) {
         start(ready.remove());
       } else {
-        return;
+        break;
       }
     }
+    return inFlight > inFlightBefore;
   }
 
   /** Returns whether calls are waiting for the limits to let them start. */

@@ -12,6 +12,7 @@ public final class Dispatchers {
   private final RuntimePorts ports;
   private final List<Dispatcher> all;
   private long flushedAtNanos;
+  private boolean unflushed;
 
   /** Makes dispatchers with nothing to send. */
   public Dispatchers(List<Destination> destinations, RuntimePorts ports) {
@@ -25,11 +26,17 @@ public final class Dispatchers {
     return all;
   }
 
-  /** Starts the attempts that the limits allow, and flushes the transport if a batch is due. */
+  /**
+   * Starts the attempts that the limits allow, and flushes the transport if a batch is due. Only a
+   * batch that has something in it delays the next, so a lone call leaves at once.
+   */
   public void flush() {
-    all.forEach(Dispatcher::flush);
+    for (int i = 0; i < all.size(); i++) {
+      unflushed |= all.get(i).flush();
+    }
     long now = ports.clock().nanos();
-    if (now - flushedAtNanos >= BATCH_NANOS) {
+    if (unflushed && now - flushedAtNanos >= BATCH_NANOS) {
+      unflushed = false;
       flushedAtNanos = now;
       ports.calls().flush();
     }

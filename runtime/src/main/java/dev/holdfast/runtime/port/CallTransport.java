@@ -16,7 +16,7 @@ public interface CallTransport {
    */
   void send(Attempt attempt, Consumer<Outcome> done);
 
-  /** Called on the loop after a burst, at most once a millisecond. Attempts may wait for it. */
+  /** Called on the loop after new attempts, at most once a millisecond. They may wait for it. */
   default void flush() {}
 
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */

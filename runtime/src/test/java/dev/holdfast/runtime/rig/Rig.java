@@ -61,6 +61,9 @@ public final class Rig implements Clock {
   /** Frames that {@link #intercept} has kept from arriving. */
   public final List<Frame> intercepted = new ArrayList<>();
 
+  /** Attempts that a real transport could still be holding, for want of a flush. */
+  public int unflushedCalls;
+
   public Predicate<Frame> intercept = _ -> false;
   public Consumer<Call> service = calls::add;
   public HandLog log;
@@ -269,11 +272,9 @@ public final class Rig implements Clock {
 
     private Site(String name, long run) {
       self = new Peer(new NodeId(name), 1, run);
-      CallTransport transport =
-          (attempt, done) ->
-              service.accept(new Call(attempt, end -> tasks.add(() -> done.accept(end))));
       var ports =
-          new RuntimePorts(tasks::add, work::add, Rig.this, random, transport, RuntimeMetrics.NONE);
+          new RuntimePorts(
+              tasks::add, work::add, Rig.this, random, new Outside(), RuntimeMetrics.NONE);
       var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {}, limits.nodeViewBytes());
       shards =
           new Shards(
@@ -316,6 +317,19 @@ public final class Rig implements Clock {
     @Override
     public boolean hasRoom(NodeId to) {
       return true;
+    }
+  }
+
+  private final class Outside implements CallTransport {
+    @Override
+    public void send(Attempt attempt, Consumer<Outcome> done) {
+      unflushedCalls++;
+      service.accept(new Call(attempt, end -> tasks.add(() -> done.accept(end))));
+    }
+
+    @Override
+    public void flush() {
+      unflushedCalls = 0;
     }
   }
 }
