@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Hashes keys eight bytes at a time. Clients choose some keys, so each tenure draws a seed that
+ * Hashes keys eight bytes at a time. Clients choose some keys, so a table of them takes a seed that
  * they cannot know: with a fixed function they could make all of theirs collide.
  */
 public record KeyHash(long seed) {
@@ -14,7 +14,11 @@ public record KeyHash(long seed) {
   private static final long ODD = 0x9E3779B97F4A7C15L;
 
   long of(Key key) {
-    byte[] bytes = key.bytes();
+    return of(key.bytes());
+  }
+
+  /** Returns a hash of which any part is as good as any other. */
+  public long of(byte[] bytes) {
     long hash = fold(seed ^ bytes.length);
     int at = 0;
     for (; at + Long.BYTES < bytes.length; at += Long.BYTES) {

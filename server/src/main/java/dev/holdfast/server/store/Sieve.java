@@ -2,10 +2,8 @@ package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.runtime.state.KeyHash;
 import dev.holdfast.server.store.Selection.Range;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,12 +25,8 @@ final class Sieve implements Changes.Visitor {
 
   private static final int SLOTS_MIN = 16;
   private static final long EMPTY = 0;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-  /** Clients choose some of the keys, and must not be able to make them collide. */
-  private final long secret = ThreadLocalRandom.current().nextLong() | 1;
-
+  private final KeyHash keyHash = new KeyHash(ThreadLocalRandom.current().nextLong());
   private final int shard;
   private final Pages pages = new Pages();
   private final KeyOrder order = new KeyOrder(pages);
@@ -121,7 +115,7 @@ final class Sieve implements Changes.Visitor {
 
   private int find(int newest, byte[] key) {
     AtomicLongArray table = slots;
-    int hash = hash(key);
+    int hash = (int) keyHash.of(key);
     for (int i = hash; ; i++) {
       long slot = table.getAcquire(i & (table.length() - 1));
       if (slot == EMPTY || holds(slot, hash, key)) {
@@ -133,7 +127,7 @@ final class Sieve implements Changes.Visitor {
   private void write(byte[] key, byte @Nullable [] value) {
     AtomicLongArray table = slots;
     int mask = table.length() - 1;
-    int hash = hash(key);
+    int hash = (int) keyHash.of(key);
     int i = hash & mask;
     while (table.getPlain(i) != EMPTY && !holds(table.getPlain(i), hash, key)) {
       i = (i + 1) & mask;
@@ -176,23 +170,6 @@ final class Sieve implements Changes.Visitor {
       seen = pages.previous(seen);
     }
     return seen;
-  }
-
-  private int hash(byte[] key) {
-    long hash = secret + key.length;
-    int i = 0;
-    for (; i + Long.BYTES <= key.length; i += Long.BYTES) {
-      hash = mix(hash ^ (long) LONGS.get(key, i));
-    }
-    long rest = 0;
-    for (; i < key.length; i++) {
-      rest = rest << Byte.SIZE | (key[i] & 0xFF);
-    }
-    return (int) mix(mix(hash ^ rest));
-  }
-
-  private long mix(long bits) {
-    return Math.multiplyHigh(bits, secret) ^ (bits * secret);
   }
 
   private static int hashIn(long slot) {
