@@ -1,29 +1,14 @@
 package dev.holdfast.server.call;
 
-import dev.holdfast.runtime.port.CallTransport.Attempt;
-import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpScheme;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.util.HashMap;
@@ -32,19 +17,12 @@ import java.util.function.Consumer;
 
 /** HTTP/2, with as many calls at once as the server allows, and one write for a burst of them. */
 final class Http2Connection extends ChannelInboundHandlerAdapter implements Connection {
-  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final int STREAM_ID_MAX = 1 << 30;
 
-  /** The protocol's 64 KiB would hold a distant provider to about a megabyte a second. */
-  private static final int EXTRA_WINDOW_BYTES = 8 << 20;
-
   private final Channel channel;
-  private final Endpoint endpoint;
   private final Consumer<Connection> onRoom;
   private final Promise<Connection> opened;
-  private final DefaultHttp2Connection streams = new DefaultHttp2Connection(false);
-  private final Http2ConnectionHandler codec;
-  private final ChannelHandlerContext codecContext;
+  private final Http2Streams streams;
   private final Map<Integer, Call> calls = new HashMap<>();
   private boolean greeted;
   private boolean retired;
@@ -54,25 +32,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
   Http2Connection(
       Channel channel, Endpoint endpoint, Consumer<Connection> onRoom, Promise<Connection> opened) {
     this.channel = channel;
-    this.endpoint = endpoint;
     this.onRoom = onRoom;
     this.opened = opened;
-    var frames = new Frames();
-    streams.addListener(frames);
-    // Calls have no priorities, and Netty's default would keep a tree of them.
-    var evenly = new UniformStreamByteDistributor(streams);
-    streams.remote().flowController(new DefaultHttp2RemoteFlowController(streams, evenly));
-    codec =
-        new Http2ConnectionHandlerBuilder()
-            .connection(streams)
-            .frameListener(frames)
-            .initialSettings(
-                new Http2Settings().pushEnabled(false).maxHeaderListSize(Call.HEADER_BYTES_MAX))
-            // No key comes twice, so indexing them would only push out the headers that do.
-            .headerSensitivityDetector((name, _) -> IDEMPOTENCY_KEY.contentEquals(name))
-            .gracefulShutdownTimeoutMillis(0)
-            .build();
-    codecContext = channel.pipeline().addLast(codec, this).context(codec);
+    streams = new Http2Streams(channel, endpoint, new Frames());
+    channel.pipeline().addLast(this);
     flush();
   }
 
@@ -83,30 +46,21 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public int capacity() {
-    return streams.local().maxActiveStreams();
+    return streams.capacity();
   }
 
   @Override
   public boolean hasRoom() {
-    return !retired && channel.isActive() && streams.local().canOpenStream();
+    return !retired && channel.isActive() && streams.hasRoom();
   }
 
   @Override
   public void send(Call call) {
-    int id = streams.local().incrementAndGetNextStreamId();
+    int id = streams.nextId();
     calls.put(id, call);
     long readsThen = reads;
     call.sent(() -> abort(id, readsThen));
-    var body = Unpooled.wrappedBuffer(call.attempt().body());
-    codec
-        .encoder()
-        .writeHeaders(codecContext, id, headers(call.attempt()), 0, false, channel.newPromise())
-        .addListener(written -> {
-          if (!written.isSuccess()) {
-            call.fail(written.cause());
-          }
-        });
-    codec.encoder().writeData(codecContext, id, body, 0, true, channel.newPromise());
+    streams.send(id, call);
     if (id > STREAM_ID_MAX) {
       retire();
     }
@@ -143,42 +97,14 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
     channel.close();
   }
 
-  private Http2Headers headers(Attempt attempt) {
-    boolean secure = endpoint.scheme() == Endpoint.Scheme.HTTPS;
-    Http2Headers headers =
-        new DefaultHttp2Headers(false)
-            .method(HttpMethod.POST.asciiName())
-            .scheme((secure ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
-            .authority(endpoint.authority())
-            .path(endpoint.target(attempt.path()))
-            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-            .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
-            .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
-    Trace trace = attempt.trace();
-    if (trace != null) {
-      headers.add("traceparent", trace.parent());
-      if (!trace.state().isEmpty()) {
-        headers.add("tracestate", trace.state());
-      }
-    }
-    return headers;
-  }
-
   private void abort(int id, long readsWhenSent) {
     if (calls.remove(id) == null) {
       return;
     }
-    reset(id);
+    streams.reset(id);
     // Silent for a whole time-out, it may be cut off, which TCP would take minutes to notice.
     if (retired || reads == readsWhenSent) {
       retire();
-    }
-  }
-
-  private void reset(int id) {
-    if (streams.stream(id) != null) {
-      codec.resetStream(codecContext, id, Http2Error.CANCEL.code(), channel.newPromise());
-      flush();
     }
   }
 
@@ -188,8 +114,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
         throws Http2Exception {
       if (!greeted) {
         greeted = true;
-        var window = streams.local().flowController();
-        window.incrementWindowSize(streams.connectionStream(), EXTRA_WINDOW_BYTES);
+        streams.widenWindow();
       } else if (opened.isSuccess() && hasRoom()) {
         onRoom.accept(Http2Connection.this);
       }
@@ -211,7 +136,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
         return;
       }
       if (!call.hasStatus()) {
-        call.receiveStatus(statusOf(headers));
+        call.receiveStatus(Http2Streams.statusOf(headers));
       }
       if (end) {
         finish(id, call);
@@ -253,17 +178,8 @@ final class Http2Connection extends ChannelInboundHandlerAdapter implements Conn
     private void finish(int id, Call call) {
       call.receiveEnd();
       // A server that answers early need not read the rest, which would hold the stream for ever.
-      Http2Stream stream = streams.stream(id);
-      if (stream != null && stream.state().localSideOpen()) {
-        reset(id);
-      }
-    }
-
-    private static int statusOf(Http2Headers headers) {
-      try {
-        return headers.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
-      } catch (RuntimeException notANumber) {
-        return 0;
+      if (streams.isSending(id)) {
+        streams.reset(id);
       }
     }
   }

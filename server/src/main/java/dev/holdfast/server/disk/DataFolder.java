@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.server.store.Catalog;
 import dev.holdfast.server.store.DamagedStoreException;
-import dev.holdfast.server.store.Database;
+import dev.holdfast.server.store.Databases;
 import dev.holdfast.server.store.RocksStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -188,7 +188,7 @@ public final class DataFolder implements AutoCloseable {
   private static void loadNativeLibrary(Path scratch) throws IOException {
     Files.createDirectories(scratch);
     try {
-      Database.loadLibrary(scratch);
+      Databases.loadLibrary(scratch);
     } finally {
       Folders.deleteTree(scratch);
     }

@@ -53,7 +53,9 @@ final class ClientSocket {
     channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
   }
 
-  /** Nothing leaves before {@link #flush}. After the {@code last} answer, the client is to close. */
+  /**
+   * Nothing leaves before {@link #flush}. After the {@code last} answer, the client is to close.
+   */
   ChannelFuture write(Exchange exchange, Answer answer, boolean last) {
     Persistence persistence = Persistence.IMPLIED;
     if (last) {
@@ -79,7 +81,9 @@ final class ClientSocket {
     loop.eventLoop().register(channel);
   }
 
-  /** Gives it to another protocol, as {@link Exchange#upgrade} says, unless it is {@code ending}. */
+  /**
+   * Gives it to another protocol, as {@link Exchange#upgrade} says, unless it is {@code ending}.
+   */
   void handTo(Consumer<Channel> successor, boolean ending) {
     channel.flush();
     channel.config().setAutoRead(false).setAllowHalfClosure(false);

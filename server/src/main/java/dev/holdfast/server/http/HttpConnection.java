@@ -247,7 +247,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void write(Exchange exchange, Answer answer) {
     waitedNanos = 0;
     long bytes = (long) exchange.weightBytes() + answer.body().length;
-    socket.write(exchange, answer, lastRequestRead && line.isEmpty()).addListener(_ -> hold(-bytes));
+    socket
+        .write(exchange, answer, lastRequestRead && line.isEmpty())
+        .addListener(_ -> hold(-bytes));
   }
 
   private void hold(long bytes) {

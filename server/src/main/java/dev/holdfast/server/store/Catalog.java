@@ -38,7 +38,7 @@ public final class Catalog {
   }
 
   public static Catalog create(Path folder, long disk) throws IOException {
-    var catalog = new Catalog(Database.create(folder));
+    var catalog = new Catalog(Databases.create(folder));
     catalog.disk = disk;
     try {
       catalog.database.write(put(new Batch(), key(DISK), new Encoder().number(disk)));
@@ -56,7 +56,7 @@ public final class Catalog {
    * @throws DamagedStoreException if it should be given up
    */
   public static Catalog open(Path folder, long disk) throws IOException {
-    var catalog = new Catalog(Database.open(folder));
+    var catalog = new Catalog(Databases.open(folder));
     try {
       catalog.database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, catalog::read);
       if (catalog.disk != disk) {

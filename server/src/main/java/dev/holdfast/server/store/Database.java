@@ -3,8 +3,6 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -13,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -24,10 +21,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB, for any thread. Its errors are noted for the next start, and thrown unchecked. */
-public final class Database implements AutoCloseable {
-  /** A store that takes only moments to read is verified at every start. */
-  static final long ALWAYS_VERIFIED_BYTES_MAX = 256 << 20;
-
+final class Database implements AutoCloseable {
   private static final long CLOSE_PATIENCE_SECONDS = 10;
 
   private final Tuning tuning;
@@ -53,53 +47,10 @@ public final class Database implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
-  private Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
+  Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
     this.tuning = tuning;
     this.rocks = rocks;
     this.diagnosis = diagnosis;
-  }
-
-  /** Unpacks the native library into {@code scratch}, which may be deleted afterwards. */
-  public static void loadLibrary(Path scratch) throws IOException {
-    NativeLibraryLoader.getInstance().loadLibrary(scratch.toAbsolutePath().toString());
-    RocksDB.loadLibrary();
-  }
-
-  static Database create(Path folder) throws IOException {
-    var tuning = new Tuning(true);
-    try {
-      var rocks = RocksDB.open(tuning.options(), folder.toString());
-      return new Database(tuning, rocks, new Diagnosis(folder));
-    } catch (RocksDBException e) {
-      tuning.close();
-      throw new IOException("cannot make a store in " + folder + ": " + e.getMessage(), e);
-    }
-  }
-
-  static Database open(Path folder) throws IOException {
-    var diagnosis = new Diagnosis(folder);
-    if (Files.notExists(folder)) {
-      throw new DamagedStoreException("it is missing");
-    }
-    if (diagnosis.wasFoundCorrupt()) {
-      throw new DamagedStoreException("an earlier run found it corrupt");
-    }
-    var tuning = new Tuning(false);
-    RocksDB rocks = null;
-    try {
-      rocks = RocksDB.open(tuning.options(), folder.toString());
-      if (diagnosis.isSuspect() || tableBytes(rocks) <= ALWAYS_VERIFIED_BYTES_MAX) {
-        rocks.verifyChecksum();
-        diagnosis.acquit();
-      }
-      return new Database(tuning, rocks, diagnosis);
-    } catch (RocksDBException e) {
-      if (rocks != null) {
-        rocks.close();
-      }
-      tuning.close();
-      throw diagnosis.explain(e);
-    }
   }
 
   /** From now on, an error stops the node before any caller can catch it and carry on. */
@@ -267,7 +218,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private static long tableBytes(RocksDB rocks) throws RocksDBException {
+  static long tableBytes(RocksDB rocks) throws RocksDBException {
     return rocks.getLongProperty("rocksdb.total-sst-files-size");
   }
 }

@@ -5,6 +5,6 @@
  * Each batch carries its shards' folded points beside their data, and the node's write-ahead log
  * has the rest. {@link dev.holdfast.server.store.RocksStore} has the threads, {@link
  * dev.holdfast.server.store.WriteBack} the latest folds, {@link dev.holdfast.server.store.Catalog}
- * the layout of the keys, and {@link dev.holdfast.server.store.Database} all that touches RocksDB.
+ * the layout of the keys, and {@link dev.holdfast.server.store.Database} all use of RocksDB.
  */
 package dev.holdfast.server.store;

@@ -20,7 +20,7 @@ class CatalogFuzzTest {
 
   @Test
   void aMutatedCatalogIsGivenUpOrKeepsItsShardsApart() throws IOException {
-    Database.loadLibrary(folder);
+    Databases.loadLibrary(folder);
     var random = new Random(1);
     int givenUp = 0;
     for (int i = 0; i < MUTANTS; i++) {

@@ -45,7 +45,7 @@ class RocksStoreTest {
 
   @BeforeEach
   void create(@TempDir Path scratch) throws IOException {
-    Database.loadLibrary(scratch);
+    Databases.loadLibrary(scratch);
     catalog = Catalog.create(folder, 1);
     store = new RocksStore(catalog, 77, Runnable::run, stops::add);
   }

@@ -1,0 +1,131 @@
+package dev.holdfast.server.call;
+
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.Trace;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.AsciiString;
+
+/** Netty's HTTP/2 codec, set up for calls: what an {@link Http2Connection} writes, and how. */
+final class Http2Streams {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+
+  /** The protocol's 64 KiB would hold a distant provider to about a megabyte a second. */
+  private static final int EXTRA_WINDOW_BYTES = 8 << 20;
+
+  private final Channel channel;
+  private final Endpoint endpoint;
+  private final DefaultHttp2Connection streams = new DefaultHttp2Connection(false);
+  private final Http2ConnectionHandler codec;
+  private final ChannelHandlerContext codecContext;
+
+  /** Adds the codec to the channel. {@code frames} hears all that the server sends. */
+  Http2Streams(Channel channel, Endpoint endpoint, Http2EventAdapter frames) {
+    this.channel = channel;
+    this.endpoint = endpoint;
+    streams.addListener(frames);
+    // Calls have no priorities, and Netty's default would keep a tree of them.
+    var evenly = new UniformStreamByteDistributor(streams);
+    streams.remote().flowController(new DefaultHttp2RemoteFlowController(streams, evenly));
+    codec =
+        new Http2ConnectionHandlerBuilder()
+            .connection(streams)
+            .frameListener(frames)
+            .initialSettings(
+                new Http2Settings().pushEnabled(false).maxHeaderListSize(Call.HEADER_BYTES_MAX))
+            // No key comes twice, so indexing them would only push out the headers that do.
+            .headerSensitivityDetector((name, _) -> IDEMPOTENCY_KEY.contentEquals(name))
+            .gracefulShutdownTimeoutMillis(0)
+            .build();
+    codecContext = channel.pipeline().addLast(codec).context(codec);
+  }
+
+  /** Returns 0 if there is none that makes sense. */
+  static int statusOf(Http2Headers headers) {
+    try {
+      return headers.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
+    } catch (RuntimeException notANumber) {
+      return 0;
+    }
+  }
+
+  int capacity() {
+    return streams.local().maxActiveStreams();
+  }
+
+  boolean hasRoom() {
+    return streams.local().canOpenStream();
+  }
+
+  void widenWindow() throws Http2Exception {
+    var window = streams.local().flowController();
+    window.incrementWindowSize(streams.connectionStream(), EXTRA_WINDOW_BYTES);
+  }
+
+  int nextId() {
+    return streams.local().incrementAndGetNextStreamId();
+  }
+
+  void send(int id, Call call) {
+    var body = Unpooled.wrappedBuffer(call.attempt().body());
+    codec
+        .encoder()
+        .writeHeaders(codecContext, id, headers(call.attempt()), 0, false, channel.newPromise())
+        .addListener(written -> {
+          if (!written.isSuccess()) {
+            call.fail(written.cause());
+          }
+        });
+    codec.encoder().writeData(codecContext, id, body, 0, true, channel.newPromise());
+  }
+
+  boolean isSending(int id) {
+    Http2Stream stream = streams.stream(id);
+    return stream != null && stream.state().localSideOpen();
+  }
+
+  void reset(int id) {
+    if (streams.stream(id) != null) {
+      codec.resetStream(codecContext, id, Http2Error.CANCEL.code(), channel.newPromise());
+      channel.flush();
+    }
+  }
+
+  private Http2Headers headers(Attempt attempt) {
+    boolean secure = endpoint.scheme() == Endpoint.Scheme.HTTPS;
+    Http2Headers headers =
+        new DefaultHttp2Headers(false)
+            .method(HttpMethod.POST.asciiName())
+            .scheme((secure ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
+            .authority(endpoint.authority())
+            .path(endpoint.target(attempt.path()))
+            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+            .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
+            .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
+    Trace trace = attempt.trace();
+    if (trace != null) {
+      headers.add("traceparent", trace.parent());
+      if (!trace.state().isEmpty()) {
+        headers.add("tracestate", trace.state());
+      }
+    }
+    return headers;
+  }
+}
