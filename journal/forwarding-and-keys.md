@@ -6,7 +6,7 @@ late or repeated, and an owner that says nothing may be dead, paused or merely s
 **Resending on a timer was rejected.** A short timer doubles the load on an owner that is already
 slow; a long one is the stall that buyers feel. So a request is sent again only on evidence: a newer
 epoch, a closed link, a "not owner" or "outcome unknown", or a gap in the numbers of the frames.
-Silence causes only probes, a few bytes to the shard's voters. A probe also reveals a lost last
+Silence causes only inquiries, a few bytes to the shard's voters. An inquiry also reveals a lost last
 frame, since it carries the next number. While in doubt a forwarder sends no requests at all, and
 then sends each of them once, to whoever says that it serves the shard.
 

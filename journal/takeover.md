@@ -103,7 +103,7 @@ That would explain much of the 239 to 464 ms seen on separate machines, though w
 memory, which gets huge pages only if the host allows it (`shmem_enabled`). Ours does not, so that cure is untried. We did
 not shorten the silence instead: a node that is merely slow for 100 ms would lose its shards.
 
-**Forwarders waited for ticks.** One that lost its owner probed at the next tick, and again every 10 ms or more. Now it probes at
+**Forwarders waited for ticks.** One that lost its owner inquired at the next tick, and again every 10 ms or more. Now it does so at
 once, and a node that had to say "not me" tells the askers as soon as it serves.
 
 **1,630 ms after a cut** fits 600 ms of silence, 400 on a session with the member that was cut off, and 400 more because the

@@ -113,7 +113,7 @@ public final class Forwarder {
     routes.values().forEach(route -> route.onLoss(node));
   }
 
-  /** This node has begun to serve a shard. Those who asked need not wait for their next probe. */
+  /** This node has begun to serve a shard. Those who asked need not wait for their next inquiry. */
   public void onServing(int shard) {
     responder.onServing(shard);
   }
@@ -130,7 +130,7 @@ public final class Forwarder {
   /** Sends one frame to each node for which there is news. */
   public void flush() {
     for (int left = newlyInDoubt.size(); left > 0; left--) {
-      newlyInDoubt.remove().probeIfInDoubt();
+      newlyInDoubt.remove().inquireIfInDoubt();
     }
     channels.flush();
   }
@@ -140,14 +140,14 @@ public final class Forwarder {
     return pendingCount;
   }
 
-  void probeSoon(Route route) {
+  void inquireSoon(Route route) {
     newlyInDoubt.add(route);
   }
 
-  void probe(int shard) {
+  void inquire(int shard) {
     ShardRecord record = map.record(shard);
     if (record != null) {
-      record.members().forEach(member -> send(member, new Note.Probe(shard)));
+      record.members().forEach(member -> send(member, new Note.Inquiry(shard)));
     }
   }
 
@@ -196,7 +196,7 @@ public final class Forwarder {
       case Note.Run run -> responder.onRun(from, run);
       case Note.Done done ->
           withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
-      case Note.Probe probe -> responder.onProbe(from.node(), probe);
+      case Note.Inquiry inquiry -> responder.onInquiry(from.node(), inquiry);
       case Note.Status status -> {
         if (status.record() != null) {
           map.learn(status.record());

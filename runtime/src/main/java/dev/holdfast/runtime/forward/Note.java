@@ -17,9 +17,11 @@ sealed interface Note {
   record Done(int shard, long attempt, Outcome outcome) implements Note {}
 
   /** Who serves this shard? */
-  record Probe(int shard) implements Note {}
+  record Inquiry(int shard) implements Note {}
 
-  /** The answer to {@link Probe}: the epoch that the sender serves, or 0, and what it has heard. */
+  /**
+   * The answer to {@link Inquiry}: the epoch that the sender serves, or 0, and what it has heard.
+   */
   record Status(int shard, long servedEpoch, @Nullable ShardRecord record) implements Note {}
 
   static Note read(Decoder in, @Nullable Note before) {
@@ -32,7 +34,7 @@ sealed interface Note {
               in.number(),
               Errand.read(in, before instanceof Run run ? run.errand : null));
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
-      case 2 -> new Probe(shard);
+      case 2 -> new Inquiry(shard);
       case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);
       default -> throw new MalformedException("unknown kind of note");
     };
@@ -43,7 +45,7 @@ sealed interface Note {
     switch (this) {
       case Run run -> run.errand.write(out.tag(0).number(run.epoch).number(run.attempt));
       case Done done -> done.outcome.write(out.tag(1).number(done.attempt));
-      case Probe _ -> out.tag(2);
+      case Inquiry _ -> out.tag(2);
       case Status status -> {
         out.tag(3).number(status.servedEpoch).flag(status.record != null);
         if (status.record != null) {

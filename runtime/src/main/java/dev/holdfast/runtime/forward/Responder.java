@@ -46,10 +46,10 @@ final class Responder {
     }
   }
 
-  void onProbe(NodeId asker, Note.Probe probe) {
-    Note.Status status = status(probe.shard());
+  void onInquiry(NodeId asker, Note.Inquiry inquiry) {
+    Note.Status status = status(inquiry.shard());
     if (status.servedEpoch() == 0 && !asker.equals(self.node())) {
-      askers.computeIfAbsent(probe.shard(), _ -> new LinkedHashSet<>()).add(asker);
+      askers.computeIfAbsent(inquiry.shard(), _ -> new LinkedHashSet<>()).add(asker);
     }
     forwarder.send(asker, status);
   }

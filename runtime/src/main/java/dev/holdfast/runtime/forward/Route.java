@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * This node's unfinished errands for one shard.
  *
  * <p>While it trusts an owner it sends errands there, in order. On any sign that one will not be
- * answered it goes into <em>doubt</em>: it holds them all and sends only probes, until some node
+ * answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some node
  * says that it serves the shard. Then it sends every unanswered errand there, once.
  */
 final class Route {
   /** An owner that has said nothing for this long may be paused, and its voters will know. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Probes start at one a tick, and slow to this part of the time that errands have waited. */
-  private static final int PROBES_PER_WAIT = 20;
+  /** Inquiries start at one a tick, and slow to this part of the time that errands have waited. */
+  private static final int INQUIRIES_PER_WAIT = 20;
 
   private final int shard;
   private final Forwarder forwarder;
@@ -37,7 +37,7 @@ final class Route {
 
   private long bytes;
   private long epoch;
-  private long probedAtNanos;
+  private long inquiredAtNanos;
 
   /** Null while in doubt. */
   private @Nullable NodeId owner;
@@ -63,7 +63,7 @@ final class Route {
   Route(int shard, Forwarder forwarder, @Nullable ShardRecord hint, long nowNanos) {
     this.shard = shard;
     this.forwarder = forwarder;
-    probedAtNanos = nowNanos;
+    inquiredAtNanos = nowNanos;
     if (hint != null) {
       epoch = hint.epoch();
       owner = hint.owner() == null ? null : hint.owner().node();
@@ -132,9 +132,9 @@ final class Route {
     if (oldest != null) {
       long waitedNanos = nowNanos - oldest.startedAtNanos;
       if ((owner == null || waitedNanos >= SILENCE_NANOS)
-          && nowNanos - probedAtNanos >= waitedNanos / PROBES_PER_WAIT) {
-        probedAtNanos = nowNanos;
-        forwarder.probe(shard);
+          && nowNanos - inquiredAtNanos >= waitedNanos / INQUIRIES_PER_WAIT) {
+        inquiredAtNanos = nowNanos;
+        forwarder.inquire(shard);
         if (waitedNanos >= SILENCE_NANOS) {
           forwarder.suspectLink(shard);
         }
@@ -143,9 +143,9 @@ final class Route {
     }
   }
 
-  void probeIfInDoubt() {
+  void inquireIfInDoubt() {
     if (owner == null && !isEmpty()) {
-      forwarder.probe(shard);
+      forwarder.inquire(shard);
     }
   }
 
@@ -164,7 +164,7 @@ final class Route {
   private void doubt() {
     if (owner != null) {
       owner = null;
-      forwarder.probeSoon(this);
+      forwarder.inquireSoon(this);
     }
   }
 

@@ -128,8 +128,7 @@ final class Pusher implements AutoCloseable {
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
     } else {
-      if (send(watcher, pass) == 0
-          && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
+      if (send(watcher, pass) == 0 && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
         watcher.ping(now);
       }
       ring.add(watcher);

@@ -14,8 +14,8 @@ public final class Pulse {
   private final List<Taker> takers = new ArrayList<>();
   private boolean resting;
 
-  /** Tells the timer that counts from those that were cut short. */
-  private long beats;
+  /** How many have been set. Only the latest counts: the others were cut short. */
+  private long timers;
 
   private record Taker(Runnable tick, LongSupplier pauseNanos) {}
 
@@ -32,25 +32,25 @@ public final class Pulse {
   public void add(Runnable tick, LongSupplier pauseNanos) {
     loop.execute(() -> {
       takers.add(new Taker(tick, pauseNanos));
-      beatAfter(quickNanos);
+      tickAfter(quickNanos);
     });
   }
 
   private void quickenIfNeeded() {
     if (resting && pauseNanos() == quickNanos) {
-      beatAfter(quickNanos);
+      tickAfter(quickNanos);
     }
   }
 
-  private void beatAfter(long nanos) {
+  private void tickAfter(long nanos) {
     resting = nanos > quickNanos;
-    long beat = ++beats;
+    long timer = ++timers;
     loop.after(
         nanos,
         () -> {
-          if (beat == beats) {
+          if (timer == timers) {
             takers.forEach(taker -> taker.tick().run());
-            beatAfter(pauseNanos());
+            tickAfter(pauseNanos());
           }
         });
   }
