@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The runtime's bounds and timings. No promise but the life of a key depends on them.
  *
- * @param deadlineNanos how long a request may look for an answer before it gets 503
+ * @param deadlineNanos how long a request may look for an answer before it gets 503, and so how
+ *     long a new owner is given to catch up
  * @param burstNanos how long an object may be busy without a break before it sheds requests
  * @param queueDelayNanos the wait in its mailbox to which it then sheds
  * @param objectWaitingBytes what one object may hold in its mailbox and behind its gate
@@ -58,7 +59,7 @@ public record Limits(
         deadlineNanos,
         burstNanos,
         queueDelayNanos,
-        Math.min(objectWaitingBytes, waiting / 4),
+        Math.min(objectWaitingBytes, waiting * 3 / 8),
         waiting,
         Math.min(objectCacheBytes, caches / 4),
         caches,

@@ -3,14 +3,20 @@ package dev.holdfast.runtime.turn;
 import dev.holdfast.runtime.port.Limits;
 
 /**
- * An object's arrivals, from their admission until the loop has taken back their turns. For the
- * loop only.
+ * An object's arrivals, from their admission until the loop has taken back their turns, and the
+ * verdict on whether they are too many. For the loop only.
  *
- * <p>The {@link Mailbox} sees overload only if turns are what is slow. With quick turns it is the
- * loop that falls behind: the mailbox runs dry between waves, and every shard on the node waits for
- * each wave to pass. So an object whose arrivals have waited too long in the two queues together,
- * for longer than a burst, is held to an allowance until its crowd has gone. The wait at the gate
- * is left out, because turning requests away would not make a disk or a link any faster.
+ * <p>They are <em>late</em> if they have waited too long for longer than a burst. The {@link
+ * Mailbox} sees that only if turns are what is slow. With quick turns it is the loop that falls
+ * behind: the mailbox runs dry between waves, and every shard on the node waits for each wave to
+ * pass. So the wait in both queues counts. The wait at the gate does not, because turning requests
+ * away would not make a disk or a link any faster.
+ *
+ * <p>A stall makes them late too, and then refusing them would only turn a delay into failures. So
+ * a queue that is getting shorter is left to drain. A new owner is also given time: its caches and
+ * its code may be cold, and most of what it inherits may still be waiting for a connection, out of
+ * its sight. Any other late object is <em>crowded</em>, and is held to an allowance until its crowd
+ * has gone.
  */
 final class Backlog {
   /** Enough to keep a worker and the loop busy, and a few milliseconds' work for the loop. */
@@ -28,6 +34,10 @@ final class Backlog {
   /** Waits are averaged over this part of a burst's length, which evens out the waves. */
   private static final int SPANS_PER_BURST = 4;
 
+  private final Limits limits;
+  private final long ownedSinceNanos;
+  private final Tide tide;
+
   private int arrivals;
   private long spanBeganNanos;
   private long spanWaitNanos;
@@ -38,9 +48,24 @@ final class Backlog {
   private long allowance = LEAST_ALLOWANCE;
   private long refusedAtNanos;
 
-  boolean admits(long nowNanos, Limits limits) {
+  Backlog(Limits limits, long ownedSinceNanos) {
+    this.limits = limits;
+    this.ownedSinceNanos = ownedSinceNanos;
+    tide = new Tide(ownedSinceNanos);
+  }
+
+  /** Judges an arrival, for which the mailbox forecasts a wait of {@code forecastNanos}. */
+  boolean admits(long forecastNanos, long nowNanos) {
+    boolean draining = tide.isFalling(arrivals, nowNanos, limits.burstNanos() / 2);
+    boolean congested = forecastNanos > limits.queueDelayNanos();
     crowded &= nowNanos - refusedAtNanos < limits.burstNanos();
-    if (crowded && arrivals >= allowance) {
+    if (!crowded && (congested || hasBeenLate(nowNanos))) {
+      boolean newlyOwned = nowNanos - ownedSinceNanos < limits.deadlineNanos();
+      // Past the deadline, the choice is only between a 429 now and a 503 then.
+      crowded = !(draining || newlyOwned) || forecastNanos > limits.deadlineNanos();
+      refusedAtNanos = nowNanos;
+    }
+    if (crowded && (congested || arrivals >= allowance)) {
       refusedAtNanos = nowNanos;
       return false;
     }
@@ -51,7 +76,7 @@ final class Backlog {
     arrivals++;
   }
 
-  void left(long mailboxWaitNanos, long loopWaitNanos, long nowNanos, Limits limits) {
+  void left(long mailboxWaitNanos, long loopWaitNanos, long nowNanos) {
     arrivals--;
     long ageNanos = nowNanos - spanBeganNanos;
     long spanNanos = limits.burstNanos() / SPANS_PER_BURST;
@@ -65,13 +90,13 @@ final class Backlog {
       spanWaitNanos = 0;
       spanLoopWaitNanos = 0;
       spanTurns = 0;
-      if (lateSpans >= SPANS_PER_BURST) {
-        crowded = true;
-        refusedAtNanos = nowNanos;
-      }
     }
     spanWaitNanos += mailboxWaitNanos + loopWaitNanos;
     spanLoopWaitNanos += loopWaitNanos;
     spanTurns++;
+  }
+
+  private boolean hasBeenLate(long nowNanos) {
+    return lateSpans >= SPANS_PER_BURST && nowNanos - spanBeganNanos < limits.burstNanos() / 2;
   }
 }

@@ -54,18 +54,20 @@ final class Mailbox {
   }
 
   /**
-   * Returns whether a new arrival should be refused. A burst may queue for as long as it takes; a
-   * queue that never clears only adds delay, and is cut back to a short one.
+   * Returns how long a new arrival would wait: for ever behind a turn that is stuck, and 0 in a
+   * burst, which may queue for as long as it takes.
    */
-  synchronized boolean isCongested(long nowNanos, Limits limits) {
+  synchronized long forecastNanos(long nowNanos, Limits limits) {
     if (arrivals.isEmpty() || nowNanos - busySinceNanos < limits.burstNanos()) {
-      return false;
+      return 0;
+    }
+    if (stalledNanos(nowNanos) > limits.burstNanos()) {
+      return Long.MAX_VALUE;
     }
     // The wait is forecast, not observed. Going by how long the oldest has waited, shedding would
     // start too late, and then go on until the queue was empty and the object idle.
     long turnNanos = (nowNanos - measuredSinceNanos) / Math.max(1, measuredTurns);
-    return turnNanos * (arrivals.size() + owed.size()) > limits.queueDelayNanos()
-        || stalledNanos(nowNanos) > limits.burstNanos();
+    return turnNanos * (arrivals.size() + owed.size());
   }
 
   /** Returns for how long no event has been taken, though the object has work. */

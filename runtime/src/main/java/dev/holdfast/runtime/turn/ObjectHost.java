@@ -21,6 +21,7 @@ public final class ObjectHost {
   private final Residents residents;
   private final RuntimePorts ports;
   private final Function<Turn, Instance> loader;
+  private final long beganAtNanos;
 
   private final ArrayDeque<Resident> waitingAtGates = new ArrayDeque<>();
   private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
@@ -42,6 +43,7 @@ public final class ObjectHost {
     this.residents = residents;
     this.ports = ports;
     this.loader = loader;
+    beganAtNanos = ports.clock().nanos();
     hash = new KeyHash(ports.random().nextLong());
   }
 
@@ -134,6 +136,10 @@ public final class ObjectHost {
   /** Returns the node's limits. */
   public Limits limits() {
     return residents.limits();
+  }
+
+  long beganAtNanos() {
+    return beganAtNanos;
   }
 
   /** Workers ask this too. */

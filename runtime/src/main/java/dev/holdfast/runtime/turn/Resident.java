@@ -19,7 +19,7 @@ final class Resident {
   private final Residents node;
   private final RuntimePorts ports;
   private final Mailbox mailbox = new Mailbox();
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog;
   private final OutputGate gate;
   private final TurnRunner runner;
 
@@ -37,6 +37,7 @@ final class Resident {
     this.node = node;
     address = turn.address();
     ports = host.ports();
+    backlog = new Backlog(node.limits(), host.beganAtNanos());
     gate = new OutputGate(host.tenure());
     runner = new TurnRunner(this, mailbox, turn, ports);
     resize(0);
@@ -61,8 +62,7 @@ final class Resident {
     if (!hasRoom() || !node.hasRoomBeside(mailboxBytes + gateBytes)) {
       return false;
     }
-    boolean keepsUp =
-        !mailbox.isCongested(nowNanos, node.limits()) && backlog.admits(nowNanos, node.limits());
+    boolean keepsUp = backlog.admits(mailbox.forecastNanos(nowNanos, node.limits()), nowNanos);
     if (!keepsUp) {
       node.shed(nowNanos);
     }
@@ -86,7 +86,7 @@ final class Resident {
     if (!host.isFenced()) {
       unfinishedEvents--;
       account(-arrival.weightBytes(), 0);
-      backlog.left(0, 0, ports.clock().nanos(), node.limits());
+      backlog.left(0, 0, ports.clock().nanos());
     }
     arrival.refused();
   }
@@ -98,7 +98,7 @@ final class Resident {
     }
     if (turn.event() instanceof Arrival) {
       long now = ports.clock().nanos();
-      backlog.left(turn.queuedNanos(), now - turn.endedAtNanos(), now, node.limits());
+      backlog.left(turn.queuedNanos(), now - turn.endedAtNanos(), now);
     }
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);

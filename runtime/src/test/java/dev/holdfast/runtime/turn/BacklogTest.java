@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final int WAVE = 5000;
 
-  private final Backlog backlog = new Backlog();
-  private long now;
+  private final Backlog backlog = new Backlog(Limits.DEFAULTS, 0);
+  private long now = TimeUnit.MINUTES.toNanos(1);
 
   @Test
   void wavesThatDoNotWaitLongAreAdmittedWhole() {
@@ -38,11 +38,11 @@ class BacklogTest {
     long turnNanos = 10_000;
     int waiting = 0;
     for (int turn = 0; turn < 400_000; turn++) {
-      for (; waiting < 10_000 && backlog.admits(now, Limits.DEFAULTS); waiting++) {
+      for (; waiting < 10_000 && backlog.admits(0, now); waiting++) {
         backlog.entered();
       }
       now += turnNanos;
-      backlog.left(waiting-- * turnNanos, 0, now, Limits.DEFAULTS);
+      backlog.left(waiting-- * turnNanos, 0, now);
     }
     assertThat(waiting).isBetween(1_900, 2_000);
   }
@@ -52,12 +52,12 @@ class BacklogTest {
     long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
     int admitted = 0;
     for (int wave = 0; wave < count; wave++) {
-      for (admitted = 0; admitted < WAVE && backlog.admits(now, Limits.DEFAULTS); admitted++) {
+      for (admitted = 0; admitted < WAVE && backlog.admits(0, now); admitted++) {
         backlog.entered();
       }
       now += nanos;
       for (int i = 0; i < admitted; i++) {
-        backlog.left(0, nanos, now, Limits.DEFAULTS);
+        backlog.left(0, nanos, now);
       }
     }
     return admitted;

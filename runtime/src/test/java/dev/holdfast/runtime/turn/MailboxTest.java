@@ -11,25 +11,6 @@ class MailboxTest {
 
   private final Mailbox mailbox = new Mailbox();
 
-  private record Knock() implements Arrival {
-    @Override
-    public void run(Turn turn) {}
-
-    @Override
-    public void failed(Turn turn, Throwable failure) {}
-
-    @Override
-    public void refused() {}
-
-    @Override
-    public void abandoned() {}
-
-    @Override
-    public int weightBytes() {
-      return 0;
-    }
-  }
-
   @Test
   void onlyOneWorkerIsSentUntilItFindsTheMailboxEmpty() {
     assertThat(mailbox.add(new Knock(), 0)).isTrue();
@@ -45,7 +26,7 @@ class MailboxTest {
     long longestLateWait = 0;
     for (long now = 0; now < TimeUnit.SECONDS.toNanos(10); now += TURN_NANOS) {
       for (int i = 0; i < 3; i++) {
-        if (!mailbox.isCongested(now, Limits.DEFAULTS)) {
+        if (mailbox.forecastNanos(now, Limits.DEFAULTS) <= Limits.DEFAULTS.queueDelayNanos()) {
           mailbox.add(new Knock(), now);
         }
       }
