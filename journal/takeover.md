@@ -76,15 +76,29 @@ scan looks through whole, but have not profiled it. A takeover after a failure r
 Scans no longer look through that table whole ([sorted runs](sieving-the-folds.md), c23767c). In a later restart on separate machines,
 the slowest buyer of the hot show waited 150 ms for its handover (ebe38e1).
 
-## What a handover can still shut
+## A claimant that is far behind
 
-One seed in 100,000 found what is left (`./holdfast simulate --trace --seed 46705`, at dfda18e). The successor's claim was written, and the
+One seed in 100,000 found what was left (`./holdfast simulate --trace --seed 46705`, at dfda18e). The successor's claim was written, and the
 coordinator went away before the successor acted on it. The old owner resumed, as it should. In the next half second the successor fell so far
 behind that the entries it lacked were dropped from memory, which that seed keeps very small, and it was being sent a snapshot. Then it learned
 that it held the epoch, and fenced everybody. It could not fetch its tail, so it gave up and invited a better log, whose claim needed the coordinator.
 
-Nothing is lost, but the shard is shut until the coordinator returns. **This is not mended.** The mend is the one that we avoided at the start:
-a claimant that cannot fetch entries must be able to fetch a snapshot from a voter. Retaining more entries would only make it rarer.
+Nothing was lost, but the shard was shut until the coordinator returned. Retaining more entries would only have made it rarer. Passing the epoch
+to the better voter would need no copy, but we had rejected that above, and forwarders go by the record too. So we built what we had avoided at the
+start: **a claimant fetches a snapshot from a voter** (`Borrower`, `Lender`). It turned out small, because a store holds only what is durable,
+so a voter's snapshot is as good as an owner's, and the same sender and receiver carry it.
+
+- **It still invites the better voter, and the two race.** A second claim takes milliseconds, and a copy takes as long as the shard is large.
+  So the copy decides only when the coordinator is away. The newer record fences the claimant as it would anybody.
+- **A claim is given up after four silences without progress**, no longer four in all. Otherwise no large copy would ever end.
+- **The snapshot must end beyond the claimant's log.** The model has that step, and breaks without that condition.
+- **A follower takes parts only from the record's owner.** Transfers are numbered by their sender, and a claimant that has given up
+  could have mixed the late parts of two lenders. We found that by reading, not in a run.
+- **A successor must have acknowledged the owner's barrier.** We had said that a handover cannot cause parted logs, but "in sync" also fitted a
+  follower that had yet to cut off an earlier owner's tail. That too was found by reading.
+
+What is left needs the coordinator by design: a claimant whose log has parted from the best one, which takes a failed owner.
+`HandoverStoriesTest` tells the seed's story, and the same with a slow copy, a lender that dies, and a coordinator that stays.
 
 ## Where the time goes after a failure
 

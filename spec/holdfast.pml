@@ -315,6 +315,16 @@ inline step() {
 #endif
   :: d_step { SNAPSHOT_FITS && LACKS -> learn(); log[n] = PREFIX(log[n], p - 1) }
   :: d_step { SNAPSHOT_FITS && LACKS -> learn(); log[n] = PREFIX(T.entries, p) }
+
+  /* T3. A claimant takes such a snapshot from a voter, beyond the end of its own log. */
+#ifdef WITHOUT_T3_BORROWING_ONLY_AHEAD
+#define BEYOND (p > 0)
+#else
+#define BEYOND (p > LENGTH(T.entries))
+#endif
+  :: d_step { T.state == CLAIMING && BEYOND && HEEDS(n) && p <= LENGTH(log[n]) &&
+              p <= LENGTH(released) && PREFIX(log[n], p) == PREFIX(released, p) ->
+       learn(); T.entries = PREFIX(log[n], p); log[T.node] = T.entries }
 #endif
 
 #ifdef CHANGE

@@ -4,11 +4,13 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A handover costs little, and the coordinator may die at any step of one. */
@@ -89,6 +91,64 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
+  void aLateClaimantWhoseTailIsGoneFromMemoryCopiesAVoterWithoutTheCoordinator() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    long epoch = record().epoch();
+    loseCoordinator(a, c);
+
+    await(() -> status(b).serving());
+    assertThat(record().epoch()).isEqualTo(epoch);
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aClaimOutlastsASlowCopy() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+
+    long began = world.scheduler.now();
+    while (!status(b).serving() && world.scheduler.now() - began < seconds(60)) {
+      Withheld slow = withhold(any(Message.SnapshotPart.class));
+      pass(millis(800));
+      slow.release();
+    }
+
+    assertThat(world.scheduler.now() - began).isGreaterThan(5 * settings.silenceNanos());
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aClaimantTurnsToAnotherVoterIfItsLenderDiesDuringTheCopy() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    Withheld receipts = withhold(from(b).and(any(Message.SnapshotReceipt.class)));
+    await(() -> !receipts.frames.isEmpty());
+
+    (to(a).test(receipts.frames.getFirst()) ? a : c).kill();
+    receipts.stop();
+
+    await(() -> status(b).serving());
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void nobodyWaitsForTheCopyWhileTheCoordinatorIsThere() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    withhold(any(Message.SnapshotPart.class));
+
+    pass(millis(100));
+
+    assertThat(owner()).isNotSameAs(b);
+    assertThat(status(owner()).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
   void aLeavingOwnerTurnsToAnotherVoterIfTheFirstCannotClaim() {
     givenReplicas(3);
     loseCoordinator(b);
@@ -98,6 +158,26 @@ class HandoverStoriesTest extends Stories {
 
     assertThat(status(c).serving()).isTrue();
     itEndsWell();
+  }
+
+  /** Returns the holds that b has missed, and that no voter has in memory any more. */
+  private List<String> bClaimsLateAndFarBehind() {
+    settings = Tuning.with(Tuning.with(settings, "retainedBytesMax", 0L), "batchBytes", 512);
+    givenReplicas(3);
+    handOverTo(b);
+    awaitNext(Moment.HANDOVER);
+    loseCoordinator(b);
+    Withheld lag = withhold(from(a).and(to(b)).and(entries().or(any(Message.SnapshotPart.class))));
+    List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
+    pass(millis(500));
+
+    claimLandsFor(b);
+    lag.stop();
+    return holds;
+  }
+
+  private List<String> holders(int seats) {
+    return IntStream.range(0, seats).mapToObj(seat -> holder(b, seat)).toList();
   }
 
   private void handOverTo(Machine successor) {

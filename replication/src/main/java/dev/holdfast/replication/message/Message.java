@@ -77,9 +77,16 @@ public sealed interface Message {
   /** T3. A claimant whose log ends at {@code end} asks a voter with a better one for the rest. */
   record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}
 
-  /** Answers a fetch. It has no entries if the sender has none in memory that follow that point. */
-  record Tail(int shard, long epoch, LogPoint previous, List<Entry> entries)
+  /**
+   * Answers a fetch. It has no entries if the sender has none in memory that follow that point.
+   *
+   * @param base the entries up to here are only in the sender's store
+   */
+  record Tail(int shard, long epoch, LogPoint previous, long base, List<Entry> entries)
       implements AboutShard {}
+
+  /** T3. A claimant whose log ends before a voter's base asks that voter for a snapshot. */
+  record FetchSnapshot(int shard, long epoch, Addressee to) implements AboutShard {}
 
   /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */
   record Addressee(long run, long incarnation) {}

@@ -11,6 +11,7 @@ import dev.holdfast.replication.message.Message.Append;
 import dev.holdfast.replication.message.Message.Doubt;
 import dev.holdfast.replication.message.Message.Fence;
 import dev.holdfast.replication.message.Message.Fetch;
+import dev.holdfast.replication.message.Message.FetchSnapshot;
 import dev.holdfast.replication.message.Message.Gap;
 import dev.holdfast.replication.message.Message.HandOver;
 import dev.holdfast.replication.message.Message.Heartbeat;
@@ -51,6 +52,7 @@ public final class MessageCodec {
   private static final int HAND_OVER = 13;
   private static final int FETCH = 14;
   private static final int TAIL = 15;
+  private static final int FETCH_SNAPSHOT = 16;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -89,8 +91,12 @@ public final class MessageCodec {
       case Fetch m -> m.end().write(writeSubject(m, out.tag(FETCH)));
       case Tail m -> {
         m.previous().write(writeSubject(m, out.tag(TAIL)));
-        out.list(m.entries(), Entry::write);
+        out.number(m.base()).list(m.entries(), Entry::write);
       }
+      case FetchSnapshot m ->
+          writeSubject(m, out.tag(FETCH_SNAPSHOT))
+              .number(m.to().run())
+              .number(m.to().incarnation());
       case Append m -> {
         writeSubject(m, out.tag(APPEND)).number(m.to().run()).number(m.to().incarnation());
         m.previous().write(out);
@@ -150,7 +156,10 @@ public final class MessageCodec {
               readHistory(in),
               in.choice(TRUSTS));
       case FETCH -> new Fetch(in.count(), in.number(), LogPoint.read(in));
-      case TAIL -> new Tail(in.count(), in.number(), LogPoint.read(in), in.list(Entry::read));
+      case TAIL ->
+          new Tail(in.count(), in.number(), LogPoint.read(in), in.number(), in.list(Entry::read));
+      case FETCH_SNAPSHOT ->
+          new FetchSnapshot(in.count(), in.number(), new Addressee(in.number(), in.number()));
       case APPEND ->
           new Append(
               in.count(),

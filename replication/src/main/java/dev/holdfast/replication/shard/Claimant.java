@@ -12,24 +12,24 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If a better
- * log goes on from where its own ends, it fetches the rest, which needs no coordinator. If the two
- * have parted, or the rest is no longer in memory, it invites that voter to claim in its turn.
+ * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If that is
+ * another's, it catches up with it through a {@link Borrower}, which needs no coordinator. Only if
+ * the two have parted does it give up, and invite that voter to claim in its turn.
  */
 final class Claimant implements Role {
+  /** A claim that gets nowhere for this many silences is given up, so that another may be made. */
+  private static final int PATIENCE = 4;
+
   private final Replica replica;
   private final Host host;
-  private final long beganAt;
   private final SortedMap<NodeId, Answer> answers = new TreeMap<>();
 
+  private long progressAt;
   private long fencedAt;
   private boolean syncRequested;
   private boolean synced;
 
-  /** The voter whose entries are awaited, and since when. */
-  private @Nullable NodeId lender;
-
-  private long fetchedAt;
+  private @Nullable Borrower borrower;
 
   private record Answer(Peer from, Message.Promise promise) {
     Report report() {
@@ -40,7 +40,7 @@ final class Claimant implements Role {
   Claimant(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
-    beganAt = host.now();
+    progressAt = host.now();
   }
 
   @Override
@@ -55,27 +55,33 @@ final class Claimant implements Role {
     if (message instanceof Message.Promise promise) {
       answers.put(from.node(), new Answer(from, promise));
       choose();
-    } else if (message instanceof Message.Tail tail && from.node().equals(lender)) {
-      onTail(from.node(), tail);
+    } else if (borrower != null && from.node().equals(borrower.lender())) {
+      borrower.onMessage(message);
     }
   }
 
   @Override
   public void onNewRun(Peer peer) {
     answers.remove(peer.node());
+    if (borrower != null && peer.node().equals(borrower.lender())) {
+      stopBorrowing();
+    }
   }
 
   @Override
   public void tick() {
-    if (host.hasPassed(4 * host.settings.silenceNanos(), beganAt)) {
+    if (borrower != null && borrower.isCopying()) {
+      progressAt = host.now();
+    }
+    if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {
       abandon(null);
       return;
     }
     syncOwnLog();
-    if (lender != null && host.hasPassed(host.settings.retryNanos(), fetchedAt)) {
-      // It may have died since it answered. If not, it will answer the next fence.
-      answers.remove(lender);
-      lender = null;
+    if (borrower != null && borrower.isOverdue()) {
+      // The lender may have died since it answered. If not, it will answer the next fence.
+      answers.remove(borrower.lender());
+      stopBorrowing();
       choose();
     } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
       fence();
@@ -85,6 +91,31 @@ final class Claimant implements Role {
   @Override
   public boolean isInCharge() {
     return true;
+  }
+
+  @Override
+  public void end() {
+    stopBorrowing();
+  }
+
+  /** The log has come nearer to the best one. It counts once it is synced. */
+  void onBorrowed() {
+    if (replica.hasRole(this)) {
+      stopBorrowing();
+      progressAt = host.now();
+      synced = false;
+      syncRequested = false;
+      syncOwnLog();
+    }
+  }
+
+  /** Gives up this epoch for good, and asks {@code better}, if any, to claim the next. */
+  void abandon(@Nullable NodeId better) {
+    replica.report(Event.Kind.CLAIM_ABANDONED);
+    replica.become(new Follower(replica));
+    if (better != null) {
+      host.send(better, new Message.Invite(replica.record()));
+    }
   }
 
   private void fence() {
@@ -104,7 +135,7 @@ final class Claimant implements Role {
   }
 
   private void choose() {
-    if (!synced || !replica.hasRole(this)) {
+    if (!synced || replica.copy.isInstalling() || !replica.hasRole(this)) {
       return;
     }
     ShardRecord record = replica.record();
@@ -117,35 +148,16 @@ final class Claimant implements Role {
       var owner = new Owner(replica);
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
-    } else if (lender == null && Takeover.allows(best.end(), record, reports, host.roster())) {
-      lender = best.from().node();
-      fetchedAt = host.now();
-      host.send(lender, new Message.Fetch(replica.shard(), replica.epoch(), end));
+    } else if (borrower == null && Takeover.allows(best.end(), record, reports, host.roster())) {
+      borrower = new Borrower(replica, this, best.from().node());
+      borrower.begin();
     }
   }
 
-  /** The log only grows, into a prefix of another voter's, and no earlier owner is told that. */
-  private void onTail(NodeId from, Message.Tail tail) {
-    if (!tail.previous().equals(replica.copy.log().endPoint())) {
-      return;
-    }
-    lender = null;
-    if (tail.entries().isEmpty()) {
-      abandon(from);
-      return;
-    }
-    tail.entries().forEach(replica.copy::append);
-    synced = false;
-    syncRequested = false;
-    syncOwnLog();
-  }
-
-  /** Gives up this epoch for good, and asks {@code better}, if any, to claim the next. */
-  private void abandon(@Nullable NodeId better) {
-    replica.report(Event.Kind.CLAIM_ABANDONED);
-    replica.become(new Follower(replica));
-    if (better != null) {
-      host.send(better, new Message.Invite(replica.record()));
+  private void stopBorrowing() {
+    if (borrower != null) {
+      borrower.stop();
+      borrower = null;
     }
   }
 }

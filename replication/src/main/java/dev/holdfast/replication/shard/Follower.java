@@ -18,6 +18,7 @@ final class Follower implements Role {
   private final Copy copy;
   private final OwnerWatch watch;
   private final SnapshotReceiver snapshots;
+  private final Lender lender;
 
   /** The log is known to be the same as this epoch's owner's up to here. */
   private long matched;
@@ -33,7 +34,8 @@ final class Follower implements Role {
     this.host = replica.host;
     this.copy = replica.copy;
     watch = new OwnerWatch(replica);
-    snapshots = new SnapshotReceiver(replica);
+    snapshots = new SnapshotReceiver(replica, () -> {});
+    lender = new Lender(replica);
   }
 
   @Override
@@ -41,8 +43,10 @@ final class Follower implements Role {
     switch (message) {
       case Message.Append append -> onAppend(from.node(), append);
       case Message.Fence _ -> onFence(from.node());
-      case Message.Fetch fetch -> onFetch(from.node(), fetch.end());
-      case Message.SnapshotPart part -> onSnapshotPart(from.node(), part);
+      case Message.Fetch fetch -> lender.onFetch(from.node(), fetch);
+      case Message.FetchSnapshot fetch -> lender.onFetchSnapshot(from.node(), fetch);
+      case Message.SnapshotReceipt receipt -> lender.onReceipt(receipt);
+      case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
       case Message.Invite _ -> watch.claim();
       default -> {}
@@ -68,15 +72,6 @@ final class Follower implements Role {
             copy.trust());
     // Sync first: the claimant counts what is reported as a copy on this disk.
     copy.afterSync(() -> host.send(claimant, promise));
-  }
-
-  private void onFetch(NodeId claimant, LogPoint end) {
-    ShardLog log = copy.log();
-    List<Entry> entries =
-        copy.isInstalling() || !log.contains(end)
-            ? List.of()
-            : log.slice(end.position(), log.end(), host.settings.windowBytes());
-    host.send(claimant, new Message.Tail(replica.shard(), replica.epoch(), end, entries));
   }
 
   private void onAppend(NodeId from, Message.Append append) {
@@ -106,9 +101,11 @@ final class Follower implements Role {
     replica.flushSoon();
   }
 
-  private void onSnapshotPart(NodeId from, Message.SnapshotPart part) {
-    if (admit(from, part.to(), part.last())) {
-      snapshots.onPart(from, part);
+  private void onSnapshotPart(Peer from, Message.SnapshotPart part) {
+    // A claimant that gave up may still hear from its lenders, whose parts must not be mixed.
+    if (from.equals(replica.record().owner()) && admit(from.node(), part.to(), part.last())) {
+      lender.stop();
+      snapshots.onPart(from.node(), part);
     }
   }
 
@@ -194,6 +191,7 @@ final class Follower implements Role {
   @Override
   public void tick() {
     watch.tick();
+    lender.tick();
   }
 
   @Override
@@ -204,5 +202,6 @@ final class Follower implements Role {
   @Override
   public void end() {
     snapshots.abandon();
+    lender.stop();
   }
 }

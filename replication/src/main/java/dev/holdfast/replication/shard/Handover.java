@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing here is final. The tenure ends as any does, when the owner sees a newer record. If
  * none comes soon, it goes on, so a claim that cannot be written shuts nothing. One that is written
- * late is a takeover of a live owner, whose last entries the {@link Claimant} can fetch.
+ * late is a takeover of a live owner, with whom the {@link Claimant} can always catch up.
  */
 final class Handover {
   /** What is still in hand after this long is left to be repeated under the successor. */
@@ -127,7 +127,9 @@ final class Handover {
         change.electorates().stream()
             .flatMap(List::stream)
             .anyMatch(voter -> voter.node().equals(heir) && shippers.isInSync(voter));
-    return owner.isServing() && change.isIdle() && inSync && !host.isSelf(heir);
+    // One that has caught up holds the barrier, so its log cannot have parted from this one.
+    boolean follows = inSync && shippers.hasCaughtUp(heir);
+    return owner.isServing() && change.isIdle() && follows && !host.isSelf(heir);
   }
 
   private void enter(Step next) {

@@ -157,6 +157,10 @@ public final class Replica {
     return record.epoch();
   }
 
+  Message.Addressee addressee() {
+    return new Message.Addressee(host.self.run(), incarnation);
+  }
+
   boolean isAddressee(Message.Addressee to) {
     return to.run() == host.self.run() && to.incarnation() == incarnation;
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 final class SnapshotReceiver {
   private final Replica replica;
   private final Store store;
+  private final Runnable onInstalled;
 
   private long transfer;
   private long expected;
@@ -23,12 +24,13 @@ final class SnapshotReceiver {
   /** The parts that are being staged or paid for. The sender has only a few under way. */
   private final Set<Long> inHand = new HashSet<>();
 
-  SnapshotReceiver(Replica replica) {
+  SnapshotReceiver(Replica replica, Runnable onInstalled) {
     this.replica = replica;
     this.store = replica.host.ports.store();
+    this.onInstalled = onInstalled;
   }
 
-  void onPart(NodeId owner, Message.SnapshotPart part) {
+  void onPart(NodeId sender, Message.SnapshotPart part) {
     if (replica.copy.isInstalling() || !replica.isAddressee(part.to())) {
       return;
     }
@@ -43,11 +45,11 @@ final class SnapshotReceiver {
       return;
     }
     if (part.sequence() < expected) {
-      confirm(owner, part);
+      confirm(sender, part);
     } else if (part.sequence() == expected) {
       expected++;
       inHand.add(part.sequence());
-      store.stage(replica.shard(), part.changes(), () -> onStaged(owner, part));
+      store.stage(replica.shard(), part.changes(), () -> onStaged(sender, part));
     }
   }
 
@@ -59,35 +61,36 @@ final class SnapshotReceiver {
     }
   }
 
-  private void onStaged(NodeId owner, Message.SnapshotPart part) {
+  private void onStaged(NodeId sender, Message.SnapshotPart part) {
     if (!staging || part.transfer() != transfer) {
       return; // What is staged now is another transfer's beginning, or nothing.
     }
     LogPoint last = part.last();
     if (last == null && part.chunkBytes() == 0) {
-      confirm(owner, part);
+      confirm(sender, part);
     } else if (last == null) {
-      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(owner, part));
+      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(sender, part));
     } else if (replica.copy.lacks(last)) {
       staging = false;
       replica.copy.install(
           last,
           () -> {
             replica.report(Event.Kind.SNAPSHOT_INSTALLED);
-            confirm(owner, part);
+            confirm(sender, part);
+            onInstalled.run();
           });
     } else {
       abandon();
-      confirm(owner, part);
+      confirm(sender, part);
     }
   }
 
-  private void confirm(NodeId owner, Message.SnapshotPart part) {
+  private void confirm(NodeId sender, Message.SnapshotPart part) {
     if (part.transfer() == transfer) {
       inHand.remove(part.sequence());
     }
     replica.host.send(
-        owner,
+        sender,
         new Message.SnapshotReceipt(part.shard(), part.epoch(), part.transfer(), part.sequence()));
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotSender {
   /** A part takes longer than other messages, so it is given this many times their patience. */
-  private static final int PATIENCE = 5;
+  static final int PATIENCE = 5;
 
   /**
    * A part may hold this many batches of entries. With one, a shard that writes a batch in the time

@@ -47,7 +47,8 @@ class DecodersTest {
           new Message.Append(5, 2, TO, POINT, ENTRIES, 290, 280, 7, 100),
           new Message.Ack(5, 2, 9, 301, 7, 300, Trust.TRUSTED),
           new Message.Fetch(5, 2, POINT),
-          new Message.Tail(5, 2, POINT, ENTRIES),
+          new Message.Tail(5, 2, POINT, 3, ENTRIES),
+          new Message.FetchSnapshot(5, 2, new Message.Addressee(7, 1)),
           new Message.Gap(5, 2),
           new Message.SnapshotPart(5, 2, TO, 11, 4, List.of(CHANGES), 12, POINT),
           new Message.SnapshotReceipt(5, 2, 11, 4));

@@ -1,0 +1,92 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a claimant to get nearer to a better log (T3), from the {@link Lender} that has
+ * it: the entries that follow the claimant's own, or a snapshot if those are no longer in memory.
+ * Neither needs the coordinator, which may have died since the claim.
+ */
+final class Borrower {
+  /** Long enough for the sender of a snapshot to repeat a part that was lost. */
+  private static final int PART_PATIENCE = 2 * SnapshotSender.PATIENCE;
+
+  private final Replica replica;
+  private final Host host;
+  private final Claimant claimant;
+  private final NodeId lender;
+
+  private @Nullable SnapshotReceiver snapshot;
+  private long heardAt;
+
+  Borrower(Replica replica, Claimant claimant, NodeId lender) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.claimant = claimant;
+    this.lender = lender;
+  }
+
+  NodeId lender() {
+    return lender;
+  }
+
+  void begin() {
+    heardAt = host.now();
+    host.send(lender, new Message.Fetch(replica.shard(), replica.epoch(), end()));
+  }
+
+  void onMessage(Message.AboutShard message) {
+    switch (message) {
+      case Message.Tail tail when snapshot == null && tail.previous().equals(end()) -> onTail(tail);
+      case Message.SnapshotPart part when snapshot != null -> {
+        heardAt = host.now();
+        snapshot.onPart(lender, part);
+      }
+      default -> {}
+    }
+  }
+
+  /** Whether a snapshot is on its way, which may rightly take longer than any claim should. */
+  boolean isCopying() {
+    return snapshot != null && !isOverdue();
+  }
+
+  boolean isOverdue() {
+    long retry = host.settings.retryNanos();
+    if (snapshot == null) {
+      return host.hasPassed(retry, heardAt);
+    }
+    return !replica.copy.isInstalling()
+        && (!host.liveness.isUp(lender) || host.hasPassed(PART_PATIENCE * retry, heardAt));
+  }
+
+  void stop() {
+    if (snapshot != null) {
+      snapshot.abandon();
+    }
+  }
+
+  private void onTail(Message.Tail tail) {
+    if (!tail.entries().isEmpty()) {
+      // The log only grows, into a prefix of another voter's, and no earlier owner is told that.
+      tail.entries().forEach(replica.copy::append);
+      claimant.onBorrowed();
+    } else if (end().position() < tail.base()) {
+      heardAt = host.now();
+      snapshot = new SnapshotReceiver(replica, claimant::onBorrowed);
+      host.send(
+          lender, new Message.FetchSnapshot(replica.shard(), replica.epoch(), replica.addressee()));
+      // If the coordinator is there after all, a second claim is much quicker than a large copy.
+      host.send(lender, new Message.Invite(replica.record()));
+    } else {
+      claimant.abandon(lender);
+    }
+  }
+
+  private LogPoint end() {
+    return replica.copy.log().endPoint();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's side of a {@link Borrower}: it lends its log, or its store, to the claimant. */
+final class Lender {
+  /** A claimant that has confirmed nothing for this many retries has turned to something else. */
+  private static final int RECEIPT_PATIENCE = 3 * SnapshotSender.PATIENCE;
+
+  private final Replica replica;
+  private final Host host;
+  private final Copy copy;
+
+  private @Nullable SnapshotSender snapshot;
+  private long heardAt;
+
+  Lender(Replica replica) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.copy = replica.copy;
+  }
+
+  void onFetch(NodeId claimant, Message.Fetch fetch) {
+    ShardLog log = copy.log();
+    List<Entry> entries =
+        copy.isInstalling() || !log.contains(fetch.end())
+            ? List.of()
+            : log.slice(fetch.end().position(), log.end(), host.settings.windowBytes());
+    long base = log.base().position();
+    host.send(
+        claimant, new Message.Tail(replica.shard(), replica.epoch(), fetch.end(), base, entries));
+  }
+
+  /** The store holds only what is durable, so a voter's snapshot is as good as an owner's. */
+  void onFetchSnapshot(NodeId claimant, Message.FetchSnapshot fetch) {
+    stop();
+    if (!copy.isInstalling()) {
+      heardAt = host.now();
+      snapshot = new SnapshotSender(replica, claimant, fetch.to(), this::stop);
+      copy.retainAfter(snapshot.position());
+      snapshot.start();
+    }
+  }
+
+  void onReceipt(Message.SnapshotReceipt receipt) {
+    if (snapshot != null) {
+      heardAt = host.now();
+      snapshot.onReceipt(receipt);
+    }
+  }
+
+  void tick() {
+    if (snapshot == null) {
+      return;
+    }
+    if (host.hasPassed(RECEIPT_PATIENCE * host.settings.retryNanos(), heardAt)) {
+      stop();
+    } else {
+      snapshot.tick();
+    }
+  }
+
+  void stop() {
+    if (snapshot != null) {
+      snapshot.stop();
+      snapshot = null;
+    }
+  }
+}
