@@ -35,7 +35,7 @@ final class Connection implements AutoCloseable {
 
   private final String servers;
   private final CuratorFramework curator;
-  private final Detour detour;
+  private final SpareSession spare;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("coordinator").factory());
 
@@ -56,7 +56,7 @@ final class Connection implements AutoCloseable {
   Connection(String servers, Security security) {
     this.servers = servers;
     ZKClientConfig config = ZooKeeperTls.forClient(security);
-    detour = new Detour(servers, config);
+    spare = new SpareSession(servers, config);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(servers)
@@ -107,24 +107,24 @@ final class Connection implements AutoCloseable {
 
   /**
    * As {@link #retry}, for work that a shard waits on. While the session is slow to answer, the
-   * same attempt is also made by the {@link Detour}, so it must be safe to run twice at once.
+   * same attempt is also made by the {@link SpareSession}, so it must be safe to run twice at once.
    */
   <T> T hurry(Attempt<T> attempt) throws InterruptedException {
-    if (!detour.exists()) {
+    if (!spare.exists()) {
       return retry(attempt);
     }
     var results = new ArrayBlockingQueue<T>(1);
     Thread direct = aside(() -> results.offer(retry(attempt)));
-    detour.enter();
+    spare.enter();
     try {
-      T result = results.poll(Detour.HEAD_START.toNanos(), TimeUnit.NANOSECONDS);
+      T result = results.poll(SpareSession.HEAD_START.toNanos(), TimeUnit.NANOSECONDS);
       for (int tries = 0; result == null; tries++) {
         List<Thread> spares =
-            IntStream.range(0, Detour.breadth(tries))
-                .mapToObj(offset -> aside(() -> tryDetour(offset, attempt, results)))
+            IntStream.range(0, SpareSession.breadth(tries))
+                .mapToObj(offset -> aside(() -> trySpare(offset, attempt, results)))
                 .toList();
         try {
-          result = results.poll(detour.patience(tries).toNanos(), TimeUnit.NANOSECONDS);
+          result = results.poll(spare.patience(tries).toNanos(), TimeUnit.NANOSECONDS);
         } finally {
           spares.forEach(Thread::interrupt);
         }
@@ -132,16 +132,16 @@ final class Connection implements AutoCloseable {
       return result;
     } finally {
       direct.interrupt();
-      detour.leave();
+      spare.leave();
     }
   }
 
-  private <T> void tryDetour(int offset, Attempt<T> attempt, Queue<T> results)
+  private <T> void trySpare(int offset, Attempt<T> attempt, Queue<T> results)
       throws InterruptedException {
     try {
-      results.offer(attempt.run(detour.session(offset)));
+      results.offer(attempt.run(spare.session(offset)));
     } catch (KeeperException e) {
-      LOG.debug("No answer by the detour either", e);
+      LOG.debug("No answer on the spare session either", e);
     }
   }
 

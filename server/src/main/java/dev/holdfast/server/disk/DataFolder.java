@@ -138,7 +138,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private static Catalog openStore(Path folder, String clusterId, NodeId node) throws IOException {
-    Optional<Identity> identity = readIdentity(folder);
+    Optional<DiskIdentity> identity = readIdentity(folder);
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
     }
@@ -152,13 +152,13 @@ public final class DataFolder implements AutoCloseable {
         setAside(folder, "its store is damaged (" + e.getMessage() + ")");
       }
     }
-    var fresh = new Identity(clusterId, node, RANDOM.nextLong(1, Long.MAX_VALUE));
+    var fresh = new DiskIdentity(clusterId, node, RANDOM.nextLong(1, Long.MAX_VALUE));
     var catalog = Catalog.create(folder.resolve(STORE), fresh.disk());
     Folders.publish(folder, IDENTITY, ByteBuffer.wrap(fresh.encode()));
     return catalog;
   }
 
-  private static Optional<Identity> readIdentity(Path folder) throws IOException {
+  private static Optional<DiskIdentity> readIdentity(Path folder) throws IOException {
     Path file = folder.resolve(IDENTITY);
     if (Files.notExists(file)) {
       return Optional.empty();
@@ -166,12 +166,12 @@ public final class DataFolder implements AutoCloseable {
     Folders.sync(file);
     Folders.sync(folder);
     try (var in = Files.newInputStream(file)) {
-      return Identity.decode(in.readNBytes(IDENTITY_BYTES_MAX));
+      return DiskIdentity.decode(in.readNBytes(IDENTITY_BYTES_MAX));
     }
   }
 
-  private static void refuseIfForeign(Path folder, Identity found, String clusterId, NodeId node)
-      throws RefusedException {
+  private static void refuseIfForeign(
+      Path folder, DiskIdentity found, String clusterId, NodeId node) throws RefusedException {
     if (!found.clusterId().equals(clusterId)) {
       throw new RefusedException(
           "the data folder %s belongs to cluster %s, but this is cluster %s"

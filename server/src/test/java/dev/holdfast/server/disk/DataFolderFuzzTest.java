@@ -109,16 +109,16 @@ class DataFolderFuzzTest {
 
   @Test
   void aMutatedIdentityIsUnreadableAndNeverSomeoneElses() throws IOException {
-    var identity = new Identity(Run.CLUSTER, Run.NODE, 42);
+    var identity = new DiskIdentity(Run.CLUSTER, Run.NODE, 42);
     var random = new Random(1);
-    assertThat(Identity.decode(identity.encode())).contains(identity);
+    assertThat(DiskIdentity.decode(identity.encode())).contains(identity);
     for (int i = 0; i < 50_000; i++) {
       byte[] bytes = identity.encode();
       for (int changes = 1 + random.nextInt(3); changes > 0; changes--) {
         bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       }
       int length = random.nextBoolean() ? bytes.length : random.nextInt(2 * bytes.length);
-      assertThat(Identity.decode(Arrays.copyOf(bytes, length)))
+      assertThat(DiskIdentity.decode(Arrays.copyOf(bytes, length)))
           .isIn(Optional.empty(), Optional.of(identity));
     }
   }

@@ -61,7 +61,7 @@ class DataFolderTest {
   void aFolderOfANewerFormatIsRefused() throws IOException {
     String newer = "holdfast data folder, format 2\n";
     Files.writeString(
-        data.resolve("identity"), newer + Identity.checksumLine(newer.getBytes(UTF_8)));
+        data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
         .isInstanceOf(RefusedException.class)

@@ -146,7 +146,7 @@ public final class EnsembleMember {
    */
   private @Nullable Position adoptNewest(MemberDisk disk, RecoveryPort recovery)
       throws IOException {
-    var downloads = new ArrayList<Copy>();
+    var downloads = new ArrayList<MemberData>();
     try {
       for (int fellow : config.fellows()) {
         downloads.add(disk.scratchFor(fellow));
@@ -160,7 +160,7 @@ public final class EnsembleMember {
       activity.enter(State.BUSY);
       return disk.adoptNewest(downloads);
     } finally {
-      for (Copy download : downloads) {
+      for (MemberData download : downloads) {
         download.delete();
       }
     }

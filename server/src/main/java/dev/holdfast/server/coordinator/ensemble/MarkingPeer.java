@@ -43,7 +43,7 @@ final class MarkingPeer extends QuorumPeer {
     QuorumPeerConfig.setStandaloneEnabled(false);
   }
 
-  MarkingPeer(MemberConfig config, Copy copy, PositionMark mark) throws IOException {
+  MarkingPeer(MemberConfig config, MemberData copy, PositionMark mark) throws IOException {
     this.mark = mark;
     var log = new MarkingLog(copy.folder().toFile(), mark);
     setTxnFactory(log);

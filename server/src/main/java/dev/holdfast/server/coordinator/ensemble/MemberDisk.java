@@ -13,24 +13,24 @@ import java.util.List;
  * last copy to lose is kept in {@code replaced}, for an operator.
  */
 final class MemberDisk implements AutoCloseable {
-  final Copy current;
-  private final Copy aside;
-  private final Copy replaced;
+  final MemberData current;
+  private final MemberData aside;
+  private final MemberData replaced;
   private final Path folder;
   private final FolderLock lock;
 
   MemberDisk(Path folder) throws IOException {
     this.folder = folder;
     Folders.create(folder);
-    current = new Copy(folder.resolve("current"));
-    aside = new Copy(folder.resolve("aside"));
-    replaced = new Copy(folder.resolve("replaced"));
+    current = new MemberData(folder.resolve("current"));
+    aside = new MemberData(folder.resolve("aside"));
+    replaced = new MemberData(folder.resolve("replaced"));
     lock = FolderLock.acquire(folder);
   }
 
   /** A place for another member's copy. */
-  Copy scratchFor(int member) {
-    return new Copy(folder.resolve("from-" + member));
+  MemberData scratchFor(int member) {
+    return new MemberData(folder.resolve("from-" + member));
   }
 
   void setAside() throws IOException {
@@ -60,12 +60,12 @@ final class MemberDisk implements AutoCloseable {
   }
 
   /** Leaves the newest of its own copy and {@code others} in {@code current}, and inspects it. */
-  Position adoptNewest(List<Copy> others) throws IOException {
-    Copy newest = current;
+  Position adoptNewest(List<MemberData> others) throws IOException {
+    MemberData newest = current;
     Position reached = current.inspect();
     long promised = reached.acceptedEpoch();
     boolean anyHistory = current.hasHistory();
-    for (Copy other : others) {
+    for (MemberData other : others) {
       Position position = other.inspect();
       promised = Math.max(promised, position.acceptedEpoch());
       anyHistory |= other.hasHistory();

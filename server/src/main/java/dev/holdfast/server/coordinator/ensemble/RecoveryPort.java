@@ -43,7 +43,7 @@ final class RecoveryPort implements AutoCloseable {
 
   private final HttpServer server;
 
-  RecoveryPort(MemberConfig config, Copy own, Activity activity) throws IOException {
+  RecoveryPort(MemberConfig config, MemberData own, Activity activity) throws IOException {
     ensemble = config.ensemble();
     security = config.security();
     sockets = security.sockets();
@@ -71,7 +71,7 @@ final class RecoveryPort implements AutoCloseable {
   }
 
   /** Fails unless the member stayed idle while its data was read. */
-  void download(int member, Copy into) throws IOException {
+  void download(int member, MemberData into) throws IOException {
     into.unpack(new ByteArrayInputStream(get(member, "/copy", COPY_TIMEOUT_MILLIS)));
   }
 
@@ -121,7 +121,8 @@ final class RecoveryPort implements AutoCloseable {
     }
   }
 
-  private static void serveCopy(HttpExchange call, Copy own, Activity activity) throws IOException {
+  private static void serveCopy(HttpExchange call, MemberData own, Activity activity)
+      throws IOException {
     Activity.Spell before = activity.now();
     var zip = new ByteArrayOutputStream();
     if (before.state() == State.IDLE) {

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * Whose disk a data folder is. It is text, so that an operator can read it, and ends in a checksum,
  * so that a flipped bit is not taken for another cluster, another disk or a newer format.
  */
-record Identity(String clusterId, NodeId node, long disk) {
+record DiskIdentity(String clusterId, NodeId node, long disk) {
   private static final String FORMAT = "holdfast data folder, format 1\n";
   private static final Pattern FIELDS =
       Pattern.compile(FORMAT + "cluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
@@ -24,7 +24,7 @@ record Identity(String clusterId, NodeId node, long disk) {
    *
    * @throws RefusedException if they are intact, but of a format that this version does not know
    */
-  static Optional<Identity> decode(byte[] bytes) throws RefusedException {
+  static Optional<DiskIdentity> decode(byte[] bytes) throws RefusedException {
     byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM_LINE_BYTES));
     String text = new String(body, UTF_8);
     if (!new String(bytes, UTF_8).equals(text + checksumLine(body))) {
@@ -37,7 +37,7 @@ record Identity(String clusterId, NodeId node, long disk) {
               .formatted(text.lines().findFirst().orElse(""), FORMAT.strip()));
     }
     long disk = Long.parseUnsignedLong(fields.group(3), 16);
-    return Optional.of(new Identity(fields.group(1), new NodeId(fields.group(2)), disk));
+    return Optional.of(new DiskIdentity(fields.group(1), new NodeId(fields.group(2)), disk));
   }
 
   byte[] encode() {

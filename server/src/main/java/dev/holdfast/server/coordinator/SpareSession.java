@@ -19,14 +19,14 @@ import org.slf4j.LoggerFactory;
  * members. This tries one member after another, each with a new handle, and is shared by all the
  * calls that wait, so that a node's dozens of claims cost the ensemble one session.
  */
-final class Detour {
+final class SpareSession {
   /** How long the main session is given to answer. A claim takes a few milliseconds. */
   static final Duration HEAD_START = Duration.ofMillis(250);
 
   /** How long a spare session is given to answer, before another is tried. */
   private static final Duration PATIENCE = Duration.ofMillis(400);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Detour.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SpareSession.class);
   private static final int SESSION_MILLIS = 4000;
   private static final int DOUBLINGS_MAX = 3;
 
@@ -37,7 +37,7 @@ final class Detour {
   private int turn;
   private int users;
 
-  Detour(String servers, ZKClientConfig config) {
+  SpareSession(String servers, ZKClientConfig config) {
     this.config = config;
     var parsed = new ConnectStringParser(servers);
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");

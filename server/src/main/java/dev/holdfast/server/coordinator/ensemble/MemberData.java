@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A folder that holds one copy of ZooKeeper's data, or nothing. No server is running on it. */
-record Copy(Path folder) {
-  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+record MemberData(Path folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberData.class);
 
   /** Loads the copy to see how far it reaches. An empty or damaged one reaches nowhere. */
   Position inspect() throws IOException {
@@ -70,7 +70,7 @@ record Copy(Path folder) {
     Folders.sync(folder);
   }
 
-  void moveTo(Copy target) throws IOException {
+  void moveTo(MemberData target) throws IOException {
     target.delete();
     if (Files.exists(folder)) {
       Files.move(folder, target.folder);
