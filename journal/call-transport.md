@@ -47,6 +47,14 @@ on bytes left in the decoder's buffer. But an extra status line alone is consume
 anything, and would have become the status of the next buyer's charge. Now any byte that arrives
 while no call waits closes the connection.
 
+## An empty batch delayed the next
+
+The loop hands attempts to the transport at most once a millisecond. At first every flush that was due began a new
+millisecond, even with nothing to hand over. Under load that is harmless. On a quiet node, the burst that logs a hold can come
+less than a millisecond before the one that releases its charge, which then lay until the next event or tick. We found it
+by reading, and `DispatchersTest` showed it; we never measured it. Now only a batch that has calls in it delays the next.
+A call that follows another within a millisecond still waits for a later burst.
+
 ## By the owner, or spread over other nodes
 
 We built both. In 50f0bd5, the owner sends each burst of attempts to another node in turn, which makes the calls

@@ -42,7 +42,7 @@ of founders first, so a successor computes the same placement and finishes it.
 
 **A paused member.** ZooKeeper's client stays with a paused member until its read time-out, 4 s, and a takeover would wait
 as long. So a claim that has no answer after 250 ms is also sent on spare sessions: to two members at first, and then the next every 400 ms
-(`Detour`). Both copies name the same version, so at most one writes. Replacing the main session was the alternative, but it
+(`SpareSession`). Both copies name the same version, so at most one writes. Replacing the main session was the alternative, but it
 carries the node's presence and watches, and a slow ensemble would then be asked for the whole map again by every node. The
 idea cut such a stall to about 2 s in the early measurement; the stall has not been timed since it was built.
 
