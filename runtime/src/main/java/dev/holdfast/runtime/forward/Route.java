@@ -38,6 +38,8 @@ final class Route {
   private long bytes;
   private long epoch;
   private long inquiredAtNanos;
+  private long heardAtNanos;
+  private boolean heard; // from the owner, since the last tick
 
   /** Null while in doubt. */
   private @Nullable NodeId owner;
@@ -64,6 +66,7 @@ final class Route {
     this.shard = shard;
     this.forwarder = forwarder;
     inquiredAtNanos = nowNanos;
+    heardAtNanos = nowNanos;
     if (hint != null) {
       epoch = hint.epoch();
       owner = hint.owner() == null ? null : hint.owner().node();
@@ -86,6 +89,7 @@ final class Route {
       doubt();
     } else {
       sent.remove(attempt);
+      heard = true;
       if (outcome == Miss.REFUSED) {
         forwarder.crowds().onRefused(pending.errand.object());
       } else {
@@ -120,10 +124,16 @@ final class Route {
         unsent.addFirst(sent.pollLastEntry().getValue());
       }
       send();
+    } else if (servedEpoch == epoch && node.equals(owner)) {
+      heard = true;
     }
   }
 
   void tick(long nowNanos, long deadlineNanos) {
+    if (heard) {
+      heard = false;
+      heardAtNanos = nowNanos;
+    }
     Pending oldest = oldest();
     while (oldest != null && nowNanos - oldest.startedAtNanos >= deadlineNanos) {
       finish(sent.isEmpty() ? unsent.remove() : sent.pollFirstEntry().getValue(), Miss.UNKNOWN);
@@ -131,8 +141,7 @@ final class Route {
     }
     if (oldest != null) {
       long waitedNanos = nowNanos - oldest.startedAtNanos;
-      if ((owner == null || waitedNanos >= SILENCE_NANOS)
-          && nowNanos - inquiredAtNanos >= waitedNanos / INQUIRIES_PER_WAIT) {
+      if (shouldInquire(nowNanos, waitedNanos)) {
         inquiredAtNanos = nowNanos;
         forwarder.inquire(shard);
         if (waitedNanos >= SILENCE_NANOS) {
@@ -155,6 +164,17 @@ final class Route {
 
   long bytes() {
     return bytes;
+  }
+
+  /**
+   * An owner that is only slow is left in peace, as hundreds of nodes may be waiting for it. Nor
+   * does silence call for haste: a voter that was asked once says so itself when it takes over.
+   */
+  private boolean shouldInquire(long nowNanos, long waitedNanos) {
+    long sinceLastNanos = nowNanos - inquiredAtNanos;
+    boolean silent = Math.min(waitedNanos, nowNanos - heardAtNanos) >= SILENCE_NANOS;
+    return sinceLastNanos >= waitedNanos / INQUIRIES_PER_WAIT
+        && (owner == null || (silent && sinceLastNanos >= SILENCE_NANOS / 2));
   }
 
   private @Nullable Pending oldest() {

@@ -66,6 +66,18 @@ class ForwarderTest {
   }
 
   @Test
+  void aSlowOwnerThatAnswersInquiriesGetsOnlyTenASecond() {
+    rig.log.confirms = false;
+    rig.outsider.send(count);
+    var frames = new ArrayList<Rig.Frame>();
+    rig.intercept = frame -> frame.to().equals(rig.a.self.node()) && !frames.add(frame);
+
+    rig.passMillis(1000);
+
+    assertThat(frames).filteredOn(it -> it.bytes()[0] == Forwarder.PROTOCOL).hasSizeBetween(5, 10);
+  }
+
+  @Test
   void theSuccessorOfASilentOwnerIsFoundThroughItsVoters() {
     rig.intercept = frame -> frame.from() == rig.a;
     Answer answer = rig.outsider.send(increment);
