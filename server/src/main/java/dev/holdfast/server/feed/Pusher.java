@@ -27,8 +27,13 @@ final class Pusher implements AutoCloseable {
   /** Each slice of a tick costs an encoding of the whole tick's changes. */
   private static final int SLICES_MAX = 8;
 
-  /** A write is a system call, so the tick grows with the ring: 10,000 writes a second. */
-  private static final long TICK_NANOS_PER_WATCHER = 100_000;
+  /**
+   * A write is a system call and a packet. The tick grows with the square root of the ring, so that
+   * lag and writes share the cost of a crowd: 100 watchers get 2,000 writes a second, and 2,500 get
+   * 10,000. With a fixed rate of writes, a crowd would cost more for each node that it is spread
+   * to.
+   */
+  private static final long TICK_NANOS_FOR_ONE = 5_000_000;
 
   private final Loop loop;
   private final FeedLimits limits;
@@ -90,8 +95,8 @@ final class Pusher implements AutoCloseable {
 
   private void slice() {
     long now = System.nanoTime();
-    long tickNanos =
-        Math.clamp(ring.size() * TICK_NANOS_PER_WATCHER, SLICE_NANOS, limits.tickMax().toNanos());
+    long wantedNanos = (long) (Math.sqrt(ring.size()) * TICK_NANOS_FOR_ONE);
+    long tickNanos = Math.clamp(wantedNanos, SLICE_NANOS, limits.tickMax().toNanos());
     long sliceNanos = Math.max(SLICE_NANOS, tickNanos / SLICES_MAX);
     long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
     lastSliceNanos = now;
