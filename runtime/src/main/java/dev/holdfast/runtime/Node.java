@@ -64,7 +64,8 @@ public final class Node {
             detours,
             runtimePorts.clock(),
             this::submit,
-            limits.nodeViewBytes());
+            limits.nodeViewBytes(),
+            limits.feedFanOut());
     shards =
         new Shards(
             replicator.self(),

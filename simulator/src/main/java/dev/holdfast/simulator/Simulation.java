@@ -109,7 +109,7 @@ final class Simulation {
     Runnable created =
         () -> {
           onSale.add(office);
-          for (int i = dice.between(0, 2); i > 0; i--) {
+          for (int i = dice.between(0, 3); i > 0; i--) {
             world
                 .addWatcher(office, dice.pick(world.cluster.machines()))
                 .setRestlessness(dice.pick(List.of(0.0, 0.05)));

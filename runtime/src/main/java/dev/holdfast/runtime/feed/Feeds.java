@@ -33,6 +33,7 @@ public final class Feeds {
   private final Clock clock;
   private final BiConsumer<ObjectRequest, Consumer<Response>> submit;
   private final long viewBytesMax;
+  private final int fanOut;
   private final Subscribers subscribers;
   private final Map<Topic, Subscription> subscriptions = new LinkedHashMap<>();
   private final Set<Topic> stirred = new LinkedHashSet<>();
@@ -42,7 +43,8 @@ public final class Feeds {
 
   /**
    * {@code submit} carries a request to its object's owner, wherever that is. Beyond {@code
-   * viewBytesMax} in views, no further topic is taken on.
+   * viewBytesMax} in views, no further topic is taken on. No push is sent to more than {@code
+   * fanOut} nodes.
    */
   public Feeds(
       NodeId self,
@@ -50,14 +52,16 @@ public final class Feeds {
       Network network,
       Clock clock,
       BiConsumer<ObjectRequest, Consumer<Response>> submit,
-      long viewBytesMax) {
+      long viewBytesMax,
+      int fanOut) {
+    this.fanOut = fanOut;
     this.viewBytesMax = viewBytesMax;
     this.self = self;
     this.map = map;
     this.network = network;
     this.clock = clock;
     this.submit = submit;
-    subscribers = new Subscribers(clock, this::push);
+    subscribers = new Subscribers(self, fanOut, clock, this::send);
     sweepAtNanos = clock.nanos();
     map.onChange(this::onRecord);
   }
@@ -79,7 +83,7 @@ public final class Feeds {
 
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
   public void onFrame(byte[] frame) {
-    onPush(Push.read(frame));
+    onDispatch(Dispatch.read(frame));
   }
 
   /** Pushes and probes leave once a tick, so that neither grows with the rate of what it serves. */
@@ -95,6 +99,8 @@ public final class Feeds {
       Subscription subscription = subscriptions.get(topic);
       if (subscription != null && subscription.shouldProbe(now)) {
         probe(topic, subscription, now);
+      } else if (subscription != null && subscription.isBehind()) {
+        stirred.add(topic);
       }
     }
   }
@@ -138,21 +144,21 @@ public final class Feeds {
     }
   }
 
-  private void push(Set<NodeId> relays, Push push) {
-    byte[] frame = push.toFrame();
-    for (NodeId relay : relays) {
-      if (relay.equals(self)) {
-        onPush(push);
-      } else {
-        network.send(relay, Network.Lane.LIVE, frame);
-      }
+  private void send(NodeId relay, Dispatch dispatch) {
+    if (relay.equals(self)) {
+      onDispatch(dispatch);
+    } else {
+      network.send(relay, Network.Lane.LIVE, dispatch.toFrame());
     }
   }
 
-  private void onPush(Push push) {
+  /** A node passes pushes on even if its own watchers have left. */
+  private void onDispatch(Dispatch dispatch) {
+    dispatch.passOn(fanOut, this::send);
+    Push push = dispatch.push();
     Subscription subscription = subscriptions.get(push.topic());
     if (subscription != null) {
-      subscription.onPush(push, clock.nanos());
+      subscription.onPush(push, dispatch.direct(), clock.nanos());
       if (subscription.isBehind()) {
         stirred.add(push.topic());
       }

@@ -79,14 +79,14 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     }
     recent.watched(version(), answer.get().extra() == Extra.VIEW ? answer.get().bytes().length : 0);
     // The gate keeps the order of turns, so the relay will be pushed all the later changes.
-    gate.accept(() -> subscribers.probed(topic, probe.relay()));
+    gate.accept(() -> subscribers.probed(topic, probe));
     return answer.get().toResponse();
   }
 
   private Optional<Probe.Answer> changesAfter(long have) {
     return recent
         .after(topic, Math.min(have, version()), version())
-        .map(push -> new Probe.Answer(version(), Extra.CHANGES, push.toFrame()));
+        .map(push -> new Probe.Answer(version(), Extra.CHANGES, push.toBytes()));
   }
 
   private Optional<Probe.Answer> wholeView() {

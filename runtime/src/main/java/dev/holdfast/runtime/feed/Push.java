@@ -9,17 +9,19 @@ import dev.holdfast.replication.wire.Encoder;
  * @param changes the {@code version - from} changes that follow {@code from}, each with its length
  */
 record Push(Topic topic, long from, long version, byte[] changes) {
-  static Push read(byte[] frame) {
-    var in = new Decoder(frame);
-    in.tag();
+  static Push read(byte[] bytes) {
+    var in = new Decoder(bytes);
     Topic topic = Topic.read(in);
     long from = in.number();
     return new Push(topic, from, from + in.count(), in.raw(in.remaining()));
   }
 
-  byte[] toFrame() {
-    var out = new Encoder(changes.length + 64).tag(Feeds.PROTOCOL);
+  byte[] toBytes() {
+    return write(new Encoder(changes.length + 64)).toBytes();
+  }
+
+  Encoder write(Encoder out) {
     topic.write(out);
-    return out.number(from).number(version - from).raw(changes).toBytes();
+    return out.number(from).number(version - from).raw(changes);
   }
 }

@@ -22,25 +22,23 @@ public final class Subscribers {
 
   private static final int PUSH_BYTES = 64 << 10;
 
+  private final NodeId self;
+  private final int fanOut;
   private final Clock clock;
-  private final BiConsumer<Set<NodeId>, Push> sender;
+  private final BiConsumer<NodeId, Dispatch> sender;
   private final Map<Topic, Outlet> outlets = new LinkedHashMap<>();
   private final Set<Outlet> unsent = new LinkedHashSet<>();
 
-  Subscribers(Clock clock, BiConsumer<Set<NodeId>, Push> sender) {
+  Subscribers(NodeId self, int fanOut, Clock clock, BiConsumer<NodeId, Dispatch> sender) {
+    this.self = self;
+    this.fanOut = fanOut;
     this.clock = clock;
     this.sender = sender;
   }
 
   /** The gate has released a probe, whose answer is about to be sent. */
-  void probed(Topic topic, NodeId relay) {
-    Outlet outlet = outlets.computeIfAbsent(topic, Outlet::new);
-    // Changes must not be overtaken by an answer that counts them: the relay would take them for
-    // lost, and ask for them. The other relays wait for the tick, or pushes would grow with the
-    // square of their number.
-    if (outlet.probedAtNanos.put(relay, clock.nanos()) != null) {
-      outlet.sendAheadTo(relay);
-    }
+  void probed(Topic topic, Probe probe) {
+    outlets.computeIfAbsent(topic, Outlet::new).probed(probe, clock.nanos());
   }
 
   boolean has(Topic topic) {
@@ -55,7 +53,7 @@ public final class Subscribers {
     }
   }
 
-  /** Sends each relay one push for each of its topics that has changed. */
+  /** Sends one push down the tree of each topic that has changed. */
   void send() {
     List<Outlet> leaving = new ArrayList<>(unsent);
     unsent.clear();
@@ -64,21 +62,37 @@ public final class Subscribers {
 
   void forgetLapsed() {
     long nowNanos = clock.nanos();
-    for (Outlet outlet : outlets.values()) {
-      outlet.probedAtNanos.values().removeIf(probedAt -> nowNanos - probedAt > LEASE_NANOS);
-    }
+    outlets.values().forEach(outlet -> outlet.forgetLapsed(nowNanos));
     outlets.values().removeIf(outlet -> outlet.probedAtNanos.isEmpty());
   }
 
   private final class Outlet {
     final Topic topic;
     final Map<NodeId, Long> probedAtNanos = new TreeMap<>();
+    final Tree tree = new Tree(fanOut); // of all relays but this node
     Encoder changes = new Encoder();
     long from;
     long version;
 
     Outlet(Topic topic) {
       this.topic = topic;
+    }
+
+    void probed(Probe probe, long nowNanos) {
+      NodeId relay = probe.relay();
+      boolean known = probedAtNanos.put(relay, nowNanos) != null;
+      if (!known && !relay.equals(self)) {
+        tree.add(relay, nowNanos);
+      } else if (relay.equals(self) || tree.isHead(relay)) {
+        sendAheadTo(relay);
+      } else if (probe.wanted() == Probe.Extra.CHANGES) {
+        tree.onStarved(relay, nowNanos);
+      }
+    }
+
+    void forgetLapsed(long nowNanos) {
+      probedAtNanos.values().removeIf(probedAt -> nowNanos - probedAt > LEASE_NANOS);
+      tree.retain(probedAtNanos.keySet());
     }
 
     void add(long next, byte[] change) {
@@ -94,10 +108,15 @@ public final class Subscribers {
       changes.bytes(change);
     }
 
-    /** The next push to all has these changes again, and a relay skips those that it has. */
+    /**
+     * A relay that is pushed to directly takes changes for lost if an answer that counts them comes
+     * first. All others wait for the tick, or pushes would grow with the square of their number.
+     * That push has these changes again, and a relay skips those that it has.
+     */
     void sendAheadTo(NodeId relay) {
       if (from < version) {
-        sender.accept(Set.of(relay), new Push(topic, from, version, changes.toBytes()));
+        var push = new Push(topic, from, version, changes.toBytes());
+        Dispatch.toBranch(List.of(relay), push, true, sender);
       }
     }
 
@@ -106,7 +125,10 @@ public final class Subscribers {
         var push = new Push(topic, from, version, changes.toBytes());
         from = version;
         changes = new Encoder();
-        sender.accept(probedAtNanos.keySet(), push);
+        tree.branches().forEach(branch -> Dispatch.toBranch(branch, push, true, sender));
+        if (probedAtNanos.containsKey(self)) {
+          Dispatch.toBranch(List.of(self), push, true, sender);
+        }
       }
     }
   }

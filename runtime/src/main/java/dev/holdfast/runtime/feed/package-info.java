@@ -1,6 +1,6 @@
 /**
- * Feeds: live pushes from an object to any number of watchers, at a cost to its owner that depends
- * only on the number of nodes.
+ * Feeds: live pushes from an object to any number of watchers, at a cost to its owner that hardly
+ * grows with either them or the nodes that they are on.
  *
  * <pre>
  *   the owner's node                              a relay: any node with watchers
@@ -9,6 +9,8 @@
  *       ▲                                              │
  *       └──────────────────── Probe ───────────────────┘
  * </pre>
+ *
+ * <p>With many relays, the owner pushes only to a few, which pass each push on: see {@code Tree}.
  *
  * <p>Everything that reaches a relay has passed the gate (G1), so it is saved, and true whoever
  * sent it and however late: pushes need no epoch. They need no acknowledgment either. Versions are

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
  *     quarter as much of its timers, and of its messages
  * @param nodeWindowBytes the size of all those windows, past which only small ones grow
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
+ * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
+ *     rest
  * @param messageBacklog how many undelivered messages a shard may have before senders refuse writes
  * @param keyLifeNanos the least time for which an idempotency key is remembered
  */
@@ -33,6 +35,7 @@ public record Limits(
     long windowBytes,
     long nodeWindowBytes,
     long nodeViewBytes,
+    int feedFanOut,
     long messageBacklog,
     long keyLifeNanos) {
 
@@ -50,6 +53,7 @@ public record Limits(
           24 << 20,
           128 << 20,
           128 << 20,
+          20,
           1_000_000,
           TimeUnit.MINUTES.toNanos(65));
 
@@ -67,6 +71,7 @@ public record Limits(
         windowBytes,
         windows,
         views,
+        feedFanOut,
         messageBacklog,
         keyLifeNanos);
   }

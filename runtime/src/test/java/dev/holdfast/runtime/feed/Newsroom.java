@@ -24,6 +24,7 @@ final class Newsroom implements Clock, Network {
   static final ObjectAddress OBJECT = new ObjectAddress("page", "front");
 
   static final int VIEW_BYTES_MAX = 4000;
+  static final int FAN_OUT = 3;
 
   /** The view is all the words so far. */
   static final Feed<String, String> WORDS =
@@ -35,12 +36,13 @@ final class Newsroom implements Clock, Network {
   final Queue<Asked> probes = new ArrayDeque<>();
   final Queue<Output> gate = new ArrayDeque<>();
   final List<byte[]> inFlight = new ArrayList<>();
-  final Feeds relay = node("relay");
+  final Feeds relay = node("relay", this);
   boolean exists = true;
   int viewsRead;
   int probesRun;
 
   private final StoredRuns runs = new StoredRuns();
+  private final Network ownersNetwork;
   private Feeds owner;
   private ObjectFeed<String, String> feed;
   private String words = "";
@@ -48,13 +50,24 @@ final class Newsroom implements Clock, Network {
   private long nanos;
 
   Newsroom() {
+    ownersNetwork = this;
     takeOver();
+  }
+
+  /** For a test with relays of its own. */
+  Newsroom(Network ownersNetwork) {
+    this.ownersNetwork = ownersNetwork;
+    takeOver();
+  }
+
+  long version() {
+    return version;
   }
 
   /** The new owner has every write, and no memory of the relay or of what was behind the gate. */
   void takeOver() {
     gate.clear();
-    owner = node("owner");
+    owner = node("owner", ownersNetwork);
     var counter =
         new Counter() {
           @Override
@@ -152,14 +165,15 @@ final class Newsroom implements Clock, Network {
     return true;
   }
 
-  private Feeds node(String name) {
+  Feeds node(String name, Network network) {
     return new Feeds(
         new NodeId(name),
         map,
-        this,
+        network,
         this,
         (probe, reply) -> probes.add(new Asked(probe, reply)),
-        VIEW_BYTES_MAX);
+        VIEW_BYTES_MAX,
+        FAN_OUT);
   }
 
   private Optional<String> view() {
@@ -177,6 +191,7 @@ final class Newsroom implements Clock, Network {
   final class Reader implements Joiner {
     Watch watch;
     Response refusal;
+    long seen;
 
     @Override
     public void admitted(Watch given) {
@@ -191,6 +206,7 @@ final class Newsroom implements Clock, Network {
     /** The next message, with single quotes for double ones, or null. */
     String read() {
       Watch.Message message = watch.next(nanos);
+      seen = message == null ? seen : message.version();
       return message == null ? null : new String(message.bytes(), UTF_8).replace('"', '\'');
     }
   }

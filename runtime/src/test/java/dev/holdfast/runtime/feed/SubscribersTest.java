@@ -6,7 +6,6 @@ import dev.holdfast.replication.cluster.NodeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,18 +14,19 @@ class SubscribersTest {
   private static final Topic TOPIC = new Topic(Newsroom.OBJECT, "words");
 
   private final Map<NodeId, Long> versions = new HashMap<>();
-  private final Subscribers subscribers = new Subscribers(new Newsroom(), this::receive);
+  private final Subscribers subscribers =
+      new Subscribers(new NodeId("owner"), RELAYS, new Newsroom(), this::receive);
   private int frames;
 
   @Test
   void aProbeCostsOnePushHoweverManyRelaysThereAre() {
     List<NodeId> relays = IntStream.range(0, RELAYS).mapToObj(n -> new NodeId("n" + n)).toList();
-    relays.forEach(relay -> subscribers.probed(TOPIC, relay));
+    relays.forEach(relay -> probe(relay));
 
     long version = 0;
     for (NodeId relay : relays) {
       subscribers.released(TOPIC, ++version, new byte[1]);
-      subscribers.probed(TOPIC, relay);
+      probe(relay);
       assertThat(versions.get(relay))
           .as("the answer does not overtake a change")
           .isEqualTo(version);
@@ -37,11 +37,14 @@ class SubscribersTest {
     assertThat(frames).isLessThanOrEqualTo(2 * RELAYS);
   }
 
-  private void receive(Set<NodeId> relays, Push push) {
-    for (NodeId relay : relays) {
-      assertThat(push.from()).isLessThanOrEqualTo(versions.getOrDefault(relay, 0L));
-      versions.put(relay, push.version());
-      frames++;
-    }
+  private void probe(NodeId relay) {
+    subscribers.probed(TOPIC, new Probe(relay, Probe.Extra.NOTHING, 0));
+  }
+
+  private void receive(NodeId relay, Dispatch dispatch) {
+    Push push = dispatch.push();
+    assertThat(push.from()).isLessThanOrEqualTo(versions.getOrDefault(relay, 0L));
+    versions.put(relay, push.version());
+    frames++;
   }
 }

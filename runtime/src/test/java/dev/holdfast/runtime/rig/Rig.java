@@ -140,6 +140,7 @@ public final class Rig implements Clock {
         windowBytes,
         usual.nodeWindowBytes(),
         usual.nodeViewBytes(),
+        usual.feedFanOut(),
         usual.messageBacklog(),
         usual.keyLifeNanos());
   }
@@ -275,7 +276,15 @@ public final class Rig implements Clock {
       var ports =
           new RuntimePorts(
               tasks::add, work::add, Rig.this, random, new Outside(), RuntimeMetrics.NONE);
-      var feeds = new Feeds(self.node(), map, this, Rig.this, (_, _) -> {}, limits.nodeViewBytes());
+      var feeds =
+          new Feeds(
+              self.node(),
+              map,
+              this,
+              Rig.this,
+              (_, _) -> {},
+              limits.nodeViewBytes(),
+              limits.feedFanOut());
       shards =
           new Shards(
               self,

@@ -184,7 +184,8 @@ class WatchersTest {
             null, // A node's pushes to itself need no network.
             new RealClock(),
             (probe, reply) -> reply.accept(sign.answer(probe)),
-            256 << 20);
+            256 << 20,
+            1);
     sign =
         new ObjectFeed<>(
             OBJECT,

@@ -28,6 +28,9 @@ public record Layout(
     Settings settings,
     Limits limits) {
 
+  /** So that any two relays form a tree, in which one passes pushes on to the other. */
+  private static final int FEED_FAN_OUT = 1;
+
   /** Three quick nodes with the settings of production. */
   public static Layout ordinary(int shards) {
     return new Layout(
@@ -92,6 +95,7 @@ public record Layout(
         dice.scaled(1 << 10, 1 << 20),
         objectWaitingBytes * 2,
         Limits.DEFAULTS.nodeViewBytes(),
+        FEED_FAN_OUT,
         dice.scaled(4, 10_000),
         dice.scaled(seconds(40), seconds(3900)));
   }
