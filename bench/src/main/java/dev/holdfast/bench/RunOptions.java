@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.load.ClientSettings;
+import dev.holdfast.bench.plan.Traffic;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,7 +25,8 @@ final class RunOptions {
   enum Route {
     ANY,
     SPARE,
-    OWNER
+    OWNER,
+    MIXED
   }
 
   @Option(
@@ -41,10 +44,10 @@ final class RunOptions {
 
   @Option(
       names = "--route",
-      paramLabel = "any|spare|owner",
+      paramLabel = "any|spare|owner|mixed",
       description =
-          "To any node, as a balancer would; to any that /health/spare allows; or by the map,"
-              + " as Holdfast's client does.")
+          "To any node, as a balancer would; to any that /health/spare allows; or by the map, as"
+              + " Holdfast's client does. Mixed is any for the hot show, and owner for the others.")
   Route route = Route.ANY;
 
   @Option(
@@ -118,7 +121,11 @@ final class RunOptions {
         timeout.toNanos() / 1000,
         patience.toNanos() / 1000,
         refusals == Refusals.RETRY,
-        route == Route.OWNER);
+        switch (route) {
+          case ANY, SPARE -> List.of();
+          case OWNER -> List.of(Traffic.values());
+          case MIXED -> List.of(Traffic.OTHERS);
+        });
   }
 
   InetSocketAddress providerAddress() {

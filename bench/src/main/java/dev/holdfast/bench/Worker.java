@@ -52,6 +52,7 @@ final class Worker {
     var urls = target.nodes().stream().map(Node::http).toList();
     var names = new ShowNames("bench-" + Long.toString(System.currentTimeMillis(), 36) + "-");
     if (plan.hot().rate() > 0) System.out.println("The hot show is " + names.of(Plan.HOT_SHOW));
+    else System.out.println("The busiest show is " + names.of(1));
     var admins = new HashMap<URI, URI>();
     for (var node : target.nodes()) if (node.admin() != null) admins.put(node.http(), node.admin());
     var briefing = new Briefing(names.prefix(), urls, admins, workload.describe(plan));

@@ -7,8 +7,11 @@ import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.HoldState;
 import dev.holdfast.bench.wire.Web;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -21,7 +24,8 @@ final class Lister {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Setup setup;
-  private final AtomicInteger nextNode = new AtomicInteger();
+  private final AtomicInteger turn = new AtomicInteger();
+  private final Set<URI> failed = ConcurrentHashMap.newKeySet();
 
   Lister(Setup setup) {
     this.setup = setup;
@@ -76,16 +80,27 @@ final class Lister {
     return counts;
   }
 
+  /** A host that is gone would cost every reader a time-out on each round of the nodes. */
+  private URI nextNode() {
+    var nodes = setup.nodes();
+    if (failed.size() > nodes.size() / 2) failed.clear();
+    while (true) {
+      var node = nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size()));
+      if (!failed.contains(node) || failed.size() == nodes.size()) return node;
+    }
+  }
+
   private Body read(String path, Consumer<String> wrong) throws InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (System.nanoTime() - deadline < 0) {
-      var node = setup.nodes().get(Math.floorMod(nextNode.getAndIncrement(), setup.nodes().size()));
+      var node = nextNode();
       var page = Web.get(node, path, ATTEMPT_TIMEOUT).orElse(null);
       if (page != null && page.status() != 429 && page.status() != 503) {
         if (page.status() != 200)
           wrong.accept("GET " + path + " was answered " + page.status() + " " + page.text());
         return Body.parse(page.body(), page.body().length);
       }
+      if (page == null || page.status() == 503) failed.add(node);
       Thread.sleep(10);
     }
     throw new IllegalStateException(

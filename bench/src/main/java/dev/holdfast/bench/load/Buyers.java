@@ -28,14 +28,15 @@ public final class Buyers implements AutoCloseable {
     this.setup = setup;
     var plan = setup.plan();
     this.seating = new Seating(plan);
-    this.owners = setup.client().toOwners() ? new Owners(setup) : null;
+    this.owners = setup.client().toOwners().isEmpty() ? null : new Owners(setup);
     this.checks = new HealthChecks(setup.checked());
     for (var traffic : plan.traffic()) {
+      var map = setup.client().toOwners().contains(traffic) ? owners : null;
       for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
         var loop = new Loop("buyers-" + traffic.label(), plan);
         var lane =
             new Lane(
-                setup, seating, traffic, i * plan.workers() + setup.worker(), loop, owners, checks);
+                setup, seating, traffic, i * plan.workers() + setup.worker(), loop, map, checks);
         lane.open();
         loops.add(loop);
         lanes.computeIfAbsent(traffic, _ -> new ArrayList<>()).add(lane);

@@ -2,20 +2,21 @@ package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.Traffic;
+import java.util.List;
 
 /**
  * How buyers behave.
  *
  * @param connections for each worker and traffic, or 0 to go by the rate
  * @param retryRefusals if false, a 429 to a first attempt is the request's answer
- * @param toOwners whether buyers know the map, and go straight to a show's owner
+ * @param toOwners whose buyers know the map, and go straight to a show's owner
  */
 public record ClientSettings(
     int connections,
     long attemptTimeoutMicros,
     long patienceMicros,
     boolean retryRefusals,
-    boolean toOwners) {
+    List<Traffic> toOwners) {
   private static final int RATIONS = 32;
 
   /**

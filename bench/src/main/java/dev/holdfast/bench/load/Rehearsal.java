@@ -62,7 +62,8 @@ public final class Rehearsal extends SimpleChannelInboundHandler<FullHttpRequest
                           new HttpObjectAggregator(1024),
                           new Rehearsal(version)));
       var nodes = List.of(URI.create("http://127.0.0.1:" + address.getPort()));
-      var hasty = new ClientSettings(real.client().connections(), 500_000, 500_000, true, false);
+      var hasty =
+          new ClientSettings(real.client().connections(), 500_000, 500_000, true, List.of());
       // Starting and ending throw compiled code away, so the second round is the one that stays.
       for (int round = 0; round < ROUNDS; round++) {
         var clock = new RunClock(0);

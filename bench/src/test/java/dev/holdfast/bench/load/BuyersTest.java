@@ -107,7 +107,7 @@ class BuyersTest {
                         new HttpObjectAggregator(1024),
                         new Server(statusOfAttempt)));
     var nodes = List.of(URI.create("http://127.0.0.1:" + address.getPort()));
-    var client = new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, false);
+    var client = new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, List.of());
     var clock = new RunClock(0);
     try (var buyers =
         new Buyers(new Setup(PLAN, client, new ShowNames("s"), nodes, Map.of(), 0, clock))) {

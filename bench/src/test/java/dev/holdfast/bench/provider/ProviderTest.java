@@ -33,7 +33,7 @@ class ProviderTest {
   private final Setup setup =
       new Setup(
           Plans.small(),
-          new ClientSettings(0, 0, 0, true, false),
+          new ClientSettings(0, 0, 0, true, List.of()),
           new ShowNames("s"),
           List.of(),
           Map.of(),
