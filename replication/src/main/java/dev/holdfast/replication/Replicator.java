@@ -112,7 +112,7 @@ public final class Replicator {
     }
     switch (message) {
       case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
-      case Message.Load load -> balancer.onLoad(load);
+      case Message.Load load -> balancer.onLoad(from.node(), load);
       case Message.AboutShard about -> onMessage(from, about);
     }
   }
@@ -177,6 +177,13 @@ public final class Replicator {
   public boolean handOver(int shard, NodeId successor) {
     Replica replica = replicas.get(shard);
     return replica != null && replica.handOver(successor);
+  }
+
+  /**
+   * Has the balancer take any shard to be at least this busy, for a time or until this run ends.
+   */
+  public void expect(int shard, long writesPerSecond, long forNanos) {
+    balancer.expect(shard, writesPerSecond, forNanos);
   }
 
   /** Gives away every shard that another voter is fit to take, now and from now on. */

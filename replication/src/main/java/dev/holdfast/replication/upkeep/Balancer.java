@@ -30,7 +30,7 @@ public final class Balancer {
   private final Host host;
   private final Collection<Replica> replicas;
   private final long roundNanos;
-  private final Map<Integer, Reported> reported = new HashMap<>();
+  private final Heat heat = new Heat();
 
   private Map<Integer, Long> lastEnds = new HashMap<>();
   private List<Member> available = List.of();
@@ -38,8 +38,6 @@ public final class Balancer {
   private long ranAt;
   private boolean mapChanged = true;
   private Map<Integer, Integer> lastWeights = Map.of();
-
-  private record Reported(long writesPerSecond, long at) {}
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Balancer(Host host, Collection<Replica> replicas) {
@@ -49,12 +47,15 @@ public final class Balancer {
     host.map().onChange(_ -> mapChanged = true);
   }
 
-  public void onLoad(Message.Load load) {
-    for (ShardLoad shard : load.shards()) {
-      if (shard.shard() < host.map().shardCount()) {
-        reported.put(shard.shard(), new Reported(shard.writesPerSecond(), host.now()));
-      }
-    }
+  public void onLoad(NodeId from, Message.Load load) {
+    List<ShardLoad> known =
+        load.shards().stream().filter(it -> it.shard() < host.map().shardCount()).toList();
+    heat.onReport(from, known, host.now() + REPORT_ROUNDS * roundNanos);
+  }
+
+  /** Reports a shard as at least this busy for a time, wherever it is. */
+  public void expect(int shard, long writesPerSecond, long forNanos) {
+    heat.expect(shard, writesPerSecond, host.now() + forNanos);
   }
 
   public void tick() {
@@ -75,7 +76,7 @@ public final class Balancer {
     }
     NodeId elected = available.getFirst().node();
     if (host.isSelf(elected)) {
-      onLoad(load);
+      onLoad(elected, load);
       balance();
     } else if (!load.shards().isEmpty()) {
       host.send(elected, load);
@@ -83,7 +84,7 @@ public final class Balancer {
   }
 
   private List<ShardLoad> measure(long elapsedNanos) {
-    var busy = new ArrayList<ShardLoad>();
+    var busy = new ArrayList<>(heat.expected(host.now()));
     var ends = new HashMap<Integer, Long>();
     for (Replica replica : replicas) {
       if (replica.isServing()) {
@@ -101,9 +102,7 @@ public final class Balancer {
   }
 
   private void balance() {
-    reported.values().removeIf(report -> host.hasPassed(REPORT_ROUNDS * roundNanos, report.at()));
-    var weights = new HashMap<Integer, Integer>();
-    reported.forEach((shard, r) -> weights.put(shard, OwnerMoves.weightOf(r.writesPerSecond())));
+    Map<Integer, Integer> weights = heat.weights(host.now());
     boolean news = mapChanged || !weights.equals(lastWeights);
     if (!news || !host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)) {
       return;

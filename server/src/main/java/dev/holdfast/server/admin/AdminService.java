@@ -57,7 +57,7 @@ public final class AdminService implements Service {
       return path.group(group);
     }
 
-    int shard(int group) {
+    int number(int group) {
       return Integer.parseInt(path.group(group));
     }
 
@@ -93,7 +93,7 @@ public final class AdminService implements Service {
     route("GET", "/cluster", (at, _) -> at.inspector.cluster());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
-    route("GET", SHARD, (at, it) -> at.inspector.shard(it.shard(1)));
+    route("GET", SHARD, (at, it) -> at.inspector.shard(it.number(1)));
     route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
     route(
@@ -107,20 +107,25 @@ public final class AdminService implements Service {
     route("PUT", node + "/lost", (at, it) -> at.orders.declareLost(it.name(1), it.text()));
     route("POST", "/accept-loss", (at, it) -> at.orders.acceptLoss(it.text()));
 
+    route(
+        "PUT",
+        "/objects" + NAME + NAME + "/expected/([0-9]{1,7})/minutes/([0-9]{1,5})",
+        (at, it) -> at.inspector.expect(it.name(1), it.name(2), it.number(3), it.number(4)));
+
     String backup = "/backups" + NAME;
     route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));
     route("POST", backup + "/pin", (at, it) -> at.exports.pin(it.name(1)));
     route("POST", backup + "/confirm", (at, it) -> at.exports.confirm(it.name(1)));
-    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.shard(2), it.body));
+    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.number(2), it.body));
     route("DELETE", backup, (at, it) -> at.exports.end(it.name(1)));
 
     String restore = "/restore" + NAME + SHARD;
     route("GET", "/restore", (at, _) -> at.imports.standing());
-    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.shard(2), it.body));
+    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.number(2), it.body));
     route(
         "POST",
         restore + "/open/([0-9]{1,15})",
-        (at, it) -> at.imports.open(it.name(1), it.shard(2), Long.parseLong(it.name(3))));
+        (at, it) -> at.imports.open(it.name(1), it.number(2), Long.parseLong(it.name(3))));
   }
 
   @Override

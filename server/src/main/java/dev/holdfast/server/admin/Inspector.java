@@ -10,6 +10,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,16 @@ public final class Inspector {
                   lookout.retry(owner.node(), receiver);
                   return ok(Map.of("asked", owner.node().name()));
                 }));
+  }
+
+  CompletableFuture<Response> expect(String type, String id, int writesPerSecond, int minutes) {
+    return withObject(
+        type,
+        id,
+        object -> {
+          lookout.expect(object.shard(map), writesPerSecond, Duration.ofMinutes(minutes));
+          return CompletableFuture.completedFuture(Orders.DONE);
+        });
   }
 
   /** The node's map may lag a takeover, so it stands in only for a coordinator that is away. */

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -77,6 +78,11 @@ public final class Lookout {
 
   CompletableFuture<Parked> parked() {
     return parked.take().thenApply(Parked::ofAll);
+  }
+
+  /** Tells the balancer of a load that is yet to come. */
+  void expect(int shard, long writesPerSecond, Duration time) {
+    reach.loop().execute(() -> node.replicator().expect(shard, writesPerSecond, time.toNanos()));
   }
 
   /** Asks an owner to try an object's parked messages again. {@link #parked} shows the outcome. */

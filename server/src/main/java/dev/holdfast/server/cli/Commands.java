@@ -4,6 +4,7 @@ import dev.holdfast.server.cli.operate.AcceptLossCommand;
 import dev.holdfast.server.cli.operate.BackupCommand;
 import dev.holdfast.server.cli.operate.DeclareLostCommand;
 import dev.holdfast.server.cli.operate.DrainCommand;
+import dev.holdfast.server.cli.operate.ExpectCommand;
 import dev.holdfast.server.cli.operate.InspectCommand;
 import dev.holdfast.server.cli.operate.ParkedCommand;
 import dev.holdfast.server.cli.operate.RestoreCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.TypeConversionException;
       InspectCommand.class,
       TopCommand.class,
       ParkedCommand.class,
+      ExpectCommand.class,
       DrainCommand.class,
       DeclareLostCommand.class,
       AcceptLossCommand.class,

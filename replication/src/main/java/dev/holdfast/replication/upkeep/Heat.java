@@ -1,0 +1,54 @@
+package dev.holdfast.replication.upkeep;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.message.Message.ShardLoad;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How busy shards are, or are about to be. Owners measure it, and an operator may announce it to
+ * any node, since an owner that is swamped gets little done and so does not look busy.
+ */
+final class Heat {
+  private final Map<Integer, Claim> expected = new TreeMap<>();
+  private final Map<Source, Claim> reported = new HashMap<>();
+
+  private record Source(NodeId node, int shard) {}
+
+  private record Claim(long writesPerSecond, long untilNanos) {
+    boolean hasLapsed(long nowNanos) {
+      return nowNanos - untilNanos >= 0;
+    }
+  }
+
+  void expect(int shard, long writesPerSecond, long untilNanos) {
+    expected.put(shard, new Claim(writesPerSecond, untilNanos));
+  }
+
+  /** Returns what this node has been told to expect, which it reports beside what it measures. */
+  List<ShardLoad> expected(long nowNanos) {
+    expected.values().removeIf(claim -> claim.hasLapsed(nowNanos) || claim.writesPerSecond == 0);
+    return expected.entrySet().stream()
+        .map(entry -> new ShardLoad(entry.getKey(), entry.getValue().writesPerSecond))
+        .toList();
+  }
+
+  /** A node may name a shard twice, if it owns one that it also expects. */
+  void onReport(NodeId from, List<ShardLoad> loads, long untilNanos) {
+    var highest = new HashMap<Integer, Long>();
+    loads.forEach(load -> highest.merge(load.shard(), load.writesPerSecond(), Math::max));
+    highest.forEach(
+        (shard, rate) -> reported.put(new Source(from, shard), new Claim(rate, untilNanos)));
+  }
+
+  /** Returns the weight of each reported shard, by the highest report that is still believed. */
+  Map<Integer, Integer> weights(long nowNanos) {
+    reported.values().removeIf(claim -> claim.hasLapsed(nowNanos));
+    var weights = new HashMap<Integer, Integer>();
+    reported.forEach((source, claim) ->
+        weights.merge(source.shard, OwnerMoves.weightOf(claim.writesPerSecond), Math::max));
+    return weights;
+  }
+}

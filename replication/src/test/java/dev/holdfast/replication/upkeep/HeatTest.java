@@ -1,0 +1,34 @@
+package dev.holdfast.replication.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.message.Message.ShardLoad;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HeatTest {
+  private final Heat heat = new Heat();
+
+  @Test
+  void anOwnerThatGetsLittleDoneDoesNotOverruleWhatIsExpected() {
+    heat.expect(7, 40_000, 100);
+    heat.onReport(new NodeId("told"), heat.expected(0), 5);
+    heat.onReport(new NodeId("owner"), List.of(new ShardLoad(7, 1_000)), 6);
+
+    assertThat(heat.weights(4)).isEqualTo(Map.of(7, 41));
+    assertThat(heat.weights(5)).isEqualTo(Map.of(7, 2));
+    assertThat(heat.weights(6)).isEmpty();
+  }
+
+  @Test
+  void anExpectationEndsAtItsTimeOrWhenItIsTakenBack() {
+    heat.expect(7, 40_000, 100);
+    heat.expect(8, 40_000, 200);
+    heat.expect(9, 40_000, 200);
+    heat.expect(9, 0, 200);
+
+    assertThat(heat.expected(100)).containsExactly(new ShardLoad(8, 40_000));
+  }
+}
