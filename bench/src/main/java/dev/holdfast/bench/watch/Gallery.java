@@ -43,7 +43,22 @@ final class Gallery {
     this.bootstrap =
         loop.client()
             .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES));
+    keepAlive(bootstrap);
     this.arrivals = new ArrivalLog(loop.recorder());
+  }
+
+  /**
+   * A watcher sends nothing, so only TCP's own probes can tell it that its host is gone. They are
+   * answered by the kernel: a node that is running and does not push is still found out.
+   */
+  private static void keepAlive(Bootstrap bootstrap) {
+    bootstrap.option(ChannelOption.SO_KEEPALIVE, true);
+    if (Epoll.isAvailable()) {
+      bootstrap
+          .option(EpollChannelOption.TCP_KEEPIDLE, 5)
+          .option(EpollChannelOption.TCP_KEEPINTVL, 1)
+          .option(EpollChannelOption.TCP_KEEPCNT, 3);
+    }
   }
 
   Setup setup() {
