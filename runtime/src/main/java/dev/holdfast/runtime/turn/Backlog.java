@@ -34,6 +34,8 @@ final class Backlog {
   /** Waits are averaged over this part of a burst's length, which evens out the waves. */
   private static final int SPANS_PER_BURST = 4;
 
+  private static final int PATIENCES_PER_BURST = 5;
+
   private final Limits limits;
   private final long ownedSinceNanos;
   private final Tide tide;
@@ -70,6 +72,14 @@ final class Backlog {
       return false;
     }
     return true;
+  }
+
+  /**
+   * Returns for how long timers and answers may let arrivals pass. A crowd will not be gone in a
+   * moment, so then the work that the object has taken on goes before more.
+   */
+  long patienceNanos() {
+    return crowded ? 0 : limits.burstNanos() / PATIENCES_PER_BURST;
   }
 
   void entered() {

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The input gate: events wait here, and one worker at a time takes them one at a time. The loop and
  * that worker share it.
  *
- * <p>Timers and answers go before arrivals. They finish work that the object has already taken on,
- * and under overload it is new work that should wait.
+ * <p>Somebody is waiting for each arrival, and nobody for a timer or the answer to a call. So
+ * those, which the object <em>owes</em>, stand back for as long as their patience lasts. That slack
+ * carries an object through a moment in which its turns are too slow for both.
  */
 final class Mailbox {
   /** The pace of turns is averaged over about this long, so that one slow turn sheds nothing. */
@@ -24,11 +25,21 @@ final class Mailbox {
   private long measuredSinceNanos;
   private long measuredTurns;
 
-  record Letter(Event event, long postedAtNanos) {}
+  record Letter(Event event, long postedAtNanos, long dueAtNanos) {}
 
-  /** Adds an event, and returns whether the caller must now send a worker. */
-  synchronized boolean add(Event event, long nowNanos) {
-    (event instanceof Arrival ? arrivals : owed).add(new Letter(event, nowNanos));
+  /** Adds an arrival, and returns whether the caller must now send a worker. */
+  synchronized boolean add(Arrival arrival, long nowNanos) {
+    arrivals.add(new Letter(arrival, nowNanos, nowNanos));
+    return attend(nowNanos);
+  }
+
+  /** As {@link #add}, for an event that lets arrivals pass for {@code patienceNanos}. */
+  synchronized boolean owe(Event event, long nowNanos, long patienceNanos) {
+    owed.add(new Letter(event, nowNanos, nowNanos + patienceNanos));
+    return attend(nowNanos);
+  }
+
+  private boolean attend(long nowNanos) {
     if (attended) {
       return false;
     }
@@ -48,7 +59,7 @@ final class Mailbox {
       measuredTurns /= 2;
     }
     lastTakenNanos = nowNanos;
-    Letter next = owed.isEmpty() ? arrivals.poll() : owed.poll();
+    Letter next = arrivals.isEmpty() || owesSince(nowNanos) ? owed.poll() : arrivals.poll();
     attended = next != null;
     return next;
   }
@@ -67,7 +78,13 @@ final class Mailbox {
     // The wait is forecast, not observed. Going by how long the oldest has waited, shedding would
     // start too late, and then go on until the queue was empty and the object idle.
     long turnNanos = (nowNanos - measuredSinceNanos) / Math.max(1, measuredTurns);
-    return turnNanos * (arrivals.size() + owed.size());
+    int owedAhead = owesSince(nowNanos - limits.queueDelayNanos()) ? owed.size() : 0;
+    return turnNanos * (arrivals.size() + owedAhead);
+  }
+
+  /** Returns whether the first event that is owed had run out of patience by then. */
+  private boolean owesSince(long thenNanos) {
+    return !owed.isEmpty() && thenNanos - owed.element().dueAtNanos >= 0;
   }
 
   /** Returns for how long no event has been taken, though the object has work. */

@@ -74,10 +74,14 @@ final class Resident {
     events++;
     unfinishedEvents++;
     account(weightOf(event), 0);
-    if (event instanceof Arrival) {
+    boolean unattended;
+    if (event instanceof Arrival arrival) {
       backlog.entered();
+      unattended = mailbox.add(arrival, nowNanos);
+    } else {
+      unattended = mailbox.owe(event, nowNanos, backlog.patienceNanos());
     }
-    if (mailbox.add(event, nowNanos)) {
+    if (unattended) {
       ports.workers().execute(runner);
     }
   }
@@ -175,8 +179,8 @@ final class Resident {
     gateBytes += gateChange;
     node.addWaitingBytes(mailboxChange + gateChange);
     boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
-    if (full
-        != gateFull) { // The worker reads it in every turn, and a write would cost it a cache miss.
+    // The worker reads it in every turn, and a write would cost it a cache miss.
+    if (full != gateFull) {
       gateFull = full;
     }
   }

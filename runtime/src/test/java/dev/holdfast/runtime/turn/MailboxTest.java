@@ -1,8 +1,10 @@
 package dev.holdfast.runtime.turn;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,40 @@ class MailboxTest {
   }
 
   @Test
+  void whatIsOwedLetsArrivalsPassUntilItsPatienceEndsOrNoneIsLeft() {
+    Event first = new Knock();
+    Event second = new Knock();
+    var arrivals = List.of(new Knock(), new Knock());
+    mailbox.owe(first, 0, 100);
+    mailbox.owe(second, 50, 100);
+    arrivals.forEach(arrival -> mailbox.add(arrival, 60));
+
+    assertThat(takeAt(99)).isSameAs(arrivals.get(0));
+    assertThat(takeAt(100)).isSameAs(first);
+    assertThat(takeAt(101)).isSameAs(arrivals.get(1));
+    assertThat(takeAt(102)).isSameAs(second);
+  }
+
+  @Test
+  void arrivalsDoNotQueueWhileTurnsAreBrieflyTooSlowForThemAndTheirAnswers() {
+    long patience = new Backlog(Limits.DEFAULTS, 0).patienceNanos();
+    long pairNanos = 3 * TURN_NANOS / 2;
+    long longestWait = 0;
+    long postedAt = 0;
+    for (long now = 0; now < TimeUnit.MILLISECONDS.toNanos(200); now += TURN_NANOS) {
+      for (; postedAt <= now; postedAt += pairNanos) {
+        mailbox.owe(new Chore(), postedAt, patience);
+        mailbox.add(new Knock(), postedAt);
+      }
+      Mailbox.Letter next = requireNonNull(mailbox.take(now));
+      if (next.event() instanceof Arrival) {
+        longestWait = Math.max(longestWait, now - next.postedAtNanos());
+      }
+    }
+    assertThat(longestWait).isLessThanOrEqualTo(TURN_NANOS);
+  }
+
+  @Test
   void atThreeTimesItsCapacityAnObjectStaysBusyAndItsQueueShort() {
     long longestLateWait = 0;
     for (long now = 0; now < TimeUnit.SECONDS.toNanos(10); now += TURN_NANOS) {
@@ -37,5 +73,17 @@ class MailboxTest {
       }
     }
     assertThat(longestLateWait).isLessThan(2 * Limits.DEFAULTS.queueDelayNanos());
+  }
+
+  private Event takeAt(long nowNanos) {
+    return requireNonNull(mailbox.take(nowNanos)).event();
+  }
+
+  private static final class Chore implements Event {
+    @Override
+    public void run(Turn turn) {}
+
+    @Override
+    public void failed(Turn turn, Throwable failure) {}
   }
 }
