@@ -53,13 +53,14 @@ public final class Json {
         @Override
         protected Binding computeValue(Class<?> type) {
           return new Binding(
+              type.isRecord(),
               MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS),
               MAPPER.writerFor(type));
         }
       };
 
   /** What Jackson would otherwise look up for each value. */
-  private record Binding(ObjectReader reader, ObjectWriter writer) {}
+  private record Binding(boolean isRecord, ObjectReader reader, ObjectWriter writer) {}
 
   /** Otherwise a missing number would pass for 0. */
   private static final class PrimitivesAreRequired extends JacksonAnnotationIntrospector {
@@ -97,11 +98,12 @@ public final class Json {
    * @throws IllegalArgumentException with a reason that names no Java class, fit for a client
    */
   public static <V> V read(byte[] json, Class<V> type) {
+    Binding binding = BINDINGS.get(type);
     V value;
     try {
       value =
-          type.isRecord() && JsonStreams.canRead(json)
-              ? type.cast(withStreams(streams -> streams.read(json, BINDINGS.get(type).reader)))
+          binding.isRecord && JsonStreams.canRead(json)
+              ? type.cast(withStreams(streams -> streams.read(json, binding.reader)))
               : MAPPER.readValue(json, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);

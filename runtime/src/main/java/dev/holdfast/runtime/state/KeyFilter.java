@@ -11,11 +11,11 @@ final class KeyFilter {
   private static final int FIRST_WORDS = 1 << 6;
   private static final int WORDS_MAX = 1 << 20;
   private static final int GROWTH = 16;
-  private static final int KEYS_PER_WORD = 3;
-  private static final int BITS_PER_KEY = 5;
+  private static final int KEYS_PER_WORD = 4;
+  private static final int BITS_PER_KEY = 6;
 
-  /** Past this, the last segment fills up and the filter just says "perhaps" more often. */
-  private static final int SEGMENTS_MAX = 7;
+  /** These take 66 MiB, and have room for 34 million keys. */
+  private static final int SEGMENTS_MAX = 12;
 
   private final List<long[]> segments = new ArrayList<>();
   private long room;
@@ -26,14 +26,12 @@ final class KeyFilter {
     if (room-- == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
-
     long[] words = segments.getLast();
     words[wordOf(hash, words)] |= bitsOf(hash);
   }
 
   /** Returns false only if the key was never added. */
   boolean mayHave(long hash) {
-
     long bits = bitsOf(hash);
     for (long[] words : segments) {
       if ((words[wordOf(hash, words)] & bits) == bits) {
@@ -41,6 +39,11 @@ final class KeyFilter {
       }
     }
     return false;
+  }
+
+  /** Returns whether it is out of room, and so says "perhaps" ever more often. */
+  boolean isFull() {
+    return room < 0;
   }
 
   /** Returns how much memory this holds. */

@@ -121,7 +121,7 @@ public final class ObjectState {
    * the turn writes anything.
    */
   public void filterRequestKeysIfBusy(List<Key> prefixes, Executor workers) {
-    if (requestKeys == null && requestKeyReads >= READS_UNTIL_BUSY) {
+    if (requestKeys == null ? requestKeyReads >= READS_UNTIL_BUSY : requestKeys.isSpent(prefixes)) {
       var filter = new RequestKeyFilter(store, workers, hash, prefixes);
       overlay.unfolded(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS.end(), (key, _) -> filter.add(key));
       requestKeys = filter;
@@ -190,11 +190,7 @@ public final class ObjectState {
   public byte @Nullable [] commit() {
     byte[] entry = null;
     if (hasWrites()) {
-      if (written.entryBytes() > Tenure.ENTRY_BYTES_MAX) {
-        throw new IllegalStateException(
-            "a turn may write " + Tenure.ENTRY_BYTES_MAX + " bytes, not " + written.entryBytes());
-      }
-      entry = written.toEntry();
+      entry = written.toEntry(Tenure.ENTRY_BYTES_MAX);
       overlay.add(entry, written);
     }
     rollBack();

@@ -16,19 +16,18 @@ import java.util.concurrent.Executor;
 final class RequestKeyFilter {
   private static final int KEYS_PER_TASK = 4096;
 
-  /** No filter that is worth its memory holds more. */
-  private static final long STORED_KEYS_MAX = 12_000_000;
-
   private final ShardStore store;
   private final Executor workers;
   private final KeyHash hash;
+  private final List<Key> prefixes;
   private final KeyFilter written = new KeyFilter();
 
   // One task at a time uses these, and the object only once the last has set the flag.
   private final KeyFilter stored = new KeyFilter();
   private final ArrayDeque<Key> unreadPrefixes;
-  private long storedKeys;
+
   private volatile boolean complete;
+  private volatile boolean overflowed;
 
   /**
    * @param prefixes under which lie all the keys that the object has, and may yet look for
@@ -37,6 +36,7 @@ final class RequestKeyFilter {
     this.hash = hash;
     this.store = store;
     this.workers = workers;
+    this.prefixes = prefixes;
     unreadPrefixes = new ArrayDeque<>(prefixes);
     readSoon(unreadPrefixes.element());
   }
@@ -49,6 +49,11 @@ final class RequestKeyFilter {
   boolean rulesOut(Key key) {
     long hashed = hash.of(key);
     return complete && !written.mayHave(hashed) && !stored.mayHave(hashed);
+  }
+
+  /** Returns whether it is full, and a new one would do better, since keys have expired. */
+  boolean isSpent(List<Key> livePrefixes) {
+    return (overflowed || written.isFull()) && !livePrefixes.equals(prefixes);
   }
 
   long weightBytes() {
@@ -66,8 +71,8 @@ final class RequestKeyFilter {
         unreadPrefixes.element().end(),
         (key, _) -> keys.add(key) && keys.size() < KEYS_PER_TASK);
     keys.forEach(key -> stored.add(hash.of(key)));
-    storedKeys += keys.size();
-    if (storedKeys > STORED_KEYS_MAX) {
+    if (stored.isFull()) {
+      overflowed = true;
       return;
     }
     if (keys.size() == KEYS_PER_TASK) {

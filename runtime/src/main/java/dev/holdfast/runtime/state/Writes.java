@@ -61,8 +61,7 @@ final class Writes {
     }
   }
 
-  /** Returns the size of {@link #toEntry}. */
-  long entryBytes() {
+  private long entryBytes() {
     long bytes = 0;
     for (int i = 0; i < count; i++) {
       bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
@@ -73,8 +72,12 @@ final class Writes {
     return bytes;
   }
 
-  byte[] toEntry() {
-    var entry = new Changes(Math.toIntExact(entryBytes()));
+  byte[] toEntry(int bytesMax) {
+    long bytes = entryBytes();
+    if (bytes > bytesMax) {
+      throw new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
+    }
+    var entry = new Changes((int) bytes);
     for (int i = 0; i < count; i++) {
       byte[] value = values[i];
       if (value == null) {

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.holdfast.replication.log.Changes;
 import java.util.Optional;
@@ -22,8 +23,9 @@ class WritesTest {
         writes.put(key, value);
         expected.put(key, lengthOf(value));
       }
-      byte[] entry = writes.toEntry();
-      assertThat(writes.entryBytes()).isEqualTo(entry.length);
+      byte[] entry = writes.toEntry(Integer.MAX_VALUE);
+      assertThatIllegalStateException().isThrownBy(() -> writes.toEntry(entry.length - 1));
+      assertThat(writes.toEntry(entry.length)).isEqualTo(entry);
 
       Key from = Layout.HEAD.number(10);
       Key to = Layout.HEAD.number(30);
