@@ -1,8 +1,10 @@
 package dev.holdfast.server.link;
 
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.link.Packet.Kind;
+import dev.holdfast.server.loop.Tripwire;
 import dev.holdfast.server.process.Halt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -180,6 +182,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Hello hello = Hello.decode(frames.getFirst());
     link = links.admit(hello, link);
     peer = hello.from();
+    if (link.lane() == Lane.LIVE) {
+      Tripwire.set(channel);
+    }
     if (!dialled) {
       greet(link);
     }

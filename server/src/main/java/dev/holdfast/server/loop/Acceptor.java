@@ -21,6 +21,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     this.recipient = recipient;
   }
 
+  /** A dead node that still seemed to accept would keep those who turn to it waiting. */
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Tripwire.set(context.channel());
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (SocketChannel) accepted;

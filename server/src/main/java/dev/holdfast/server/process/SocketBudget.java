@@ -23,12 +23,16 @@ public final class SocketBudget {
 
   /** All the descriptors that this process can spare. */
   public static SocketBudget ofThisProcess() {
-    long allowed =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
-    long spare = allowed - Math.min(allowed / 2, DESCRIPTORS_RESERVED);
-    return new SocketBudget(Math.clamp(spare, 1, SOCKETS_MAX));
+    long allowed = descriptorsAllowed();
+    return new SocketBudget(Math.clamp(allowed - reserved(allowed), 1, SOCKETS_MAX));
+  }
+
+  /**
+   * A descriptor's number that the counted sockets do not reach, since each gets the lowest that is
+   * free. Half of the reserve lies above it.
+   */
+  public static int descriptorAboveAll() {
+    return ofThisProcess().max + reserved(descriptorsAllowed()) / 2;
   }
 
   public int max() {
@@ -46,5 +50,15 @@ public final class SocketBudget {
 
   public void giveBack() {
     taken.decrementAndGet();
+  }
+
+  private static long descriptorsAllowed() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
+  }
+
+  private static int reserved(long allowed) {
+    return (int) Math.min(allowed / 2, DESCRIPTORS_RESERVED);
   }
 }
