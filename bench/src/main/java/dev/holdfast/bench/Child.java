@@ -66,6 +66,7 @@ public final class Child {
                   Integer.toString(i - roles.indexOf(role)),
                   hub.getHostString(),
                   Integer.toString(hub.getPort())));
+      command.addAll(1, role.compilerOptions());
       Trust.bequest().ifPresent(option -> command.add(1, option));
       command.addAll(flags);
       children.add(new ProcessBuilder(command).inheritIO().start());

@@ -22,6 +22,14 @@ enum Role {
     return roles;
   }
 
+  /**
+   * A node's death sends these down paths that their compiled code has never taken. With a compiler
+   * for every other core, they would then take half the machine just when the survivors need it.
+   */
+  List<String> compilerOptions() {
+    return this == BUYERS ? List.of() : List.of("-XX:CICompilerCount=2");
+  }
+
   /** Enough heap for the run's garbage and its facts, so that none is first touched under load. */
   long heapBytes(Plan plan) {
     long rate = ((long) plan.hot().rate() + plan.others().rate()) / plan.workers();
