@@ -4,7 +4,9 @@ import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Seating;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.wire.Dozing;
 import dev.holdfast.bench.wire.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class Buyers implements AutoCloseable {
     for (var traffic : plan.traffic()) {
       var map = setup.client().toOwners().contains(traffic) ? owners : null;
       for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
-        var loop = new Loop("buyers-" + traffic.label(), plan);
+        var loop = loopFor(traffic);
         var lane =
             new Lane(
                 setup, seating, traffic, i * plan.workers() + setup.worker(), loop, map, checks);
@@ -59,6 +61,14 @@ public final class Buyers implements AutoCloseable {
   public void run() {
     var running = lanes.values().stream().flatMap(List::stream).map(Lane::runSchedule).toList();
     running.forEach(CompletableFuture::join);
+  }
+
+  /** A crowd that is meant to be refused is too large to be woken for each answer. */
+  private Loop loopFor(Traffic traffic) {
+    var name = "buyers-" + traffic.label();
+    return traffic == Traffic.HOT && !setup.client().retryRefusals()
+        ? new Loop(name, setup.plan(), () -> new Dozing(Duration.ofMillis(1).dividedBy(2), 32))
+        : new Loop(name, setup.plan());
   }
 
   private List<Request> preload(int show) {

@@ -157,7 +157,6 @@ final class Dispatcher implements Pool.Listener {
         giveUp(call);
       }
       if (owners != null && !line.answering) sendElsewhere(line);
-      line.reconsider();
       connectionFree(line);
     }
   }

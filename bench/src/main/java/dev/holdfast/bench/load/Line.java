@@ -2,12 +2,17 @@ package dev.holdfast.bench.load;
 
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connections that are as good as each other, and the calls that wait for one. They are used in
- * turn, which spreads requests evenly and by itself steers them past a node that is dead or silent.
+ * Connections that are as good as each other, and the calls that wait for one. The nodes are used
+ * in turn, which spreads requests evenly and by itself steers them past one that is dead or silent.
+ *
+ * <p>Of a node's connections, the one that was freed last goes first. One that has rested is out of
+ * every cache, and has cost both kernels a timer and a packet to acknowledge its last answer.
  */
 final class Line {
   final List<URI> nodes;
@@ -15,9 +20,8 @@ final class Line {
   /** The buyers' patience bounds it. */
   final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
-  final ArrayDeque<Connection> idle = new ArrayDeque<>();
-
-  private final ArrayDeque<Connection> shunned = new ArrayDeque<>();
+  private final Map<URI, ArrayDeque<Connection>> idleByNode = new HashMap<>();
+  private int turn;
 
   /** How many connections it keeps, whether they are open or being opened. */
   int size;
@@ -29,18 +33,27 @@ final class Line {
     this.nodes = nodes;
   }
 
+  void giveBack(Connection connection) {
+    idleTo(connection.node()).add(connection);
+  }
+
+  void forget(Connection connection) {
+    idleTo(connection.node()).remove(connection);
+  }
+
   @Nullable Connection take(HealthChecks checks) {
-    for (var connection = idle.poll(); connection != null; connection = idle.poll()) {
-      if (!connection.isOpen()) continue;
-      if (!checks.shuns(connection.node())) return connection;
-      shunned.add(connection);
+    for (int tried = 0; tried < nodes.size(); tried++) {
+      turn = (turn + 1) % nodes.size();
+      var idle = idleTo(nodes.get(turn));
+      if (idle.isEmpty() || checks.shuns(nodes.get(turn))) continue;
+      for (var connection = idle.pollLast(); connection != null; connection = idle.pollLast()) {
+        if (connection.isOpen()) return connection;
+      }
     }
     return null;
   }
 
-  /** Gives the connections to nodes that were busy another chance. */
-  void reconsider() {
-    idle.addAll(shunned);
-    shunned.clear();
+  private ArrayDeque<Connection> idleTo(URI node) {
+    return idleByNode.computeIfAbsent(node, _ -> new ArrayDeque<>());
   }
 }

@@ -86,13 +86,14 @@ final class Pool {
 
   void release(Connection connection) {
     var line = lineTo(connection.node());
-    line.idle.add(connection);
+    line.giveBack(connection);
     line.answering = true;
     listener.connectionFree(line);
   }
 
   void closed(Connection connection, @Nullable Call call) {
     open.remove(connection);
+    lineTo(connection.node()).forget(connection);
     if (call != null) lineTo(connection.node()).answering = false;
     reconnectSoon(connection.node());
     if (call != null) listener.lost(call, connection.node());

@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
@@ -14,6 +16,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to the provider in HTTP/2. */
@@ -33,6 +36,9 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
 
   private Http2Counter(Till till) {
     this.till = till;
+    // Netty's default would keep a tree of the streams' priorities.
+    var evenly = new UniformStreamByteDistributor(connection);
+    connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, evenly));
   }
 
   static ChannelHandler handler(Till till) {
@@ -50,6 +56,11 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
       throws Http2Exception {
     if (this.context != null) return;
     this.context = context;
+    // Netty visits every open stream each time the channel becomes writable again.
+    context
+        .channel()
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(WINDOW_BYTES / 2, WINDOW_BYTES));
     connection
         .local()
         .flowController()

@@ -1,6 +1,7 @@
 package dev.holdfast.bench.watch;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.wire.Dozing;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
 import dev.holdfast.bench.wire.SeatMap;
@@ -14,6 +15,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,7 +39,7 @@ final class Gallery {
 
   Gallery(Setup setup, int process) {
     this.setup = setup;
-    this.loop = new Loop("watchers", setup.plan(), Dozing::new);
+    this.loop = new Loop("watchers", setup.plan(), () -> new Dozing(Duration.ofMillis(2), 1000));
     loop.thread().execute(Fatal.guard(Backseat::take));
     this.process = process;
     this.bootstrap =

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -30,6 +31,14 @@ final class Http2Streams {
   /** The protocol's 64 KiB would hold a distant provider to about a megabyte a second. */
   private static final int EXTRA_WINDOW_BYTES = 8 << 20;
 
+  /**
+   * Netty visits every open stream each time the channel becomes writable again. At its usual 64
+   * KiB a backlog of calls would slow their sending, and so grow. Their bodies are in memory
+   * anyway.
+   */
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
   private final Channel channel;
   private final Endpoint endpoint;
   private final DefaultHttp2Connection streams = new DefaultHttp2Connection(false);
@@ -40,6 +49,7 @@ final class Http2Streams {
   Http2Streams(Channel channel, Endpoint endpoint, Http2EventAdapter frames) {
     this.channel = channel;
     this.endpoint = endpoint;
+    channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
     streams.addListener(frames);
     // Calls have no priorities, and Netty's default would keep a tree of them.
     var evenly = new UniformStreamByteDistributor(streams);
