@@ -57,7 +57,10 @@ final class Assembly {
   /** Under load, turns start this often, and so do appends, syncs and answers. */
   private static final long TURN_BEAT_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
-  /** A request passes the loops seven times, so only where cores are few is their nap worth it. */
+  /**
+   * A request passes the loops and HTTP threads nine times, so only where cores are few, or work
+   * comes very fast, is their nap worth it.
+   */
   private static final long LOOP_BEAT_NANOS = Duration.ofMillis(1).toNanos() / CORES;
 
   private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
@@ -148,7 +151,10 @@ final class Assembly {
                 FeedLimits.within(sockets.max()),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
-        thread -> new Gateway(thread, loop, blueprint, atlas, node::submit, watchers::accept);
+        thread -> {
+          thread.keepPace(new Pace(LOOP_BEAT_NANOS));
+          return new Gateway(thread, loop, blueprint, atlas, node::submit, watchers::accept);
+        };
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);
