@@ -18,6 +18,13 @@ import java.util.concurrent.TimeUnit;
 final class Crowds {
   private static final double PASSES_PER_ANSWER = 1.1;
 
+  /**
+   * Once refusals have ceased. Or an object that was held up for a moment would then stand idle.
+   */
+  private static final double PASSES_PER_ANSWER_WITH_ROOM = 2;
+
+  private static final long CEASED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   /** So that an object which has refused everything is still asked. */
   private static final int PASSES_PER_TICK = 2;
 
@@ -56,7 +63,8 @@ final class Crowds {
   void onAnswered(ObjectAddress object) {
     Crowd crowd = crowds.isEmpty() ? null : crowds.get(object);
     if (crowd != null) {
-      crowd.earn(PASSES_PER_ANSWER);
+      boolean hasRoom = nowNanos - crowd.refusedAtNanos >= CEASED_NANOS;
+      crowd.earn(hasRoom ? PASSES_PER_ANSWER_WITH_ROOM : PASSES_PER_ANSWER);
     }
   }
 

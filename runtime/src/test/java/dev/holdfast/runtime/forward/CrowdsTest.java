@@ -32,8 +32,8 @@ class CrowdsTest {
   void anObjectThatRefusedEverythingIsGivenAllOnceItHasRoom() {
     play(50, 3000, 0);
 
-    assertThat(play(50, 300, 300)).isEqualTo(300);
-    assertThat(play(60, 3000, 3000)).isEqualTo(3000);
+    assertThat(play(10, 300, 300)).isEqualTo(300);
+    assertThat(play(100, 3000, 3000)).isEqualTo(3000);
   }
 
   /** Returns how many requests reached the owner in the last of so many ticks. */
