@@ -29,7 +29,16 @@ It was not enough for the hot shard itself. An idle shard weighs one, which is 1
 looks fuller than a small one with a single hot shard. `HotMoves` therefore counts only busy shards, and only ever moves them to larger nodes,
 which also makes it end. It changes one seat at a time: replacing all three at once would have the overloaded owner send three snapshots
 and five streams. An operator's pin was the alternative. It would be in place before the first buyer, but needs a record of its own and
-someone who knows what will be hot. It is still worth adding for announced on-sales, since a move takes seconds.
+someone who knows what will be hot.
+
+## Announced load
+
+In the fleet, a show that began on a small host was swamped before it had done enough writes to look hot, and never moved. Counting requests offered would not have helped: they were
+lost in the network, in front of the node. So `holdfast expect` lets an operator say what is coming.
+
+It is not a pin. The node that is told reports the figure to the balancer each round, as if it had measured it, and the highest report counts. So there is no new record and no new rule: the
+shard moves as a hot one does, its neighbours leave its owner, a lost host is replaced by another large one, and it all lapses by itself. The price is that the announcement dies with the node that
+was told; an operator can tell two. On 309 hosts, three shows were each on three large hosts after 4.5 s.
 
 ## Commits
 

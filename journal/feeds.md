@@ -83,5 +83,24 @@ After an on-sale collapsed among 280 relays ([the-fleet.md](the-fleet.md)), we r
 overtake the changes that it counts, so each probe first sent what was waiting, and it sent that to *every* relay. Each relay probes
 once a second, and up to once a tick while watchers join or it is behind. So pushes grew with the square of the relays, and fastest just
 when the owner was in trouble. With five relays nobody noticed. In `SubscribersTest`, one round of probes from 300 relays sent 90,000
-frames. Now only the prober is sent the changes ahead, and the same round sends under 600. **The fleet has not been run since**, so
-we do not know that this was enough; the bytes still grow with the relays.
+frames. Now only the prober is sent the changes ahead, and the same round sends under 600. The bytes still grew with the relays, which is what the tree is for.
+
+## A tree of relays
+
+Each relay cost the owner 100 packets and 320 kB a second, so 300 wanted more than its machine could send. Now it pushes to at most 20, and each of those
+passes the push on to a branch. Twenty keeps 420 relays within two hops, and a cluster of five pushes as it did.
+
+**The frame carries the route.** We could have told each relay its children, in the answer to its probe. Then a change of the tree takes a second to arrive, and relays disagree
+meanwhile. In a frame, the names cost the owner a few bytes for each relay and push, so its bytes do still grow, by some hundreds of times less. In return only the owner has any state,
+and a node passes pushes on even when its own watchers have left.
+
+**An answer can now overtake a push.** Sending the prober all that might be on its way would have cost the owner a share of every relay's bytes again. But nothing needs the order: a
+joiner's watch shows nothing older than its probe's answer (G3), so it can be admitted and wait. What must wait too is the conclusion that a push was lost. A relay that is fed by
+another gives it 100 ms, and keeps pushes that come early until the gap closes.
+
+**Asking for changes is the complaint.** A relay whose pushes stop for 100 ms probes early, at most once a second. If it is behind, and still so 100 ms later, it asks for the changes, and the
+owner sends that branch's head to the end of the branch. It cannot tell a dead head from a slow relay, and need not: the next head is as good, and a branch turns at most twice a second. Promoting the
+relay that complained would have put the slowest on top. A different head for each push would have let one slow node hurt its branch all the time.
+
+In `TreeTest` those below a paused head are fed again within half a second. The simulator runs with a fan-out of one, so its relays form a chain. On 300 hosts, hold to watcher had a p99 of 117 ms, of
+which the buyers' own wait was 57. We do not know whether either host that we destroyed there was a head.

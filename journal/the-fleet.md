@@ -1,8 +1,8 @@
 # From 12 nodes to 1,000: what broke at each step
 
 The figures are in [performance.md](../docs/performance.md#the-fleet). No step showed a wrong answer. All that follows is about
-being slow or unavailable. We climbed twice: the first four sections tell of the first time, and [the last](#the-second-climb) of what
-was changed, and what broke then.
+being slow or unavailable. We climbed three times: the first four sections tell of the first, and the last two of what
+was changed for [the second](#the-second-climb) and [the third](#the-third-climb), and what broke then.
 
 ## The simulator, with 1,000 nodes
 
@@ -69,7 +69,7 @@ straight to owners, and to keep one show from taking all its connections.
 **A heap that starts small was a mistake.** It met the goal for idle memory, and on 30 machines the p99 was 70 to 101 ms. The same run with a touched heap
 had 39. A small host now touches its heap too, and gives it back when idle. A node that has been idle will pay for that when load returns.
 
-**The on-sale collapsed, and that is not mended.** We had expected its owner to shed what it could not do, as it does in a small cluster. But the queue
+**The on-sale collapsed**, twice, among 100,000 writes a second. On a small host it got 500 holds a second and then next to none, and its owner changed 26 times; on a large one, 15 times. We had expected its owner to shed what it could not do, as it does in a small cluster. But the queue
 that filled was the machine's network, in front of the node, where nothing of ours can choose. Three things in the design made it worse:
 
 - An owner pushes to each relay itself. That is 62 packets a tick in the on-sale that we had measured, and about 280 here. Relays should pass pushes on, in a tree.
@@ -87,3 +87,33 @@ every change, and an owner reads the whole map to choose a newcomer. None of tha
 
 **The machines.** In the run at full rate, some 20 of 300 lost their links to many others, and a few more did in each later run. We cannot tell their share of those waits from that of the hot shards moving.
 Two of our own slips, a launcher that tried to rebuild itself and a wait with no end, cost the time in which that run would have been repeated and audited.
+
+## The third climb
+
+There was room for one more run at full size, so we began by reading the two collapses again. In both, the hot show's median wait was 177 ms in the first second,
+at 500 holds a second. So it was not the buyers that swamped the owner. [One cause](feeds.md#a-probe-flushed-the-feed-to-everybody) was mended already. We counted packets, for 300 nodes, and found three more things that grew with the fleet:
+
+- **Pushes**: 100 a second to each relay, and 320 kB. They now go [down a tree](feeds.md#a-tree-of-relays).
+- **Inquiries.** A node whose oldest request had waited 100 ms asked the shard's voters at every tick, even while answers were pouring in. That is up to 30,000 more packets
+  a second for an owner, starting just when it falls behind. Now only silence counts, and it is asked about every 50 ms, since a voter that was asked once tells of its takeover unasked.
+- **Writes to watchers.** Each relay allowed itself 10,000 a second, so the same crowd that cost 0.7 million on 68 relays would cost 3 million on 300. The tick now grows with the
+  square root of the watchers, and the run had 0.8 million.
+
+We also let an operator [announce a show](balancing.md#announced-load). All four went in together, so we do not know which were needed.
+
+**Not done: batching buyers at the forwarders.** Each of 300 nodes gets 67 a second, so a batch of two costs 15 ms. It could only pay once the owner is already slow.
+
+**The rehearsal**, on 30 hosts, found that the benchmark's watchers never noticed a destroyed host: they send nothing, so nothing is refused. The audit rightly said that 167 had not
+reached the last version. They now use TCP's keep-alive, which a node that runs and fails to push would still answer, so the audit is as strict as it was. A page has only its browser's
+keep-alive, and we have not measured how long that takes. The audit itself had stalled in earlier runs by asking dead hosts again and again; it now passes them by.
+
+**What held.** The on-sale was carried, at both loads and through both faults, and its owner changed only when we paused it. Zipf's 400,000 writes a second had a p99 of 26.5 ms.
+No machine came up with broken links this time, and none was seen to lose them, which may be luck.
+
+**What broke: a full host is taken for dead, again and again.** With the full load and the watchers together, a few hosts had no CPU left. They lost their shards, and within a second
+or two claimed them again; and one that had just lost all of its own was handed another's. One shard changed owner five times in nine seconds.
+Each change costs a full host more work. It stayed among a few hosts, lost nothing and ended after 50 s, but 334 requests were given up. We would try two things: a node that has just been
+fenced should defer its claims for longer each time, and the balancer should give it nothing for a while. Both touch takeovers, so we did not make them without another run to check them.
+
+**Not explained.** The hot show's successor took nearly twice the CPU that the first owner had, for the 20 s that we watched, and its buyers' median wait was 67 to 82 ms, against 23 to 25. And in one
+short rehearsal at 30,000 holds a second, no charge was reported for the first six seconds, after which the show stalled for 2.5 s and shed for ten more.

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 HERE = Path(__file__).parent
-PALE_BLUE, PALE_RED, GREY, BLUE, RED = "#9db8d9", "#e6b08f", "#7a7a7a", "#1f5fa8", "#c2450f"
+PALE_BLUE, PALE_RED, GREY, BLUE, RED, GREEN = "#9db8d9", "#e6b08f", "#7a7a7a", "#1f5fa8", "#c2450f", "#2e7d4f"
 WIDTH, HEIGHT, TOP = 320, 190, 30
 
 
@@ -51,9 +51,10 @@ def panel(series, colours, left, width, across, up):
 
 
 def legend(series, colours):
+    step = min(150, 780 // len(series))
     for i, (colour, name) in enumerate(zip(colours, series)):
-        yield f'<circle cx="{24 + 150 * i}" cy="276" r="4" fill="{colour}"/>'
-        yield text(32 + 150 * i, 280, name, "start")
+        yield f'<circle cx="{24 + step * i}" cy="276" r="4" fill="{colour}"/>'
+        yield text(32 + step * i, 280, name, "start")
 
 
 def draw(name, colours, across, *ups):
@@ -75,7 +76,7 @@ def draw(name, colours, across, *ups):
 def main():
     draw(
         "fleet",
-        [PALE_BLUE, PALE_RED, GREY, BLUE, RED],
+        [PALE_BLUE, PALE_RED, GREY, BLUE, RED, GREEN],
         Axis("writes a second for each host", "writes_per_host", [0, 500, 1000, 1500]),
         Axis("Buyers' p99, ms (the goal is 25)", "p99_ms", [5, 25, 100, 1000, 5000], math.log),
         Axis("Nodes' CPU for a write, µs", "cpu_us", [0, 250, 500, 750, 1000]),
