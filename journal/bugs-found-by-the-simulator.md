@@ -1,6 +1,6 @@
 # Bugs found by the simulator
 
-Each has a story in `RegressionStoriesTest`, in this order, which was seen to fail without the fix. Seeds mean something only
+Each has a test that was seen to fail without the fix, the first seven in `RegressionStoriesTest`, in this order. Seeds mean something only
 on the commit where they failed, so rates are given instead. None of these lost a saved write in any seed; the first four
 could each shut a shard or keep it from healing.
 
@@ -35,5 +35,10 @@ of 10,000 still failed. Rows now stay aside for as long as it took to get past t
 conversation, which was still backing off and still counted as stuck. So they were set aside again before they were sent, and
 only later ones, which the receiver had to refuse, ever went out. They now start afresh. The runtime's own tests met
 this one at about the same time.
+
+**8. An outbox that read one row for ever.** 1 of 65,000 seeds. A window asks for a page while it is at most half full, and sets stuck rows
+aside only when it is not asking. One stuck message left it just under half full, and the next did not fit beside it. So that row was read,
+dropped and read again, and every message of the shard stood still. It takes a row of over half the window, which a large message can be on a
+node whose windows are full. A window now keeps its last row if it would ask for a page without it. (`MessagesTest`)
 
 **Commits.** 31cab8e mends the first five, 5f108c5 the sixth and f2aaabf the seventh.

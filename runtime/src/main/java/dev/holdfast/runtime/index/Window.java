@@ -71,7 +71,7 @@ final class Window<R extends Row> {
       return false;
     }
     account(row.weightBytes());
-    while (rows.size() > 1 && (bytes > bound || keepsTooManyDistant())) {
+    while (rows.size() > 1 && ((bytes > bound && canSpareLast()) || keepsTooManyDistant())) {
       horizon = rows.lastKey();
       remove(horizon);
     }
@@ -81,6 +81,18 @@ final class Window<R extends Row> {
   /** Takes out a row whose work is done. */
   void finish(Key key) {
     gainedSinceAside |= covers(key) && remove(key);
+  }
+
+  /**
+   * A window that would want a page without its last row keeps that row, however large. Otherwise
+   * it would read the same row for ever, and never be full enough to set the stuck ones aside.
+   */
+  private boolean canSpareLast() {
+    return !isLow(bytes - rows.lastEntry().getValue().weightBytes());
+  }
+
+  private boolean isLow(long heldBytes) {
+    return heldBytes <= bound() / 2;
   }
 
   private boolean keepsTooManyDistant() {
@@ -99,7 +111,7 @@ final class Window<R extends Row> {
   }
 
   boolean wantsPage() {
-    return horizon.isBelow(neededBelow) && bytes <= bound() / 2;
+    return horizon.isBelow(neededBelow) && isLow(bytes);
   }
 
   long pageBytes() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,6 +100,23 @@ class MessagesTest {
     worker.run();
     rig.passMillis(15_000);
     assertThat(rig.diary("y")).containsExactly(many);
+  }
+
+  /** The blocked one leaves the window nearly empty, and yet with no room for the next. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // The failure is a spin.
+  void aLargeMessageGetsPastASmallOneThatIsBlocked() {
+    rig.a.submit(rig.get("y", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    String large = "m".repeat(4000);
+    send("x", "y", "small");
+    send("x", "z", large);
+    rig.passMillis(3000);
+    assertThat(rig.diary("z")).containsExactly(large);
+
+    worker.run();
+    rig.passMillis(15_000);
+    assertThat(rig.diary("y")).containsExactly("small");
   }
 
   @ParameterizedTest
