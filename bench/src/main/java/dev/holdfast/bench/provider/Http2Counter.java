@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to the provider in HTTP/2. */
 final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
-  private static final int STREAMS_MAX = 32_768;
+  /** One thread serves a connection, and could not keep up with all the calls of a busy node. */
+  private static final int STREAMS_MAX = 2048;
+
   private static final int WINDOW_BYTES = 16 << 20;
   private static final Http2Headers OK =
       new DefaultHttp2Headers().status("200").add("content-type", "application/json");

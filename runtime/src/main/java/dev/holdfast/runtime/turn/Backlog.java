@@ -20,7 +20,7 @@ import dev.holdfast.runtime.port.Limits;
  */
 final class Backlog {
   /** Enough to keep a worker and the loop busy, and a few milliseconds' work for the loop. */
-  static final int LEAST_ALLOWANCE = 256;
+  static final int LEAST_ALLOWANCE = 512;
 
   /**
    * While the loop keeps up, a queue hurts no other object, and one this long keeps the worker busy
@@ -29,7 +29,7 @@ final class Backlog {
   private static final long CROWDED_QUEUE_NANOS = 20_000_000;
 
   /** A loop that takes longer than this on average to take a turn back is not keeping up. */
-  private static final long LOOP_WAIT_NANOS_MAX = 2_000_000;
+  private static final long LOOP_WAIT_NANOS_MAX = 5_000_000;
 
   /** Waits are averaged over this part of a burst's length, which evens out the waves. */
   private static final int SPANS_PER_BURST = 4;
