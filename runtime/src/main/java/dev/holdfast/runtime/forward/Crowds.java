@@ -4,6 +4,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Turns an overloaded object's crowd away at the node where it comes in. A refusal by the owner
@@ -72,6 +73,11 @@ final class Crowds {
     if (crowds.size() < CROWDS_MAX || crowds.containsKey(object)) {
       crowds.computeIfAbsent(object, _ -> new Crowd()).refusedAtNanos = nowNanos;
     }
+  }
+
+  /** A verdict lapses with its owner, which may have been paused and not overloaded at all. */
+  void forget(Predicate<ObjectAddress> moved) {
+    crowds.keySet().removeIf(moved);
   }
 
   void tick(long now) {

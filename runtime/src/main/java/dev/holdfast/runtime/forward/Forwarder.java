@@ -59,7 +59,7 @@ public final class Forwarder {
     this.limits = limits;
     channels = new Channels(self.run(), network);
     responder = new Responder(self, map, reception, this, channels);
-    map.onChange(record -> withRoute(record.shard(), route -> route.onClaim(record.epoch())));
+    map.onChange(this::onRecord);
   }
 
   /**
@@ -189,6 +189,11 @@ public final class Forwarder {
 
   void count(Count what) {
     ports.metrics().count(what);
+  }
+
+  private void onRecord(ShardRecord record) {
+    crowds.forget(object -> object.shard(map) == record.shard());
+    withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 
   private void handle(Peer from, Note note) {

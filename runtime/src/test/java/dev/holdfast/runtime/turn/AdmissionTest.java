@@ -43,6 +43,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aRefusalByTheLastOwnerTurnsNobodyAwayFromTheNext() {
+    rig.log.room = false;
+    assertThat(rig.b.send(rig.post("x", thing -> thing.count.next())).status).isEqualTo(429);
+    rig.takeOver(rig.b);
+
+    var answers =
+        IntStream.range(0, 100).mapToObj(_ -> rig.b.submit(rig.get("x", _ -> ""))).toList();
+    rig.settle();
+
+    assertThat(answers).allMatch(answer -> answer.status == 200);
+  }
+
+  @Test
   void aShutGateHoldsABoundedAmountForEachObjectAndForTheNode() {
     rig.log.confirms = false;
     String large = "x".repeat(100_000);

@@ -27,7 +27,7 @@ class BacklogTest {
   @Test
   void aCrowdIsHeldBackForAsLongAsItStays() {
     assertThat(waves(15, 100)).isEqualTo(Backlog.LEAST_ALLOWANCE);
-    assertThat(waves(1000, 5)).isEqualTo(Backlog.LEAST_ALLOWANCE);
+    assertThat(waves(1000, 8)).isEqualTo(Backlog.LEAST_ALLOWANCE);
 
     now += TimeUnit.SECONDS.toNanos(1);
     assertThat(waves(1, 5)).isEqualTo(WAVE);
