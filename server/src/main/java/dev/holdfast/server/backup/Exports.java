@@ -6,7 +6,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.shard.Cut;
 import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.store.PinnedStore;
 import java.time.Duration;
 import java.util.Map;
@@ -205,7 +205,7 @@ public final class Exports implements AutoCloseable {
         .name("backup")
         .daemon()
         .unstarted(() -> {
-          Niceness.yieldToRequests();
+          Precedence.yieldToRequests();
           work.run();
         });
   }

@@ -3,6 +3,7 @@ package dev.holdfast.server.disk;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.WriteAheadLog;
+import dev.holdfast.server.process.Precedence;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ public final class SegmentedLog implements WriteAheadLog {
   }
 
   private void run(Consumer<Throwable> stopNode) {
+    Precedence.carryRequests();
     try {
       boolean open = true;
       while (open) {

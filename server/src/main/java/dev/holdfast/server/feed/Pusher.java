@@ -5,8 +5,7 @@ import dev.holdfast.runtime.feed.Pass;
 import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.process.Corner;
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.Precedence;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
@@ -53,8 +52,7 @@ final class Pusher implements AutoCloseable {
     this.loop = loop;
     this.limits = limits;
     this.counters = counters;
-    loop.execute(Niceness::yieldToRequests);
-    loop.execute(() -> Corner.retire(limits.threads()));
+    loop.execute(Precedence::workInBulk);
   }
 
   /** Takes a channel that belongs to no thread. The 101 waits until there is something to watch. */

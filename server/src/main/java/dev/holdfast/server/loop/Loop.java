@@ -1,6 +1,7 @@
 package dev.holdfast.server.loop;
 
 import dev.holdfast.server.process.Halt;
+import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -39,11 +41,17 @@ public final class Loop implements Executor, AutoCloseable {
 
   public Loop(String name) {
     this.name = name;
+    var threads = new DefaultThreadFactory(name, true);
     RejectedExecutionHandler never = (_, _) -> {};
     thread =
         new SingleThreadIoEventLoop(
             null,
-            new DefaultThreadFactory(name, true),
+            (ThreadFactory)
+                body ->
+                    threads.newThread(() -> {
+                      Precedence.carryRequests();
+                      body.run();
+                    }),
             Transport.io(),
             Integer.MAX_VALUE,
             never,

@@ -28,7 +28,7 @@ import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.HeapBudget;
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.store.RocksStore;
@@ -101,7 +101,7 @@ final class Assembly {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
     data = folder;
-    Niceness.yieldRocksThreads();
+    Precedence.retireRocksThreads();
     var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
     FoundDisk found = folder.takeFound();
     Registration registration = membership.join(applicant(folder.disk(), found));

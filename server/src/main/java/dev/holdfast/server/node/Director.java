@@ -4,7 +4,8 @@ import dev.holdfast.api.Rehearsal;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.process.Halt;
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.NativeHeap;
+import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.rehearsal.Crowd;
 import dev.holdfast.server.rehearsal.Understudy;
 import java.net.InetSocketAddress;
@@ -61,7 +62,7 @@ final class Director {
   private void run(Blueprint application) {
     Halt.confine(this::fail);
     // The real node is a replica already, and live writes wait for it.
-    Niceness.yieldToRequests();
+    Precedence.yieldToRequests();
     try {
       Folders.deleteTree(folder);
       if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
@@ -98,6 +99,7 @@ final class Director {
     }
     // An idle node would otherwise keep the scratch clusters' remains for minutes.
     System.gc();
+    NativeHeap.trim();
     log.info("Rehearsed {} requests", answered);
   }
 

@@ -7,7 +7,7 @@ import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -182,7 +182,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {
     Runnable body =
         () -> {
-          Niceness.yieldToRequests();
+          Precedence.workInBulk();
           try {
             while (!closed) {
               step.run();

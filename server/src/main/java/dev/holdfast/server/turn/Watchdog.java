@@ -1,6 +1,6 @@
 package dev.holdfast.server.turn;
 
-import dev.holdfast.server.process.Niceness;
+import dev.holdfast.server.process.Precedence;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +37,7 @@ final class Watchdog {
     private final AtomicInteger progress = new AtomicInteger();
 
     private volatile boolean demoted;
-    private volatile int kernelId;
+    private volatile int kernelId = Precedence.UNKNOWN;
 
     // Only the inspecting thread uses these two.
     private int progressSeen;
@@ -49,7 +49,7 @@ final class Watchdog {
 
     /** Call it on the worker's thread. */
     void onThreadStart() {
-      kernelId = Niceness.currentThreadId();
+      kernelId = Precedence.currentThreadId();
     }
 
     void run(Runnable task) {
@@ -79,7 +79,7 @@ final class Watchdog {
     }
 
     private void demote(boolean report) {
-      Niceness.demote(kernelId);
+      Precedence.demote(kernelId);
       if (!report) {
         return;
       }

@@ -2,6 +2,7 @@ package dev.holdfast.server.turn;
 
 import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.process.Halt;
+import dev.holdfast.server.process.Precedence;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Queue;
@@ -203,6 +204,7 @@ public final class Workers implements Executor, AutoCloseable {
       try {
         thread.setContextClassLoader(application);
         leash.onThreadStart();
+        Precedence.carryRequests();
         do {
           waking.set(false);
           do {

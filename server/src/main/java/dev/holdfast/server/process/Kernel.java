@@ -1,0 +1,102 @@
+package dev.holdfast.server.process;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What Linux's scheduler can be told about a thread, and Java cannot say. Each is only a hint:
+ * where the system is another, or declines, nothing changes.
+ */
+final class Kernel {
+  static final int THIS_THREAD = 0;
+  static final long USUAL_SLICE = 0;
+
+  private static final Logger log = LoggerFactory.getLogger(Kernel.class);
+  private static final String SYSTEM =
+      System.getProperty("os.name") + " " + System.getProperty("os.arch");
+  private static final int PRIO_PROCESS = 0;
+  private static final int MASK_WORDS = 16;
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int SLICE_AT = 24;
+
+  /** By number, since most C libraries have no function for the last two. */
+  private enum Call {
+    SETPRIORITY(141, 140),
+    SCHED_SETAFFINITY(203, 122),
+    SCHED_GETAFFINITY(204, 123),
+    SCHED_SETATTR(314, 274),
+    SCHED_GETATTR(315, 275);
+
+    private final long number;
+
+    Call(int onIntel, int onArm) {
+      number = SYSTEM.endsWith("amd64") ? onIntel : onArm;
+    }
+  }
+
+  private Kernel() {}
+
+  static void setNice(int threadId, int nice) {
+    call(Call.SETPRIORITY, PRIO_PROCESS, threadId, nice);
+  }
+
+  /** Linux heeds it since 6.12. */
+  static void setSlice(int threadId, long nanos) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if (call(Call.SCHED_GETATTR, threadId, attributes.address(), ATTRIBUTES_BYTES)) {
+        attributes.set(JAVA_LONG, SLICE_AT, nanos);
+        call(Call.SCHED_SETATTR, threadId, attributes.address(), 0);
+      }
+    }
+  }
+
+  /** Returns the cores on which a thread may run, or none if that is not known. */
+  static BitSet coresOf(int threadId) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
+      call(Call.SCHED_GETAFFINITY, threadId, mask.byteSize(), mask.address());
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  static void setCores(int threadId, BitSet cores) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment mask =
+          arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cores.toLongArray(), MASK_WORDS));
+      call(Call.SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address());
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static boolean call(Call call, long first, long second, long third) {
+    if (!SYSTEM.equals("Linux amd64") && !SYSTEM.equals("Linux aarch64")) {
+      return false;
+    }
+    try {
+      Linker linker = Linker.nativeLinker();
+      MethodHandle syscall =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("syscall"),
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT),
+              Linker.Option.firstVariadicArg(1));
+      long result = (long) syscall.invokeExact(call.number, first, second, third, 0);
+      log.debug("{} returned {}", call, result);
+      return result >= 0;
+    } catch (Throwable failure) {
+      log.warn("Cannot call {}", call, failure);
+      return false;
+    }
+  }
+}
