@@ -61,7 +61,7 @@ were only weighed, or tried and thrown away.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The baseline](baseline.md): the first version that was right, and how slow it was.
 - [The hot turn](the-hot-turn.md): profiles of the one thread that limits a show, and the choice of collector.
-- [Beside the hot turn](beside-the-hot-turn.md): priorities and collectors that did not shorten the tail, whose cause is still open.
+- [Beside the hot turn](beside-the-hot-turn.md): cores that run at half speed, buyers before answers, who gets a core, and the collector.
 - [Starting warm](cold-start.md): a rehearsal, against the AOT cache and compiler flags.
 - [Beats](beats.md): fewer wake-ups, and what they cost in waiting.
 - [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.

@@ -1,51 +1,88 @@
-# Beside the hot turn: priorities and collectors
+# Beside the hot turn: slow moments, cores and collectors
 
-All runs are `onsale` with 50,000 watchers on a 32-core virtual machine that ran nothing else, and last 16 to
-24 seconds. That is too short for a steady p99: one bad fifth of a second sets it. Times are in milliseconds.
+Runs are `onsale` with 50,000 watchers on a 32-core virtual machine (AMD EPYC) that ran nothing else, unless another is named.
+Times are in milliseconds. The buyers' tail had two parts. An ordinary second had a p99 of 11 or 12, for all shows. And now and
+then a second had 40 to 190, for the hot show alone.
 
-## Who gets the core
-
-A third of the cores or more were idle, and yet the gate's wait had a p99 of 5. A small C program showed a
-reason. A thread that wakes on the core of a nicer one still waits, for up to 5 ms, and `SCHED_BATCH` is no
-better. It takes the core within 0.1 ms if the other has `SCHED_IDLE`, or has asked for a time slice of 10 ms.
-The long slice looked ideal, since it cannot starve anyone. We built it, in 7f046a5.
-
-| feeds, store and the benchmark's watchers | buyers' p50 | buyers' p99 | gate p99 | other shows' p99 |
-|---|---|---|---|---|
-| nice | 3.7 | 16.0 | 5 | 11.5 |
-| and long slices, for the JVM's own threads too | 2.9; 3.4 | 40.2; 45.3 | 4; 5 | 8.4; 9.9 |
-| long slices, but not for the JVM's | 3.1 | 67.6 | 4 | 8.7 |
-| `SCHED_IDLE`, and long slices for the JVM's | 2.9 | 29.2 | 4 | 7.3 |
-
-**Wrong guess: waking sooner would shorten the tail.** It shortened everything but the hot show's tail, which is
-what counts. So the threads are only nice. `SCHED_IDLE` would also starve watchers on a full host.
-
-## What the tail is
+## The bad seconds
 
 We timed the hot show's turns in windows of 100 ms. In the bad ones the thread never stalled: it had its core
 for nearly all of the window, but took about 27 µs for a turn, where the next window took 12. At 40,000 turns a
-second that is overload. It happens with any priorities, and more often with long slices.
+second that is overload.
 
-**The cause is not known.** It is not deoptimization: the owner's log showed none in the turn's code. ZGC's
-young collections last about as long, 100 ms in every second, but halving them did not help, and the other
-collectors had such seconds too. That leaves the processor: a busy neighbour on the same physical core, or
-a turn far from the loop's cache. Pinning the two was not tried. A cheaper turn would help whatever the cause.
+**Wrong guesses: deoptimization, and then the collector**, whose young cycles last about as long. The owner's log showed none of the first,
+halving the cycles did not help, and other collectors had such seconds too.
+
+What we should have tried first was a loop of additions, in C, on the idle machine (this one an Intel Xeon). Alone it did 369 units of work in each
+50 ms. Of twelve at once, some did 369, one about 250, and two exactly 184, in step with each other, for nearly four seconds. So the host
+puts two virtual cores on one physical core when it likes, and the guest is told of no such pairs. Pinning cannot help: two loops pinned
+to any of twelve pairs of cores ran at nearly full speed. We did not repeat this on the AMD machine, but the factor is the same.
+
+**So any thread may run at half speed for a while, and the design must allow for it.** A turn that cost half as much would do, but its profile is flat
+([the-hot-turn.md](the-hot-turn.md)). Instead we used the fact that half of a show's turns are the provider's answers, for which no buyer waits.
+They used to go *before* requests. Now answers and timers let requests pass for up to 200 ms (1d96f0b), and catch up when the speed is back.
+A show that is shedding keeps the old order, or it would grant holds faster than they are paid for.
+
+| Intel, 40,000 holds a second, no watchers, one run each | p99 of the run | seconds with a p99 over 10 |
+|---|---|---|
+| answers first (under the profiler for 4 of its 12 s) | 158 | 9 of 12 |
+| requests first | 31 | 2 of 14, both stalls at the gate |
+
+The cost is that a seat may be shown as sold, or a hold expire, up to 200 ms later, and only while the show's thread is full.
+
+## The ordinary seconds
+
+A third of the cores or more were idle, and yet the gate's wait had a p99 of 5. A small C program showed a
+reason. A thread that wakes on the core of a nicer one still waits, for up to 5 ms. (We think that it is put there because
+the kernel takes a halted virtual core for one that the host has withheld.) It takes the core within 0.1 ms if the other has
+`SCHED_IDLE`, or a longer time slice than its own.
+
+We first tried those two in separate short runs (7f046a5), and dropped both, because the hot show's p99 got worse: 29 to 68, against 16.
+**That was a wrong reading.** It was the bad seconds that set those figures, and they hid a real gain. This time we changed the threads' settings
+every four seconds within a run, in random order, and took the median second of each setting. The ranges are over the runs.
+
+| feeds and store, six runs at a532462 | buyers' p99 | other shows' p99 |
+|---|---|---|
+| nice | 10.2 to 12.4 | 9.6 to 11.7 |
+| and on 16 of the cores | 9.3 to 12.8 | 8.4 to 9.9 |
+| and the request threads on the other 16 | 8.2 to 10.5 | 8.3 to 10.3 |
+| on 10 of the cores | 8.4 to 9.6, and one 16.2 | 7.2 to 8.1 |
+| `SCHED_IDLE` | 12.3 to 33.5 | 6.8 to 8.3 |
+
+| three runs at 16e3769, where requests go first | buyers' p99 | other shows' p99 |
+|---|---|---|
+| feeds on 12 of the cores | 8.0; 9.4; 8.4 | 8.4; 9.6; 9.1 |
+| the store there too | 7.8; 9.5; 8.5 | 8.9; 9.6; 8.4 |
+| only the feeds there, and slices of 0.2 ms for the request threads | 6.6; 11.2; 7.0 | 7.6; 10.3; 7.6 |
+| **all three** (f0b6418) | **6.5; 7.5; 7.1** | **6.8; 7.6; 6.4** |
+
+A short slice for our own threads also cuts in on the compiler, the collector and other programs, which a long one for the feeds did not.
+The price of the corner is that bulk work cannot use more than three eighths of a large host. That is four cores or more, as many as a node has
+threads for its feeds, but several nodes on one machine share it. `SCHED_IDLE` would starve watchers on a full host.
+
+Requests first and the feeds' corner together, against the commit before, in turn, 30 s each: the p99 went from 15.2, 88.6 and 11.8 to 9.5, 9.0 and 9.0,
+and the p99.9 from 39, 114 and 17 to 13.3, 12.4 and 12.5.
 
 ## Collectors
 
-One run each, with long slices, so they show only that no collector removes the tail.
+The three runs of the last table alternated with three under G1, which went through the same changes of settings.
 
-| | buyers' p50 | p99 | worst pause seen | largest node, MB |
-|---|---|---|---|---|
-| ZGC | 3.4 | 45 | 10 | 1,801 |
-| ZGC, compact headers | 2.7 | 60 | 5 | 1,772 |
-| ZGC, always four threads | 3.2 | 154 | 5 | 1,799 |
-| G1 with a 5 ms goal, huge pages | 3.0 | 35 | 26 | 1,953 |
-| Shenandoah, huge pages | 2.7 | 49 | 18 | 2,609 |
-| Shenandoah, generational, huge pages | 3.2 | 410 | not read | 2,754 |
+| | buyers' p99 | p99.9 | largest node, MB |
+|---|---|---|---|
+| **ZGC** | 7.6; 11.1; 8.0 | 10.7; 16.8; 11.5 | 1,808; 1,902; 1,831 |
+| G1 with a 5 ms goal, huge pages | 32.3; 15.7; 15.1 | 82.9; 26.5; 23.2 | 2,099; 2,003; 2,048 |
 
-Without long slices, four threads gave 29, against 16. ZGC stays as it was: G1's pauses delayed all shows (their
-p99 was 16, not 9 or 10), and Shenandoah does not fit in 2 GB. This still wants three long runs of each.
-
-The same logs showed every node stopping for 3 to 19 ms at many of the scrapes of its metrics, because the library's
+Shenandoah had single runs, earlier, and does not fit in 2 GB: 2,609 MB, and 2,754 as a generational collector. Nor did ZGC gain from compact headers, or from
+always using four threads. Those runs' logs showed every node stopping for 3 to 19 ms at many scrapes of its metrics, because the library's
 metrics for threads look for deadlocks. Those metrics are gone.
+
+## Memory that grew
+
+A node grew by 200 to 300 MB in its first minutes at peak. The JVM's own accounts were flat. It was the C library's heap: RocksDB's caches filling to
+their bounds, and freed memory that the library keeps. One trim gave back 190 to 280 MB on each of five nodes.
+
+**Tried and dropped: trimming every ten seconds.** On a busy node each trim took 9 to 20 ms and returned pages that were soon faulted in again, and both runs with it had gate waits
+of 25 ms or more for all shows. So a large host trims once, after its rehearsal, which takes about 150 MB off.
+
+The last five of twenty minutes at peak had been slower than the rest. The show's filter of request keys had room for ten million, and past that it sent
+nearly every turn to the store. It now has room for 34 million, in 66 MiB, and a full one is made anew once old keys have expired (85a2cec).

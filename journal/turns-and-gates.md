@@ -27,8 +27,8 @@ three times its capacity, waits still reached 150 ms: it admitted everything for
 the cost afterwards. The rule now forecasts the wait from the queue's length and the recent pace of
 turns, and in the same test the object is never idle and no wait reaches 100 ms.
 
-Timers and answers go before requests. Under overload the alternative is to grant holds faster than
-they are paid for or expired.
+Under overload, timers and answers go before requests. The alternative is to grant holds faster than
+they are paid for or expired. At other times they now [stand back for a moment](beside-the-hot-turn.md).
 
 **Memory.** Waiting bytes are bounded for each object and for the node. Half of the node's bound is
 kept for objects that hold almost nothing, so that a few crowds cannot shut out every other show. An
