@@ -20,7 +20,7 @@ were only weighed, or tried and thrown away.
 ## Replication
 
 - [The record is the promise](the-record-is-the-promise.md): why no promise is written to disk.
-- [Takeover and handover](takeover.md): who claims, why a claimant now fetches, and a handover that is never final.
+- [Takeover and handover](takeover.md): who claims, why a claimant now fetches, a handover that is never final, and where the time goes after a kill.
 - [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
 - [Snapshots that freeze nothing](snapshots-without-freezing.md): copying a shard that keeps growing, and how fast.
 - [Links](links.md): one connection for a pair of nodes, and how its death is noticed.

@@ -41,4 +41,4 @@ aside only when it is not asking. One stuck message left it just under half full
 dropped and read again, and every message of the shard stood still. It takes a row of over half the window, which a large message can be on a
 node whose windows are full. A window now keeps its last row if it would ask for a page without it. (`MessagesTest`)
 
-**Commits.** 31cab8e mends the first five, 5f108c5 the sixth and f2aaabf the seventh.
+**Commits.** 31cab8e mends the first five, 5f108c5 the sixth, f2aaabf the seventh and e1f8523 the eighth.

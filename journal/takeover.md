@@ -117,6 +117,21 @@ That would explain much of the 239 to 464 ms seen on separate machines, though w
 memory, which gets huge pages only if the host allows it (`shmem_enabled`). Ours does not, so that cure is untried. We did
 not shorten the silence instead: a node that is merely slow for 100 ms would lose its shards.
 
+**Then behind the watchers' sockets.** Linux releases a dead process's sockets one at a time, from the highest descriptor down, and links are
+opened first. In a small program with 10,000 connections, the first one opened closed 122 ms after the kill. One with a second descriptor above all
+the rest closed after 2.5. So live links and listeners now have such a descriptor (`Tripwire`). That order is how the kernel behaves, not something that
+it promises. If it changes, we lose only the time.
+
+**Then in our own benchmark.** That fix alone made no run better: the stall went from 202 to 257 ms, one run each. A profile of the whole machine, cut into
+slices of 20 ms, showed why. The benchmark's JVMs met their first closed connections and recompiled, on 8 to 15 cores for half a second, and the new owner
+waited for a core. With two compilers each for the watchers and the provider, the stall is 83 to 105 ms, and 220 with the tripwire switched off.
+The compilers and the reconnecting watchers still fill most of the machine.
+
+**What is left**, from one profiled run, which is slower than the rest: 77 ms until the kernel has freed the memory, about 15 for the doubt, the claim, the
+fence and the barrier, and about 85 in the show's first turn, which scans its 15,625 pages of seats. No one part of that scan stood out, and we left it.
+Another process could keep the dead one's address space alive, so that its sockets close at once. We did not try that: an orphan that holds
+gigabytes is a high price, and a machine that fails closes no sockets anyway. So a follower's death still shows in the p99, through the buyers who were sent to it.
+
 **Forwarders waited for ticks.** One that lost its owner inquired at the next tick, and again every 10 ms or more. Now it does so at
 once, and a node that had to say "not me" tells the askers as soon as it serves.
 
@@ -128,4 +143,4 @@ stalled for 780 and 878 ms ([on separate machines](separate-machines.md)).
 ## Commits
 
 2bb92c1 has the first design, in which a claimant never fetches and a handover is final. 6a7b4e6 is the first fix, and
-9ba361a the pause and the fetch.
+9ba361a the pause and the fetch. abee65d lets a claimant fetch a snapshot, and e04f608 is the tripwire.
