@@ -78,7 +78,7 @@ were only weighed, or tried and thrown away.
 ## Checking, and what it found
 
 - [The simulator](simulator.md): making sure that it can fail.
-- [Bugs found by the simulator](bugs-found-by-the-simulator.md): seven, with how rare each was.
+- [Bugs found by the simulator](bugs-found-by-the-simulator.md): eight, with how rare each was.
 - [The last durable mark](the-last-durable-mark.md): one seed in 10,000, in which two nodes waited for each other.
 - [The model](the-model.md): one bug, and one rule that is stronger than it need be.
 - [The history check](history-check.md): judging real processes from outside, and the verdicts on changed fault tests.
