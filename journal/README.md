@@ -65,7 +65,7 @@ were only weighed, or tried and thrown away.
 - [Starting warm](cold-start.md): a rehearsal, against the AOT cache and compiler flags.
 - [Beats](beats.md): fewer wake-ups, and what they cost in waiting.
 - [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.
-- [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer.
+- [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer, and telling a crowd from a stall.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 
 ## Operating

@@ -33,7 +33,7 @@ That alone saved little, because the requests still came in one by one, through 
 One HTTP thread cannot carry a rush, so their number follows the load (`Crew`). A connection changes threads
 between two requests. An idle node stands spread out, since a rush comes without warning.
 
-**The HTTP threads' nap was a mistake, and is gone.** In that table they also napped while they expected answers
+**The HTTP threads' nap was a mistake, and went** (a shorter one [came back](overload.md)). In that table they also napped while they expected answers
 (`da4bf16`). We compared it three more times, rehearsed; in the last two the machine's host withheld CPU.
 
 | | p50 | p99 | cores |

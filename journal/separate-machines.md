@@ -62,7 +62,7 @@ So [the rehearsal](cold-start.md) does not make a node as quick as one that has 
 successors had run for minutes, and saw no 429. But a stall of 1.7 s, with the coordinator's leader paused too, brought them on warm nodes as well.
 
 Two cures suggest themselves, and neither was tried: let a new owner work off the queue that it inherits before it judges its crowd, and
-prefer a successor that has been up for a while, when the logs are equal.
+prefer a successor that has been up for a while, when the logs are equal. The first [came later](overload.md).
 
 **Killing the coordinator's leader is the easy case.** Its sockets close, and the stall was 0.5 to 0.8 s. Pausing it gave 1.7 s.
 
