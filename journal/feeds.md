@@ -102,5 +102,5 @@ another gives it 100 ms, and keeps pushes that come early until the gap closes.
 owner sends that branch's head to the end of the branch. It cannot tell a dead head from a slow relay, and need not: the next head is as good, and a branch turns at most twice a second. Promoting the
 relay that complained would have put the slowest on top. A different head for each push would have let one slow node hurt its branch all the time.
 
-In `TreeTest` those below a paused head are fed again within half a second. The simulator runs with a fan-out of one, so its relays form a chain. On 300 hosts, hold to watcher had a p99 of 117 ms, of
+In `TreeTest` those below a paused head are fed again within half a second. The simulator draws a fan-out of one, two or twenty, so its few relays form chains and trees too. On 300 hosts, hold to watcher had a p99 of 117 ms, of
 which the buyers' own wait was 57. We do not know whether either host that we destroyed there was a head.

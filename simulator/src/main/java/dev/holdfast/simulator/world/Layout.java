@@ -28,8 +28,8 @@ public record Layout(
     Settings settings,
     Limits limits) {
 
-  /** So that any two relays form a tree, in which one passes pushes on to the other. */
-  private static final int FEED_FAN_OUT = 1;
+  /** A few relays form a chain, or a tree, or all hear from the owner. */
+  private static final List<Integer> FEED_FAN_OUTS = List.of(1, 1, 2, Limits.DEFAULTS.feedFanOut());
 
   /** Three quick nodes with the settings of production. */
   public static Layout ordinary(int shards) {
@@ -95,7 +95,7 @@ public record Layout(
         dice.scaled(1 << 10, 1 << 20),
         objectWaitingBytes * 2,
         Limits.DEFAULTS.nodeViewBytes(),
-        FEED_FAN_OUT,
+        dice.pick(FEED_FAN_OUTS),
         dice.scaled(4, 10_000),
         dice.scaled(seconds(40), seconds(3900)));
   }
