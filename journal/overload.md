@@ -61,7 +61,7 @@ since 16 was under three seconds of the on-sale. `CatchingUpTest` plays each of 
 
 The same run, beside the old code, then had no 429 while it caught up, and caught up 1 to 2 s sooner. But it had 780 in the second in which the
 paused node woke. We think that this node took its own pause for a stuck turn, refused a request, and went on turning its clients away
-on the strength of that. So `Crowds` now forgets a verdict when the shard changes hands. We did not trace it.
+on the strength of that. So `Crowds` now forgets a verdict when the shard changes hands. We did not trace it. The next run, with a stall of 2.6 s, had none.
 
 ## Twelve nodes on one machine
 
@@ -76,7 +76,7 @@ These are single short runs, with 1,000 empty shows a node. Each line keeps the 
 |---|---|---|---|
 | nodes sized for 8 cores | 120,000 | 40,200 | 41 |
 | nodes on 24 cores, and the generator on the other 8 | 120,000 | 36,400 | 55 |
-| sized for 4; HTTP threads and the crowd's generator nap; it reuses its latest connection; 26 cores and 6 | 150,000 | 45,100 | 9.5 |
+| sized for 4, with four collector threads; the water mark (below); HTTP threads and the crowd's generator nap; it reuses its latest connection; 26 cores and 6 | 150,000 | 45,100 | 9.5 |
 | without the HTTP threads' nap (its first six seconds; then it was profiled) | 150,000 | 51,400 | 11 to 25 a second |
 
 So the nap that [we had removed](beats.md) is back, but at the loop's beat, which is short unless cores are few. Two cores for each node made
@@ -87,8 +87,12 @@ then all their answers came at once, ahead of the buyers. Netty visits every ope
 of the calling thread; a higher water mark ended that, but not the swings. `ss` showed the calls waiting in the *benchmark's provider*, whose one
 thread for that connection could not take 40,000 a second. It now allows 2,048 streams on a connection, so a node opens several.
 
-A crowded object also lost time to its own shedding: at 45,000 offered it granted 38,000, with a median wait of 8 ms. So the least allowance is now 512,
+A crowded object also lost time to its own shedding: at 45,000 offered it granted 35,000 to 41,000 in most seconds, with a median wait of 8 ms. So the least allowance is now 512,
 the loop counts as keeping up to 5 ms, and passes double once refusals cease. We did not measure those apart.
+
+With the provider out of the way the show sustained 55,000 a second, so three times its best became 180,000, and the other shows' p99 went back up to
+16 to 21 ms ([performance.md](../docs/performance.md#overload)). The 9.5 above was at 150,000, with the show granting less. Generator and nodes then use
+four fifths of the machine, and we have no more waste to point at. The next thing to try is quiet machines of their own.
 
 A show that is only just overloaded, behind too few connections to queue for 50 ms, still sheds nothing. It cannot see that queue.
 
