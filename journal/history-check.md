@@ -99,7 +99,7 @@ and called it a wait for service; it now says which. In the records, the longest
 that had lost two of three voters. Most of that was the fault itself, and a JVM taking about 10 s to start on an overloaded machine. Shows answered
 again within about 2 s of enough nodes being ready. The rest was the copying of replicas that repair had moved meanwhile.
 
-### Since a532462
+### From a532462 to f5e00cf
 
 Nothing in `faults/` or `plants/` changed. The rest was read by somebody who wrote none of it.
 
@@ -109,7 +109,7 @@ Nothing in `faults/` or `plants/` changed. The rest was read by somebody who wro
 | The benchmark's audit passes over nodes that failed to answer | As strict. It changes only whom the listing is asked of. Every show is still listed whole, a wrong answer still counts, and 60 s with none still fails the run. Neither version demanded that each node answer. |
 | The benchmark reuses its newest connection, naps for a refused crowd, and gives the provider 2,048 streams a connection and fewer compilers | Nothing that is checked changed. These make the generator cheaper, so figures from before and after them are not strictly comparable. |
 | A seed draws 0 to 3 watchers for a show, not 0 to 2 | Stricter. |
-| Every seed has a fan-out of 1 | FANOUT |
+| Every seed has a fan-out of 1 | **Weaker, and replaced.** It reached the new relaying, but no seed was left in which an owner pushes straight to two other nodes, as it does in any small cluster. Since 914fae1 a seed draws 1, 2 or the default of 20, which is stricter than before. |
 | Four stories of a claimant that is far behind | Only added. They stand in for seed 46705, which any change to the code turns into another run. |
 | The model lets a claimant borrow a snapshot | Stricter: a step and a case without its rule were added, and the one case that went, 3 epochs and 1 write, lies within both that replace it. |
 | `CrowdsTest` and `BacklogTest` have other numbers | Neither is a fault test. The first now allows 10 ticks for a small crowd to get back in, not 50, and 100 for a large one, not 60: the same 110 in all. The second's waves take 8 ms, not 5, because the loop's limit went from 2 to 5 ms on purpose. |

@@ -66,6 +66,23 @@ prefer a successor that has been up for a while, when the logs are equal. The fi
 
 **Killing the coordinator's leader is the easy case.** Its sockets close, and the stall was 0.5 to 0.8 s. Pausing it gave 1.7 s.
 
+## The power test again, at f5e00cf
+
+No promise broke, but the hot show granted a fifth fewer holds than at fadd3ae, with the same check and flags. We suspected the new
+confinement of bulk threads to three of eight cores. So two clusters each ran both builds in turn, for 50 s with no fault, offered 46,000 operations a second:
+
+| thousands answered in the median second | round 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| first cluster | old 45.4 | new 33.3 | old 38.1 | new 33.7 |
+| second cluster | new 46.1 | old 42.7 | new 43.1 | old 33.5 |
+| CPU stolen from their checkers | 0%, 0% | 5%, 6% | 7%, 2% | 16%, 18% |
+
+Both builds reach the offered rate when the machines' host leaves them alone, and both fall to 33,000 when it does not. Eight runs
+so noisy cannot rule out a small difference.
+
+A lone power loss can still cost the hot show seconds. The 22 s are explained in [checking.md](../docs/checking.md#on-five-machines). Two waits of 8 s, with
+the run folders kept, were not traced: the log that would tell was on the machine that was then destroyed.
+
 ## Two changes to the check, looked at again
 
 Both were made in the course of running the check, so each was judged again, apart from that.
