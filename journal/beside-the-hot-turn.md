@@ -20,7 +20,7 @@ to any of twelve pairs of cores ran at nearly full speed. We did not repeat this
 
 **So any thread may run at half speed for a while, and the design must allow for it.** A turn that cost half as much would do, but its profile is flat
 ([the-hot-turn.md](the-hot-turn.md)). Instead we used the fact that half of a show's turns are the provider's answers, for which no buyer waits.
-They used to go *before* requests. Now answers and timers let requests pass for up to 200 ms (1d96f0b), and catch up when the speed is back.
+They used to go *before* requests. Now they let requests pass for up to 200 ms (1d96f0b), and catch up when the speed is back.
 A show that is shedding keeps the old order, or it would grant holds faster than they are paid for.
 
 | Intel, 40,000 holds a second, no watchers, one run each | p99 of the run | seconds with a p99 over 10 |
@@ -28,7 +28,11 @@ A show that is shedding keeps the old order, or it would grant holds faster than
 | answers first (under the profiler for 4 of its 12 s) | 158 | 9 of 12 |
 | requests first | 31 | 2 of 14, both stalls at the gate |
 
-The cost is that a seat may be shown as sold, or a hold expire, up to 200 ms later, and only while the show's thread is full.
+The cost is that a seat may be shown as sold up to 200 ms later, and only while the show's thread is full.
+
+**A bug came with it, which a reader found and no check did.** At first timers stood back too. But an object's timers are posted 256 at a time, and each batch
+waited anew. So behind a standing queue only 1,280 could fire in a second, and holds would have expired far more than a second late. Retries of parked messages
+had the same flaw. Now only a call's answer can wait, and anything else that is owed hurries the answers ahead of it (`MailboxTest`).
 
 ## The ordinary seconds
 
@@ -63,6 +67,15 @@ threads for its feeds, but several nodes on one machine share it. `SCHED_IDLE` w
 Requests first and the feeds' corner together, against the commit before, in turn, 30 s each: the p99 went from 15.2, 88.6 and 11.8 to 9.5, 9.0 and 9.0,
 and the p99.9 from 39, 114 and 17 to 13.3, 12.4 and 12.5.
 
+## What is left
+
+In runs of 42 s on a calm host, the final settings gave a p99 of 6.2 to 6.9, against 9.0 to 9.5 with the feeds' corner alone. They cost about a core more, in all, and the owner's
+loop went from 68% of a core to 78%. (Other commits lie between the two, among them the HTTP threads' nap.)
+
+**Five-minute runs on a busier host still missed**, with a p99 of 18 to 33 and single seconds of up to 442 ([performance.md](../docs/performance.md#five-minutes-at-peak)). So 200 ms of patience is not always enough,
+and we had judged it by runs that were too short to show that. We then sampled the owner's threads in each second, but the host had calmed down. In the two seconds over 30 that we caught, the collector
+had done twice its usual work, the turns had waited no longer than usual for a core, and no allocation had stalled. Next we would sample a bad run in that way, with and without the corner, which could delay the folds.
+
 ## Collectors
 
 The three runs of the last table alternated with three under G1, which went through the same changes of settings.
@@ -81,8 +94,8 @@ metrics for threads look for deadlocks. Those metrics are gone.
 A node grew by 200 to 300 MB in its first minutes at peak. The JVM's own accounts were flat. It was the C library's heap: RocksDB's caches filling to
 their bounds, and freed memory that the library keeps. One trim gave back 190 to 280 MB on each of five nodes.
 
-**Tried and dropped: trimming every ten seconds.** On a busy node each trim took 9 to 20 ms and returned pages that were soon faulted in again, and both runs with it had gate waits
-of 25 ms or more for all shows. So a large host trims once, after its rehearsal, which takes about 150 MB off.
+**Tried and dropped: trimming every ten seconds.** On a busy node each trim took 9 to 20 ms and returned pages that were soon faulted in again, and the store's threads took more CPU.
+We also blamed it for gate waits of 25 ms and more at 40,000 holds a second, but those came at 50,000 without it. So a large host trims once, after its rehearsal, which takes about 150 MB off.
 
 The last five of twenty minutes at peak had been slower than the rest. The show's filter of request keys had room for ten million, and past that it sent
 nearly every turn to the store. It now has room for 34 million, in 66 MiB, and a full one is made anew once old keys have expired (85a2cec).

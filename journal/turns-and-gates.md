@@ -28,7 +28,7 @@ the cost afterwards. The rule now forecasts the wait from the queue's length and
 turns, and in the same test the object is never idle and no wait reaches 100 ms.
 
 Under overload, timers and answers go before requests. The alternative is to grant holds faster than
-they are paid for or expired. At other times they now [stand back for a moment](beside-the-hot-turn.md).
+they are paid for or expired. At other times answers now [stand back for a moment](beside-the-hot-turn.md).
 
 **Memory.** Waiting bytes are bounded for each object and for the node. Half of the node's bound is
 kept for objects that hold almost nothing, so that a few crowds cannot shut out every other show. An

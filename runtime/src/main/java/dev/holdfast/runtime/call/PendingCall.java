@@ -71,6 +71,11 @@ final class PendingCall extends Row {
     }
 
     @Override
+    public boolean canWait() {
+      return true;
+    }
+
+    @Override
     public void failed(Turn turn, Throwable failure) {
       turn.emit(PendingCall.this::retry);
     }

@@ -75,8 +75,8 @@ final class Backlog {
   }
 
   /**
-   * Returns for how long timers and answers may let arrivals pass. A crowd will not be gone in a
-   * moment, so then the work that the object has taken on goes before more.
+   * Returns for how long an event that can wait may let arrivals pass. A crowd will not be gone in
+   * a moment, so then the work that the object has taken on goes before more.
    */
   long patienceNanos() {
     return crowded ? 0 : limits.burstNanos() / PATIENCES_PER_BURST;

@@ -10,4 +10,12 @@ public interface Event {
    * and emits takes its place. It must not throw, and so must not run the application's code.
    */
   void failed(Turn turn, Throwable failure);
+
+  /**
+   * Returns whether requests may pass this for a moment. Not if others like it are posted only as
+   * it ends, as timers are: each batch would wait anew.
+   */
+  default boolean canWait() {
+    return false;
+  }
 }

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The input gate: events wait here, and one worker at a time takes them one at a time. The loop and
  * that worker share it.
  *
- * <p>Somebody is waiting for each arrival, and nobody for a timer or the answer to a call. So
- * those, which the object <em>owes</em>, stand back for as long as their patience lasts. That slack
- * carries an object through a moment in which its turns are too slow for both.
+ * <p>Timers and answers, which the object <em>owes</em>, keep their own order, and go before
+ * arrivals. But somebody is waiting for each arrival, so they stand back for as long as all of them
+ * have patience. That slack carries an object through a moment in which its turns are too slow.
  */
 final class Mailbox {
   /** The pace of turns is averaged over about this long, so that one slow turn sheds nothing. */
@@ -19,6 +19,10 @@ final class Mailbox {
 
   private final ArrayDeque<Letter> owed = new ArrayDeque<>(2);
   private final ArrayDeque<Letter> arrivals = new ArrayDeque<>(2);
+
+  /** How many of the first that are owed have no patience, or are ahead of one that has none. */
+  private int hurried;
+
   private boolean attended;
   private long busySinceNanos;
   private long lastTakenNanos;
@@ -36,6 +40,9 @@ final class Mailbox {
   /** As {@link #add}, for an event that lets arrivals pass for {@code patienceNanos}. */
   synchronized boolean owe(Event event, long nowNanos, long patienceNanos) {
     owed.add(new Letter(event, nowNanos, nowNanos + patienceNanos));
+    if (patienceNanos == 0) {
+      hurried = owed.size();
+    }
     return attend(nowNanos);
   }
 
@@ -59,7 +66,9 @@ final class Mailbox {
       measuredTurns /= 2;
     }
     lastTakenNanos = nowNanos;
-    Letter next = arrivals.isEmpty() || owesSince(nowNanos) ? owed.poll() : arrivals.poll();
+    boolean paysFirst = hurried > 0 || arrivals.isEmpty() || owesSince(nowNanos);
+    Letter next = paysFirst ? owed.poll() : arrivals.poll();
+    hurried = Math.max(0, hurried - 1);
     attended = next != null;
     return next;
   }
@@ -78,7 +87,7 @@ final class Mailbox {
     // The wait is forecast, not observed. Going by how long the oldest has waited, shedding would
     // start too late, and then go on until the queue was empty and the object idle.
     long turnNanos = (nowNanos - measuredSinceNanos) / Math.max(1, measuredTurns);
-    int owedAhead = owesSince(nowNanos - limits.queueDelayNanos()) ? owed.size() : 0;
+    int owedAhead = owesSince(nowNanos - limits.queueDelayNanos()) ? owed.size() : hurried;
     return turnNanos * (arrivals.size() + owedAhead);
   }
 
@@ -97,6 +106,7 @@ final class Mailbox {
     List<Event> dropped = arrivals.stream().map(Letter::event).toList();
     arrivals.clear();
     owed.clear();
+    hurried = 0;
     return dropped;
   }
 }

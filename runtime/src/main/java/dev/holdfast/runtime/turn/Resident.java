@@ -79,7 +79,7 @@ final class Resident {
       backlog.entered();
       unattended = mailbox.add(arrival, nowNanos);
     } else {
-      unattended = mailbox.owe(event, nowNanos, backlog.patienceNanos());
+      unattended = mailbox.owe(event, nowNanos, event.canWait() ? backlog.patienceNanos() : 0);
     }
     if (unattended) {
       ports.workers().execute(runner);

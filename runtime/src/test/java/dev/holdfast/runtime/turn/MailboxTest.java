@@ -39,6 +39,23 @@ class MailboxTest {
   }
 
   @Test
+  void anEventWithNoPatienceGoesBeforeArrivalsAndSoDoThoseAheadOfIt() {
+    Event ahead = new Chore();
+    Event timer = new Chore();
+    Event behind = new Chore();
+    var arrival = new Knock();
+    mailbox.add(arrival, 0);
+    mailbox.owe(ahead, 0, 100);
+    mailbox.owe(timer, 0, 0);
+    mailbox.owe(behind, 0, 100);
+
+    assertThat(takeAt(1)).isSameAs(ahead);
+    assertThat(takeAt(2)).isSameAs(timer);
+    assertThat(takeAt(3)).isSameAs(arrival);
+    assertThat(takeAt(4)).isSameAs(behind);
+  }
+
+  @Test
   void arrivalsDoNotQueueWhileTurnsAreBrieflyTooSlowForThemAndTheirAnswers() {
     long patience = new Backlog(Limits.DEFAULTS, 0).patienceNanos();
     long pairNanos = 3 * TURN_NANOS / 2;
