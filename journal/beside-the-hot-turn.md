@@ -99,3 +99,4 @@ We also blamed it for gate waits of 25 ms and more at 40,000 holds a second, but
 
 The last five of twenty minutes at peak had been slower than the rest. The show's filter of request keys had room for ten million, and past that it sent
 nearly every turn to the store. It now has room for 34 million, in 66 MiB, and a full one is made anew once old keys have expired (85a2cec).
+That it was the cause is an inference: no run since has lasted as long.

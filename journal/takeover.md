@@ -100,6 +100,9 @@ so a voter's snapshot is as good as an owner's, and the same sender and receiver
 What is left needs the coordinator by design: a claimant whose log has parted from the best one, which takes a failed owner.
 `HandoverStoriesTest` tells the seed's story, and the same with a slow copy, a lender that dies, and a coordinator that stays.
 
+**A gap that is left**, found by reading. If no part of that snapshot arrives for 2 s, the claimant starts again from the first key. So with the coordinator down,
+a large shard on a disk that keeps stalling may stay shut until the coordinator is back. Nothing is lost. It should resume, as an owner's sender does.
+
 ## Where the time goes after a failure
 
 **After `kill -9`, mostly in the kernel.** Linux frees a process's memory before it closes its sockets, and the closed socket is

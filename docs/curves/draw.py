@@ -85,13 +85,13 @@ def main():
         "onsale",
         [BLUE, GREY],
         Axis("seconds", "second", list(range(0, 301, 60))),
-        Axis("Buyers' p99 in each second of the worst run, ms (the goal is 10)", "p99_ms", [3, 10, 100, 1000, 10000], math.log),
+        Axis("Buyers' p99 in each second of the worst run, ms (the goal is 10)", "p99_ms", [3, 10, 100, 1000, 20000], math.log),
     )
     draw(
         "holds",
         [BLUE, RED, GREY],
-        Axis("thousands of holds a second, on one show", "thousands", [0, 50, 100, 150, 200]),
-        Axis("Worst run's p99, ms", "p99_ms", [1, 3, 10, 30, 100], math.log),
+        Axis("thousands of holds a second, on one show", "thousands", [0, 25, 50, 75, 100]),
+        Axis("Worst run's p99, ms", "p99_ms", [1, 3, 10, 100, 1000], math.log),
         Axis("Servers' cores, at most", "cores", [0, 4, 8, 12, 16]),
     )
     draw(
