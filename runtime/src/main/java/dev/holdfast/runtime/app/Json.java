@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.app;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -48,19 +49,24 @@ public final class Json {
   private static final ThreadLocal<@Nullable JsonStreams[]> IDLE_STREAMS =
       ThreadLocal.withInitial(() -> new JsonStreams[1]);
 
-  private static final ClassValue<Binding> BINDINGS =
+  // What Jackson would otherwise look up for each value.
+  private static final ClassValue<ObjectWriter> WRITERS =
       new ClassValue<>() {
         @Override
-        protected Binding computeValue(Class<?> type) {
-          return new Binding(
-              type.isRecord(),
-              MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS),
-              MAPPER.writerFor(type));
+        protected ObjectWriter computeValue(Class<?> type) {
+          return MAPPER.writerFor(type);
         }
       };
-
-  /** What Jackson would otherwise look up for each value. */
-  private record Binding(boolean isRecord, ObjectReader reader, ObjectWriter writer) {}
+  private static final ClassValue<Optional<ObjectReader>> RECORD_READERS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<ObjectReader> computeValue(Class<?> type) {
+          return type.isRecord()
+              ? Optional.of(
+                  MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS))
+              : Optional.empty();
+        }
+      };
 
   /** Otherwise a missing number would pass for 0. */
   private static final class PrimitivesAreRequired extends JacksonAnnotationIntrospector {
@@ -88,7 +94,7 @@ public final class Json {
     switch (value) {
       case null -> out.writeNull();
       case Long number -> out.writeNumber(number);
-      default -> BINDINGS.get(value.getClass()).writer.writeValue(out, value);
+      default -> WRITERS.get(value.getClass()).writeValue(out, value);
     }
   }
 
@@ -98,12 +104,12 @@ public final class Json {
    * @throws IllegalArgumentException with a reason that names no Java class, fit for a client
    */
   public static <V> V read(byte[] json, Class<V> type) {
-    Binding binding = BINDINGS.get(type);
     V value;
     try {
+      Optional<ObjectReader> reader = RECORD_READERS.get(type);
       value =
-          binding.isRecord && JsonStreams.canRead(json)
-              ? type.cast(withStreams(streams -> streams.read(json, binding.reader)))
+          reader.isPresent() && JsonStreams.canRead(json)
+              ? type.cast(withStreams(streams -> streams.read(json, reader.orElseThrow())))
               : MAPPER.readValue(json, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);

@@ -1,7 +1,6 @@
 package dev.holdfast.server.loop;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
+import dev.holdfast.server.process.Kernel;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,9 +10,6 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Makes a socket one of the first to close when this process dies, which is how others learn of it.
@@ -35,7 +31,7 @@ public final class Tripwire extends ChannelOutboundHandlerAdapter {
   /** Call it on the channel's own thread. It lasts until the channel closes. */
   public static void set(Channel channel) {
     if (channel instanceof UnixChannel socket && channel.isOpen()) {
-      int second = Libc.duplicate(socket.fd().intValue(), ABOVE_CLIENTS);
+      int second = Kernel.duplicate(socket.fd().intValue(), ABOVE_CLIENTS);
       if (second >= 0) {
         var tripwire = new Tripwire(new FileDescriptor(second));
         channel.pipeline().addFirst(tripwire);
@@ -57,30 +53,6 @@ public final class Tripwire extends ChannelOutboundHandlerAdapter {
       second.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /** A class of its own, so that only Linux is asked for the call. */
-  private static final class Libc {
-    private static final int F_DUPFD_CLOEXEC = 1030;
-    private static final MethodHandle FCNTL = findFcntl();
-
-    /** Returns the lowest free descriptor from {@code least} on, or -1. */
-    static int duplicate(int descriptor, int least) {
-      try {
-        return (int) FCNTL.invokeExact(descriptor, F_DUPFD_CLOEXEC, least);
-      } catch (Throwable impossible) {
-        throw new IllegalStateException(impossible);
-      }
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle findFcntl() {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow("fcntl"),
-          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-          Linker.Option.firstVariadicArg(2));
     }
   }
 }

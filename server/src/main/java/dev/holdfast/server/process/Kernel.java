@@ -10,20 +10,24 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What Linux's scheduler can be told about a thread, and Java cannot say. Each is only a hint:
- * where the system is another, or declines, nothing changes.
+ * What Linux can be asked about threads and descriptors, and Java cannot say. Only speed depends on
+ * any of it: where the system is another, or declines, nothing changes.
  */
-final class Kernel {
+public final class Kernel {
   static final int THIS_THREAD = 0;
   static final long USUAL_SLICE = 0;
 
   private static final Logger log = LoggerFactory.getLogger(Kernel.class);
   private static final String SYSTEM =
       System.getProperty("os.name") + " " + System.getProperty("os.arch");
+  private static final @Nullable MethodHandle SYSCALL = linkSyscall();
+  private static final long FAILED = -1;
+  private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int PRIO_PROCESS = 0;
   private static final int MASK_WORDS = 16;
   private static final int ATTRIBUTES_BYTES = 48;
@@ -31,6 +35,7 @@ final class Kernel {
 
   /** By number, since most C libraries have no function for the last two. */
   private enum Call {
+    FCNTL(72, 25),
     SETPRIORITY(141, 140),
     SCHED_SETAFFINITY(203, 122),
     SCHED_GETAFFINITY(204, 123),
@@ -46,6 +51,11 @@ final class Kernel {
 
   private Kernel() {}
 
+  /** Returns a second descriptor, the lowest that is free from {@code least} on, or -1. */
+  public static int duplicate(int descriptor, int least) {
+    return (int) call(Call.FCNTL, descriptor, F_DUPFD_CLOEXEC, least);
+  }
+
   static void setNice(int threadId, int nice) {
     call(Call.SETPRIORITY, PRIO_PROCESS, threadId, nice);
   }
@@ -54,7 +64,7 @@ final class Kernel {
   static void setSlice(int threadId, long nanos) {
     try (var arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (call(Call.SCHED_GETATTR, threadId, attributes.address(), ATTRIBUTES_BYTES)) {
+      if (call(Call.SCHED_GETATTR, threadId, attributes.address(), ATTRIBUTES_BYTES) != FAILED) {
         attributes.set(JAVA_LONG, SLICE_AT, nanos);
         call(Call.SCHED_SETATTR, threadId, attributes.address(), 0);
       }
@@ -78,25 +88,33 @@ final class Kernel {
     }
   }
 
+  private static long call(Call call, long first, long second, long third) {
+    if (SYSCALL == null) {
+      return FAILED;
+    }
+    try {
+      long result = (long) SYSCALL.invokeExact(call.number, first, second, third, 0);
+      log.debug("{} returned {}", call, result);
+      return result;
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
   @SuppressWarnings("restricted")
-  private static boolean call(Call call, long first, long second, long third) {
+  private static @Nullable MethodHandle linkSyscall() {
     if (!SYSTEM.equals("Linux amd64") && !SYSTEM.equals("Linux aarch64")) {
-      return false;
+      return null;
     }
     try {
       Linker linker = Linker.nativeLinker();
-      MethodHandle syscall =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(
-                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT),
-              Linker.Option.firstVariadicArg(1));
-      long result = (long) syscall.invokeExact(call.number, first, second, third, 0);
-      log.debug("{} returned {}", call, result);
-      return result >= 0;
-    } catch (Throwable failure) {
-      log.warn("Cannot call {}", call, failure);
-      return false;
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow("syscall"),
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT),
+          Linker.Option.firstVariadicArg(1));
+    } catch (RuntimeException failure) {
+      log.warn("Cannot call the kernel, so threads get no precedence", failure);
+      return null;
     }
   }
 }
