@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a busy object tell from memory that a request key is new. Asking the store was a quarter of
@@ -11,7 +12,7 @@ import java.util.concurrent.Executor;
  *
  * <p>The object adds each key that it writes from the moment this is made. Another worker reads the
  * keys from before, of which a new owner may inherit millions, and until it is done this says
- * nothing.
+ * nothing. If they are too many, it lets go of them and never says anything.
  */
 final class RequestKeyFilter {
   private static final int KEYS_PER_TASK = 4096;
@@ -22,11 +23,12 @@ final class RequestKeyFilter {
   private final List<Key> prefixes;
   private final KeyFilter written = new KeyFilter();
 
-  // One task at a time uses these, and the object only once the last has set the flag.
-  private final KeyFilter stored = new KeyFilter();
-  private final ArrayDeque<Key> unreadPrefixes;
+  private final ArrayDeque<Key> unreadPrefixes; // One task at a time uses it.
 
-  private volatile boolean complete;
+  /** Null until all of those keys have been read. */
+  private volatile @Nullable KeyFilter inherited;
+
+  private volatile long inheritedBytes;
   private volatile boolean overflowed;
 
   /**
@@ -38,17 +40,20 @@ final class RequestKeyFilter {
     this.workers = workers;
     this.prefixes = prefixes;
     unreadPrefixes = new ArrayDeque<>(prefixes);
-    readSoon(unreadPrefixes.element());
+    readSoon(unreadPrefixes.element(), new KeyFilter());
   }
 
   /** Notes a key that the store may not have had when this was made. */
   void add(Key key) {
-    written.add(hash.of(key));
+    if (!overflowed) {
+      written.add(hash.of(key));
+    }
   }
 
   boolean rulesOut(Key key) {
     long hashed = hash.of(key);
-    return complete && !written.mayHave(hashed) && !stored.mayHave(hashed);
+    KeyFilter older = inherited;
+    return older != null && !written.mayHave(hashed) && !older.mayHave(hashed);
   }
 
   /** Returns whether it is full, and a new one would do better, since keys have expired. */
@@ -57,33 +62,35 @@ final class RequestKeyFilter {
   }
 
   long weightBytes() {
-    return written.weightBytes() + (complete ? stored.weightBytes() : 0);
+    return written.weightBytes() + inheritedBytes;
   }
 
-  private void readSoon(Key from) {
-    workers.execute(() -> read(from));
+  private void readSoon(Key from, KeyFilter into) {
+    workers.execute(() -> read(from, into));
   }
 
-  private void read(Key from) {
+  private void read(Key from, KeyFilter into) {
     var keys = new ArrayList<Key>();
     store.scan(
         from,
         unreadPrefixes.element().end(),
         (key, _) -> keys.add(key) && keys.size() < KEYS_PER_TASK);
-    keys.forEach(key -> stored.add(hash.of(key)));
-    if (stored.isFull()) {
+    keys.forEach(key -> into.add(hash.of(key)));
+    if (into.isFull()) {
+      inheritedBytes = 0;
       overflowed = true;
       return;
     }
+    inheritedBytes = into.weightBytes();
     if (keys.size() == KEYS_PER_TASK) {
-      readSoon(keys.getLast().successor());
+      readSoon(keys.getLast().successor(), into);
       return;
     }
     unreadPrefixes.remove();
     if (unreadPrefixes.isEmpty()) {
-      complete = true;
+      inherited = into;
     } else {
-      readSoon(unreadPrefixes.element());
+      readSoon(unreadPrefixes.element(), into);
     }
   }
 }
