@@ -83,7 +83,7 @@ public final class Feeds {
 
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
   public void onFrame(byte[] frame) {
-    onDispatch(Dispatch.read(frame));
+    onHop(Hop.read(frame));
   }
 
   /** Pushes and probes leave once a tick, so that neither grows with the rate of what it serves. */
@@ -144,21 +144,21 @@ public final class Feeds {
     }
   }
 
-  private void send(NodeId relay, Dispatch dispatch) {
+  private void send(NodeId relay, Hop hop) {
     if (relay.equals(self)) {
-      onDispatch(dispatch);
+      onHop(hop);
     } else {
-      network.send(relay, Network.Lane.LIVE, dispatch.toFrame());
+      network.send(relay, Network.Lane.LIVE, hop.toFrame());
     }
   }
 
   /** A node passes pushes on even if its own watchers have left. */
-  private void onDispatch(Dispatch dispatch) {
-    dispatch.passOn(fanOut, this::send);
-    Push push = dispatch.push();
+  private void onHop(Hop hop) {
+    hop.passOn(fanOut, this::send);
+    Push push = hop.push();
     Subscription subscription = subscriptions.get(push.topic());
     if (subscription != null) {
-      subscription.onPush(push, dispatch.direct(), clock.nanos());
+      subscription.onPush(push, hop.direct(), clock.nanos());
       if (subscription.isBehind()) {
         stirred.add(push.topic());
       }

@@ -25,11 +25,11 @@ public final class Subscribers {
   private final NodeId self;
   private final int fanOut;
   private final Clock clock;
-  private final BiConsumer<NodeId, Dispatch> sender;
+  private final BiConsumer<NodeId, Hop> sender;
   private final Map<Topic, Outlet> outlets = new LinkedHashMap<>();
   private final Set<Outlet> unsent = new LinkedHashSet<>();
 
-  Subscribers(NodeId self, int fanOut, Clock clock, BiConsumer<NodeId, Dispatch> sender) {
+  Subscribers(NodeId self, int fanOut, Clock clock, BiConsumer<NodeId, Hop> sender) {
     this.self = self;
     this.fanOut = fanOut;
     this.clock = clock;
@@ -115,21 +115,28 @@ public final class Subscribers {
      */
     void sendAheadTo(NodeId relay) {
       if (from < version) {
-        var push = new Push(topic, from, version, changes.toBytes());
-        Dispatch.toBranch(List.of(relay), push, true, sender);
+        pushTo(List.of(relay), unsentChanges());
       }
     }
 
     void send() {
       if (from < version) {
-        var push = new Push(topic, from, version, changes.toBytes());
+        Push push = unsentChanges();
         from = version;
         changes = new Encoder();
-        tree.branches().forEach(branch -> Dispatch.toBranch(branch, push, true, sender));
+        tree.branches().forEach(branch -> pushTo(branch, push));
         if (probedAtNanos.containsKey(self)) {
-          Dispatch.toBranch(List.of(self), push, true, sender);
+          pushTo(List.of(self), push);
         }
       }
+    }
+
+    private Push unsentChanges() {
+      return new Push(topic, from, version, changes.toBytes());
+    }
+
+    private void pushTo(List<NodeId> branch, Push push) {
+      Hop.toBranch(branch, push, true, sender);
     }
   }
 }

@@ -122,8 +122,7 @@ final class Subscription {
       catchUp(answer, nowNanos);
     }
     awaitNewest(nowNanos);
-    // G3: a watch shows nothing older than the answer, so it may wait for a push that is on its
-    // way.
+    // G3: a watch shows nothing older than the answer, so it may wait for a push under way.
     if ((version >= answer.version() || isPatient()) && !mirror.hasEnded()) {
       landed.joiners.forEach(joiner -> joiner.admitted(new Watch(mirror, answer.version())));
     } else {

@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * The relays of one topic, in a bounded number of branches. The owner pushes to the first relay of
  * each, its <em>head</em>, which passes the push on to the rest. Only the owner knows the tree:
- * each {@link Dispatch} names the relays below, so changing it takes no message.
+ * each {@link Hop} names the relays below, so changing it takes no message.
  */
 final class Tree {
   /** One bad head draws a complaint from each relay below it, and all but the first are stale. */

@@ -41,8 +41,8 @@ class SubscribersTest {
     subscribers.probed(TOPIC, new Probe(relay, Probe.Extra.NOTHING, 0));
   }
 
-  private void receive(NodeId relay, Dispatch dispatch) {
-    Push push = dispatch.push();
+  private void receive(NodeId relay, Hop hop) {
+    Push push = hop.push();
     assertThat(push.from()).isLessThanOrEqualTo(versions.getOrDefault(relay, 0L));
     versions.put(relay, push.version());
     frames++;

@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers an operator's questions about a running node and its cluster. Any thread may use it. */
+/**
+ * Answers an operator's questions about a running node and its cluster, and passes on the hints
+ * that need no census, unlike {@link Orders}. Any thread may use it.
+ */
 public final class Inspector {
   private static final int COORDINATOR_PATIENCE_MILLIS = 500;
   private static final Response NO_OWNER =

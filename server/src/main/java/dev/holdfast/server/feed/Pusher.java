@@ -30,8 +30,7 @@ final class Pusher implements AutoCloseable {
   /**
    * A write is a system call and a packet. The tick grows with the square root of the ring, so that
    * lag and writes share the cost of a crowd: 100 watchers get 2,000 writes a second, and 2,500 get
-   * 10,000. With a fixed rate of writes, a crowd would cost more for each node that it is spread
-   * to.
+   * 10,000. At a fixed rate of writes, spreading a crowd over more nodes would cost more.
    */
   private static final long TICK_NANOS_FOR_ONE = 5_000_000;
 

@@ -13,15 +13,15 @@ import java.util.function.BiConsumer;
  * @param direct whether the owner sent it, and not another relay
  * @param below the relays that its receiver is to pass it on to
  */
-record Dispatch(Push push, boolean direct, List<NodeId> below) {
+record Hop(Push push, boolean direct, List<NodeId> below) {
   /** Takes the head of a branch out of its relays, and sends that one the push for them all. */
   static void toBranch(
-      List<NodeId> branch, Push push, boolean direct, BiConsumer<NodeId, Dispatch> sender) {
+      List<NodeId> branch, Push push, boolean direct, BiConsumer<NodeId, Hop> sender) {
     List<NodeId> below = List.copyOf(branch.subList(1, branch.size()));
-    sender.accept(branch.getFirst(), new Dispatch(push, direct, below));
+    sender.accept(branch.getFirst(), new Hop(push, direct, below));
   }
 
-  static Dispatch read(byte[] frame) {
+  static Hop read(byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
     boolean direct = in.flag();
@@ -29,11 +29,11 @@ record Dispatch(Push push, boolean direct, List<NodeId> below) {
     for (int left = in.length(); left > 0; left--) {
       below.add(NodeId.read(in));
     }
-    return new Dispatch(Push.read(in.raw(in.remaining())), direct, below);
+    return new Hop(Push.read(in.raw(in.remaining())), direct, below);
   }
 
   /** Splits the relays below into branches in their turn, so no node sends more than so many. */
-  void passOn(int fanOut, BiConsumer<NodeId, Dispatch> sender) {
+  void passOn(int fanOut, BiConsumer<NodeId, Hop> sender) {
     int count = below.size();
     int branches = Math.min(fanOut, count);
     for (int i = 0; i < branches; i++) {
