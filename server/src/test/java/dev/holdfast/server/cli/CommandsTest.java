@@ -53,6 +53,12 @@ class CommandsTest {
           node --name a --tls @ --insecure                | leave one out
           coordinator --members 192.0.2.1:2181            | give --tls
           certs --dir @ ../up                             | not a host's name
+          expect show/demo                                | --writes
+          expect demo --writes 1                          | TYPE/ID
+          expect show/demo --writes -1                    | --writes is 0 to 9999999
+          expect show/demo --writes 10000000              | --writes is 0 to 9999999
+          expect show/demo --writes 1 --minutes 0         | --minutes 1 to 99999
+          expect show/demo --writes 1 --minutes 100000    | --minutes 1 to 99999
           init --nodes 3                                  | --coordinator
           init --nodes 3 --coordinator host:port          | not a ZooKeeper connect string
           """)

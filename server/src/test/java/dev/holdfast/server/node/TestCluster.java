@@ -30,14 +30,21 @@ final class TestCluster implements AutoCloseable {
   final List<NodeServer> nodes = new ArrayList<>();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final Path folder;
   private final TestEnsemble ensemble;
   private final int basePort;
 
   /** Makes the cluster with {@code holdfast init} and these further flags. */
   TestCluster(Path folder, Class<? extends Application> application, String... flags)
       throws Exception {
-    this.folder = folder;
+    this(folder, application, TestConfigs.Build.PLAIN, flags);
+  }
+
+  TestCluster(
+      Path folder,
+      Class<? extends Application> application,
+      TestConfigs.Build build,
+      String... flags)
+      throws Exception {
     Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), application.getName());
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
@@ -48,10 +55,11 @@ final class TestCluster implements AutoCloseable {
     init.addAll(List.of(flags));
     assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
     basePort = FreePorts.run(3 * NODES);
+    var configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var starts =
           IntStream.range(0, NODES)
-              .mapToObj(node -> threads.submit(() -> NodeServer.start(config(node))))
+              .mapToObj(node -> threads.submit(() -> NodeServer.start(configs.of(node, "app"))))
               .toList();
       for (Future<NodeServer> start : starts) {
         nodes.add(start.get());
@@ -104,9 +112,5 @@ final class TestCluster implements AutoCloseable {
       request.header(headers[i], headers[i + 1]);
     }
     return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
-  }
-
-  private NodeConfig config(int node) {
-    return new TestConfigs(folder, ensemble.connectString(), basePort).of(node, "app");
   }
 }

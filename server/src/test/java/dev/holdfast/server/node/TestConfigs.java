@@ -8,9 +8,19 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /** Nodes n0, n1 and so on, on this machine. Each has three ports: public, admin and peer. */
-record TestConfigs(Path folder, String coordinator, int basePort) {
+record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
+  /** How the nodes are built: each one's cores by its number, and the settings of all. */
+  record Build(IntUnaryOperator capacity, Settings replication) {
+    static final Build PLAIN = new Build(_ -> 1, Settings.DEFAULTS);
+  }
+
+  TestConfigs(Path folder, String coordinator, int basePort) {
+    this(folder, coordinator, basePort, Build.PLAIN);
+  }
+
   NodeConfig of(int node, String application) {
     return of(node, application, Map.of(), Duration.ZERO);
   }
@@ -21,7 +31,7 @@ record TestConfigs(Path folder, String coordinator, int basePort) {
     return new NodeConfig(
         new NodeId("n" + node),
         "zone",
-        1,
+        build.capacity.applyAsInt(node),
         folder.resolve("data" + node),
         folder.resolve("run" + node),
         coordinator,
@@ -32,7 +42,7 @@ record TestConfigs(Path folder, String coordinator, int basePort) {
         Security.OFF,
         folder.resolve(application),
         destinations,
-        Settings.DEFAULTS,
+        build.replication,
         Limits.DEFAULTS,
         rehearsal);
   }
