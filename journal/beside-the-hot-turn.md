@@ -33,6 +33,8 @@ The cost is that a seat may be shown as sold up to 200 ms later, and only while 
 **A bug came with it, which a reader found and no check did.** At first timers stood back too. But an object's timers are posted 256 at a time, and each batch
 waited anew. So behind a standing queue only 1,280 could fire in a second, and holds would have expired far more than a second late. Retries of parked messages
 had the same flaw. Now only a call's answer can wait, and anything else that is owed hurries the answers ahead of it (`MailboxTest`).
+`PaceStoriesTest` now has 4,000 holds fall due behind 300 tireless readers. With the fix undone, 2,702 were still held a second after the last was due.
+Its older rush did not notice, since its mailbox was mostly empty.
 
 ## The ordinary seconds
 

@@ -1,14 +1,19 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +53,31 @@ class PaceStoriesTest extends Stories {
   }
 
   @Test
+  void thousandsOfHoldsThatFallDueBehindAStandingQueueExpireWithinASecond() {
+    limits = Limits.DEFAULTS; // A small window would feed the show its timers slowly.
+    givenReplicas(3);
+    int seats = 4 * HOLDS;
+    long holdMillis = 2000;
+    BoxOffice rush = world.addShow("rush", seats, 0, holdMillis);
+    answer(rush.create(() -> {}).persist());
+    IntStream.range(0, seats)
+        .mapToObj(seat -> rush.hold(Provider.UNDECIDED + seat, List.of(seat), null, true).sendTo(a))
+        .toList()
+        .forEach(hold -> assertThat(answer(hold).status()).isEqualTo(201));
+    long lastDue = world.scheduler.now() + millis(holdMillis);
+    pass(seconds(1));
+    assertThat(heldIn(rush)).isEqualTo(seats);
+
+    keepAQueueAt(rush, lastDue + seconds(1));
+
+    assertThat(heldIn(rush)).isZero();
+    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED))
+        .as("refusals, during which nothing would stand back for requests")
+        .isZero();
+    itEndsWell();
+  }
+
+  @Test
   void aBacklogOfChargesIsClearedSoonAfterTheProviderReturnsEvenByANewOwner() {
     givenReplicas(3);
     world.provider.setFailureRate(2);
@@ -62,5 +92,19 @@ class PaceStoriesTest extends Stories {
 
     assertThat(holds).allMatch(hold -> world.provider.hasCharged("gala", hold));
     itEndsWell();
+  }
+
+  /** Each reader asks again as soon as it is answered, so the mailbox is never empty. */
+  private void keepAQueueAt(BoxOffice office, long until) {
+    var readers =
+        new ArrayList<>(Stream.generate(() -> office.readSeat(0).sendTo(a)).limit(300).toList());
+    while (world.scheduler.now() < until) {
+      pass(micros(500));
+      readers.replaceAll(read -> read.latest().isPresent() ? office.readSeat(0).sendTo(a) : read);
+    }
+  }
+
+  private int heldIn(BoxOffice office) {
+    return answer(office.readCounts().sendTo(a)).json().required("held").intValue();
   }
 }

@@ -241,6 +241,13 @@ abstract class Stories {
     return withheld.getLast();
   }
 
+  /** Returns a list that gains each such frame as it is sent. They go on their way. */
+  List<Frame> overhear(Predicate<Frame> which) {
+    var heard = new ArrayList<Frame>();
+    withhold(frame -> which.test(frame) && !heard.add(frame));
+    return heard;
+  }
+
   static Predicate<Frame> from(Machine machine) {
     return frame -> frame.from().node().equals(machine.id());
   }

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** In a fleet most shards are idle or nearly so, and what they cost is the packets they send. */
@@ -62,11 +60,5 @@ class ThriftStoriesTest extends Stories {
     pass(millis(250));
 
     assertThat(status(b).durable()).isEqualTo(status(a).end().position());
-  }
-
-  private List<Frame> overhear(Predicate<Frame> which) {
-    var heard = new ArrayList<Frame>();
-    world.cluster.network().intercept(frame -> which.test(frame) && !heard.add(frame));
-    return heard;
   }
 }
