@@ -105,6 +105,6 @@ relay that complained would have put the slowest on top. A different head for ea
 In `TreeTest` those below a paused head are fed again within half a second. The simulator draws a fan-out of one, two or twenty, so its few relays form chains and trees too. On 300 hosts, hold to watcher had a p99 of 117 ms, of
 which the buyers' own wait was 57. We do not know whether either host that we destroyed there was a head.
 
-**Faults aimed at the tree.** A seed has at most seven nodes and three watchers of a show, and asks only that they catch up in the end, which probes would see to with no tree at all.
+**Faults aimed at the tree.** A seed has at most seven nodes and a few watchers of a show, and asks only that they catch up within seconds, which probes would see to with no tree at all.
 `RelayStoriesTest` has 45 relays, and hurts one that has others below it, in five ways. Two seconds later it withholds every probe, so only pushes can keep the watchers current.
 All ten stories fail if a branch never turns. If a relay applies pushes across a gap, only the two with a pause fail.
