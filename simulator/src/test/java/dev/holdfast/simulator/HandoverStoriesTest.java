@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A handover costs little, and the coordinator may die at any step of one. */
 class HandoverStoriesTest extends Stories {
@@ -120,6 +122,62 @@ class HandoverStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void aCopyEndsThoughTheLinksFailForSecondsAfterEveryFewParts(int gapSeconds) {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+
+    for (int gaps = 0; gaps < 30 && !status(b).serving(); gaps++) {
+      letAFewPartsThrough();
+      partition(b);
+      pass(seconds(gapSeconds));
+      healLinks();
+    }
+
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aCopyThatHasTakenLongResumesAfterAGap() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    for (int step = 0; step < 2; step++) {
+      Withheld slow = withhold(any(Message.SnapshotPart.class));
+      pass(millis(1500));
+      slow.release();
+    }
+    long copiesBegun = world.story.countOf(Moment.SNAPSHOT_STARTED);
+
+    partition(b);
+    pass(seconds(3));
+    assertThat(status(b).serving()).isFalse();
+    healLinks();
+
+    await(() -> status(b).serving());
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isEqualTo(copiesBegun);
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aClaimantWhoseCopyIsStuckStandsInNobodysWay() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    Withheld invitations = withhold(any(Message.Invite.class));
+    letAFewPartsThrough();
+    withhold(to(b));
+    invitations.stop();
+
+    pass(seconds(5));
+
+    assertThat(owner()).isNotSameAs(b);
+    assertThat(status(owner()).serving()).isTrue();
+    itEndsWell();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+  }
+
   @Test
   void aClaimantTurnsToAnotherVoterIfItsLenderDiesDuringTheCopy() {
     List<String> holds = bClaimsLateAndFarBehind();
@@ -174,6 +232,13 @@ class HandoverStoriesTest extends Stories {
     claimLandsFor(b);
     lag.stop();
     return holds;
+  }
+
+  private void letAFewPartsThrough() {
+    long enough = world.story.countOf(Moment.SNAPSHOT_STAGED) + 4;
+    world.scheduler.runUntil(
+        () -> status(b).serving() || world.story.countOf(Moment.SNAPSHOT_STAGED) >= enough,
+        seconds(60));
   }
 
   private List<String> holders(int seats) {

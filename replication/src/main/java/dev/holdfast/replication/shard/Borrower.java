@@ -22,6 +22,9 @@ final class Borrower {
   private @Nullable SnapshotReceiver snapshot;
   private long heardAt;
 
+  /** How much longer than usual a gap may be, before what has been copied is thrown away. */
+  private long extraPatienceNanos;
+
   Borrower(Replica replica, Claimant claimant, NodeId lender) {
     this.replica = replica;
     this.host = replica.host;
@@ -41,26 +44,20 @@ final class Borrower {
   void onMessage(Message.AboutShard message) {
     switch (message) {
       case Message.Tail tail when snapshot == null && tail.previous().equals(end()) -> onTail(tail);
-      case Message.SnapshotPart part when snapshot != null -> {
-        heardAt = host.now();
-        snapshot.onPart(lender, part);
-      }
+      case Message.SnapshotPart part when snapshot != null -> onPart(snapshot, part);
       default -> {}
     }
   }
 
   /** Whether a snapshot is on its way, which may rightly take longer than any claim should. */
   boolean isCopying() {
-    return snapshot != null && !isOverdue();
+    return snapshot != null && !hasGap(0);
   }
 
   boolean isOverdue() {
-    long retry = host.settings.retryNanos();
-    if (snapshot == null) {
-      return host.hasPassed(retry, heardAt);
-    }
-    return !replica.copy.isInstalling()
-        && (!host.liveness.isUp(lender) || host.hasPassed(PART_PATIENCE * retry, heardAt));
+    return snapshot == null
+        ? host.hasPassed(host.settings.retryNanos(), heardAt)
+        : hasGap(extraPatienceNanos);
   }
 
   void stop() {
@@ -84,6 +81,24 @@ final class Borrower {
     } else {
       claimant.abandon(lender);
     }
+  }
+
+  /**
+   * A gap is waited out for as long again as the claim has lasted. So a copy that has cost much
+   * resumes, and each one that is given up makes the next more patient, until one gets through.
+   */
+  private void onPart(SnapshotReceiver receiver, Message.SnapshotPart part) {
+    long taken = receiver.partsTaken();
+    receiver.onPart(lender, part);
+    if (receiver.partsTaken() != taken) {
+      heardAt = host.now();
+      extraPatienceNanos = claimant.ageNanos();
+    }
+  }
+
+  private boolean hasGap(long extraNanos) {
+    return !replica.copy.isInstalling()
+        && host.hasPassed(PART_PATIENCE * host.settings.retryNanos() + extraNanos, heardAt);
   }
 
   private LogPoint end() {

@@ -23,11 +23,13 @@ final class Claimant implements Role {
   private final Replica replica;
   private final Host host;
   private final SortedMap<NodeId, Answer> answers = new TreeMap<>();
+  private final long beganAt;
 
   private long progressAt;
   private long fencedAt;
   private boolean syncRequested;
   private boolean synced;
+  private boolean hasCopied;
 
   private @Nullable Borrower borrower;
 
@@ -40,7 +42,8 @@ final class Claimant implements Role {
   Claimant(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
-    progressAt = host.now();
+    beganAt = host.now();
+    progressAt = beganAt;
   }
 
   @Override
@@ -72,10 +75,17 @@ final class Claimant implements Role {
   public void tick() {
     if (borrower != null && borrower.isCopying()) {
       progressAt = host.now();
+      hasCopied = true;
     }
     if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {
-      abandon(null);
-      return;
+      if (!hasCopied) {
+        abandon(null);
+        return;
+      }
+      // A copy decides only while the coordinator is away, when no other claim could follow this
+      // one. So it is kept, and any voter that can make another after all is asked to.
+      progressAt = host.now();
+      host.sendToOthers(replica.record().electors(), new Message.Invite(replica.record()));
     }
     syncOwnLog();
     if (borrower != null && borrower.isOverdue()) {
@@ -96,6 +106,10 @@ final class Claimant implements Role {
   @Override
   public void end() {
     stopBorrowing();
+  }
+
+  long ageNanos() {
+    return host.now() - beganAt;
   }
 
   /** The log has come nearer to the best one. It counts once it is synced. */

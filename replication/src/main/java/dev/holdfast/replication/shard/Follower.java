@@ -91,6 +91,7 @@ final class Follower implements Role {
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));
     copy.retainAfter(append.retainAfter());
+    lender.stop(); // The claimant has become the owner.
     owner = from;
     round = Math.max(round, append.round());
     trustAt = append.trustAt();

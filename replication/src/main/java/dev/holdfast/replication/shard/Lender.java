@@ -8,17 +8,16 @@ import dev.holdfast.replication.message.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A voter's side of a {@link Borrower}: it lends its log, or its store, to the claimant. */
+/**
+ * A voter's side of a {@link Borrower}: it lends its log, or its store, to the claimant. It waits
+ * out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles up.
+ */
 final class Lender {
-  /** A claimant that has confirmed nothing for this many retries has turned to something else. */
-  private static final int RECEIPT_PATIENCE = 3 * SnapshotSender.PATIENCE;
-
   private final Replica replica;
   private final Host host;
   private final Copy copy;
 
   private @Nullable SnapshotSender snapshot;
-  private long heardAt;
 
   Lender(Replica replica) {
     this.replica = replica;
@@ -41,7 +40,6 @@ final class Lender {
   void onFetchSnapshot(NodeId claimant, Message.FetchSnapshot fetch) {
     stop();
     if (!copy.isInstalling()) {
-      heardAt = host.now();
       snapshot = new SnapshotSender(replica, claimant, fetch.to(), this::stop);
       copy.retainAfter(snapshot.position());
       snapshot.start();
@@ -50,18 +48,12 @@ final class Lender {
 
   void onReceipt(Message.SnapshotReceipt receipt) {
     if (snapshot != null) {
-      heardAt = host.now();
       snapshot.onReceipt(receipt);
     }
   }
 
   void tick() {
-    if (snapshot == null) {
-      return;
-    }
-    if (host.hasPassed(RECEIPT_PATIENCE * host.settings.retryNanos(), heardAt)) {
-      stop();
-    } else {
+    if (snapshot != null) {
       snapshot.tick();
     }
   }

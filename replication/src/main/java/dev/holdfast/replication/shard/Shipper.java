@@ -109,7 +109,11 @@ final class Shipper {
 
   void tick() {
     if (snapshot != null) {
-      snapshot.tick();
+      if (snapshot.isOverdue() && !host.liveness.isUp(node)) {
+        ask(); // A member that may never return must not hold this shard's entries in memory.
+      } else {
+        snapshot.tick();
+      }
       return;
     }
     if (!host.liveness.isUp(node)) {

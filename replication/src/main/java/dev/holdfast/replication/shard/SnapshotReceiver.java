@@ -53,6 +53,11 @@ final class SnapshotReceiver {
     }
   }
 
+  /** How many parts of the present transfer have been taken. */
+  long partsTaken() {
+    return expected;
+  }
+
   /** Throws away what is staged, unless it is being installed. */
   void abandon() {
     if (staging) {

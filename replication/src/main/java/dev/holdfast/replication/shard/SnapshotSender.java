@@ -86,15 +86,16 @@ final class SnapshotSender {
     }
   }
 
+  boolean isOverdue() {
+    return !unconfirmed.isEmpty()
+        && host.hasPassed(PATIENCE * host.settings.retryNanos(), activeAt);
+  }
+
+  /** Repeats what is overdue, once the member is heard from. It never gives up by itself. */
   void tick() {
-    if (unconfirmed.isEmpty() || !host.hasPassed(PATIENCE * host.settings.retryNanos(), activeAt)) {
-      return;
-    }
-    if (host.liveness.isUp(node)) {
+    if (isOverdue() && host.liveness.isUp(node)) {
       activeAt = host.now();
       unconfirmed.forEach(part -> host.send(node, part));
-    } else {
-      onEnd.run();
     }
   }
 
