@@ -112,6 +112,7 @@ public final class Replicator {
     }
     switch (message) {
       case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
+      case Message.OnProbation word -> host.probation().onWord(from.node(), word.nanosLeft());
       case Message.Load load -> balancer.onLoad(from.node(), load);
       case Message.AboutShard about -> onMessage(from, about);
     }
@@ -167,6 +168,11 @@ public final class Replicator {
     return host.liveness().isUp(node);
   }
 
+  /** For how much longer this node is given no more work, because it has stalled. */
+  public long probationNanosLeft() {
+    return host.probation().nanosLeft(self.node());
+  }
+
   /** Begins to move a shard that this node serves to other voters. False if it cannot, now. */
   public boolean move(int shard, List<ReplicaId> voters) {
     Replica replica = replicas.get(shard);
@@ -199,6 +205,7 @@ public final class Replicator {
   private boolean admit(Peer from) {
     Liveness.Run run = host.liveness().meet(from);
     if (run == Liveness.Run.NEW) {
+      host.probation().onNewRun(from.node());
       replicas.values().forEach(replica -> replica.onNewRun(from));
     }
     return run != Liveness.Run.SUPERSEDED;

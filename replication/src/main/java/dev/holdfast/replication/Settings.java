@@ -53,6 +53,11 @@ public record Settings(
           128 << 20,
           64 << 20);
 
+  /** How long a node that has stalled is given no more work, the first time. */
+  public long probationNanos() {
+    return repairGraceNanos / 3;
+  }
+
   public Settings withRepair(long graceNanos, long bytesPerSecond) {
     return new Settings(
         heartbeatNanos,

@@ -18,10 +18,12 @@ public final class AwakeClock implements LongSupplier {
     this.lastReading = nanoClock.getAsLong();
   }
 
-  public void tick() {
-    long reading = nanoClock.getAsLong();
-    now += Math.min(reading - lastReading, stepNanosMax);
-    lastReading = reading;
+  /** Returns how long it has really been since the last tick. */
+  public long tick() {
+    long elapsed = nanoClock.getAsLong() - lastReading;
+    now += Math.min(elapsed, stepNanosMax);
+    lastReading += elapsed;
+    return elapsed;
   }
 
   /** Nanoseconds since the start, as of the last tick. */

@@ -39,6 +39,9 @@ public sealed interface Message {
   /** One line of a heartbeat. */
   record Serving(int shard, long epoch) {}
 
+  /** The sender should be given no more work for this long. */
+  record OnProbation(long nanosLeft) implements Message {}
+
   /** The sender's busy shards, for the balancer. */
   record Load(List<ShardLoad> shards) implements Message {}
 

@@ -19,6 +19,7 @@ import dev.holdfast.replication.message.Message.Invite;
 import dev.holdfast.replication.message.Message.Load;
 import dev.holdfast.replication.message.Message.Move;
 import dev.holdfast.replication.message.Message.News;
+import dev.holdfast.replication.message.Message.OnProbation;
 import dev.holdfast.replication.message.Message.Promise;
 import dev.holdfast.replication.message.Message.Serving;
 import dev.holdfast.replication.message.Message.ShardLoad;
@@ -53,6 +54,7 @@ public final class MessageCodec {
   private static final int FETCH = 14;
   private static final int TAIL = 15;
   private static final int FETCH_SNAPSHOT = 16;
+  private static final int ON_PROBATION = 17;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -64,6 +66,7 @@ public final class MessageCodec {
     switch (message) {
       case Heartbeat m ->
           out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));
+      case OnProbation m -> out.tag(ON_PROBATION).number(m.nanosLeft());
       case Load m ->
           out.tag(LOAD).list(m.shards(), (s, o) -> o.number(s.shard()).number(s.writesPerSecond()));
       case Move m -> {
@@ -140,6 +143,7 @@ public final class MessageCodec {
   private static Message read(Decoder in) {
     return switch (in.tag()) {
       case HEARTBEAT -> new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())));
+      case ON_PROBATION -> new OnProbation(in.number());
       case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
       case MOVE -> new Move(ShardRecord.read(in), in.list(ReplicaId::read));
       case HAND_OVER -> new HandOver(ShardRecord.read(in), NodeId.read(in));

@@ -4,6 +4,9 @@ import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.message.Message;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,12 +78,23 @@ final class Handover {
     return true;
   }
 
+  /** For a handover that can wait. The balancer hears of a probation later than the owner does. */
+  void beginIfSteady(NodeId heir) {
+    if (!host.probation.includes(heir)) {
+      begin(heir);
+    }
+  }
+
   void beginWithAnyone() {
-    List<ReplicaId> heirs = change.electorates().getLast();
+    List<ReplicaId> heirs = new ArrayList<>(change.electorates().getLast());
     // Each shard starts with another voter, so that a leaving node's shards spread out, and so does
     // each attempt, in case that voter is the one that cannot claim.
+    Collections.rotate(heirs, -(replica.shard() + lapses));
+    if (lapses == 0) {
+      heirs.sort(Comparator.comparing(heir -> host.probation.includes(heir.node())));
+    }
     for (int i = 0; i < heirs.size() && step == Step.IDLE; i++) {
-      begin(heirs.get((replica.shard() + lapses + i) % heirs.size()).node());
+      begin(heirs.get(i).node());
     }
   }
 

@@ -47,7 +47,10 @@ public final class Heartbeats {
       }
     }
     lines.remove(host.self.node());
-    lines.forEach((node, serving) -> host.send(node, new Message.Heartbeat(serving)));
+    lines.forEach((node, serving) -> {
+      host.tellOfProbation(node); // First, or the heartbeat would make this node look fit.
+      host.send(node, new Message.Heartbeat(serving));
+    });
   }
 
   /**

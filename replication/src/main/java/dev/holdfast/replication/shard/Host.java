@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.AwakeClock;
 import dev.holdfast.replication.cluster.Liveness;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Probation;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -31,6 +32,7 @@ public final class Host {
   final Ports ports;
   final ShardMap map;
   final Liveness liveness;
+  final Probation probation;
   final Copies copies;
   final RepairCredit repairCredit;
   final Tenant.Factory tenants;
@@ -58,6 +60,7 @@ public final class Host {
     map = new ShardMap(registration.shardCount());
     clock = new AwakeClock(nanoClock, settings.heartbeatNanos());
     liveness = new Liveness(self.node(), clock, settings.silenceNanos());
+    probation = new Probation(self.node(), clock, settings.probationNanos());
     ledger = new Ledger(ports.log(), ports.mark(), self.run(), clock);
     copies = new Copies(ledger, ports.store(), settings, clock);
     repairCredit = new RepairCredit(settings.repairBytesPerSecond());
@@ -77,6 +80,10 @@ public final class Host {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public Probation probation() {
+    return probation;
   }
 
   public long now() {
@@ -107,7 +114,7 @@ public final class Host {
   }
 
   public void tick() {
-    clock.tick();
+    readClock();
     copies.tick();
     repairCredit.tick(now(), ports.log().end());
   }
@@ -132,7 +139,7 @@ public final class Host {
   /** Brings the clock up to date before an event is timed, if ticks have been too rare to. */
   public void glanceAtClock() {
     if (isAtRest()) {
-      clock.tick();
+      readClock();
     }
   }
 
@@ -152,6 +159,14 @@ public final class Host {
     boolean bulk = message instanceof Message.SnapshotPart;
     Network.Lane lane = bulk ? Network.Lane.REPAIR : Network.Lane.LIVE;
     ports.network().send(to, lane, MessageCodec.encode(message));
+  }
+
+  /** Says nothing unless this node is on probation. */
+  public void tellOfProbation(NodeId to) {
+    long nanosLeft = probation.nanosLeft(self.node());
+    if (nanosLeft > 0) {
+      send(to, new Message.OnProbation(nanosLeft));
+    }
   }
 
   void sendToOthers(Collection<NodeId> nodes, Message message) {
@@ -194,5 +209,12 @@ public final class Host {
 
   void report(Event event) {
     observer.accept(event);
+  }
+
+  /** Heartbeats may be a third of a silence apart, so a stall of the rest can look like death. */
+  private void readClock() {
+    if (clock.tick() >= settings.silenceNanos() * 2 / 3) {
+      probation.onLapse();
+    }
   }
 }

@@ -143,7 +143,8 @@ final class Owner implements Role, Tenure {
   public void onMessage(Peer from, Message.AboutShard message) {
     switch (message) {
       case Message.Move move -> heed(from, move, () -> move(move.voters()));
-      case Message.HandOver proposal -> heed(from, proposal, () -> handOver(proposal.successor()));
+      case Message.HandOver proposal ->
+          heed(from, proposal, () -> handover.beginIfSteady(proposal.successor()));
       default -> shippers.onMessage(from, message);
     }
     count();
@@ -215,8 +216,11 @@ final class Owner implements Role, Tenure {
       replica.report(Event.Kind.FENCED);
       fenced.fenced();
     }
-    // The coordinator may have died before it told the claimant that it had won.
     Peer claimant = replica.record().owner();
+    if (!host.self.equals(claimant) && handover.isIdle()) {
+      host.probation.onLapse(); // It was taken for dead, whatever it has noticed itself.
+    }
+    // The coordinator may have died before it told the claimant that it had won.
     if (claimant != null) {
       host.sendToOthers(List.of(claimant.node()), new Message.News(replica.record()));
     }

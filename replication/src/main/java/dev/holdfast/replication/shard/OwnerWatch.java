@@ -153,7 +153,17 @@ final class OwnerWatch {
     if (host.isLeaving()) {
       return 2 * deference;
     }
-    return Takeover.best(record, reports).equals(own) ? 0 : deference;
+    return favourite(record, reports).equals(own) ? 0 : deference;
+  }
+
+  /** The voter with the best log, but not one on probation if another's is as good. */
+  private Report favourite(ShardRecord record, List<Report> reports) {
+    Report best = Takeover.best(record, reports);
+    List<Report> steady =
+        reports.stream()
+            .filter(it -> it.end().equals(best.end()) && !host.probation.includes(it.from().node()))
+            .toList();
+    return steady.isEmpty() ? best : Takeover.best(record, steady);
   }
 
   private Report ownReport() {

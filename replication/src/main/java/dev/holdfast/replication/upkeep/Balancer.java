@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Runs on every node. Each reports its busy shards to the first available node of the roster, and
@@ -38,6 +40,7 @@ public final class Balancer {
   private long ranAt;
   private boolean mapChanged = true;
   private Map<Integer, Integer> lastWeights = Map.of();
+  private Set<NodeId> lastOnProbation = Set.of();
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Balancer(Host host, Collection<Replica> replicas) {
@@ -78,8 +81,11 @@ public final class Balancer {
     if (host.isSelf(elected)) {
       onLoad(elected, load);
       balance();
-    } else if (!load.shards().isEmpty()) {
-      host.send(elected, load);
+    } else {
+      host.tellOfProbation(elected);
+      if (!load.shards().isEmpty()) {
+        host.send(elected, load);
+      }
     }
   }
 
@@ -103,16 +109,23 @@ public final class Balancer {
 
   private void balance() {
     Map<Integer, Integer> weights = heat.weights(host.now());
-    boolean news = mapChanged || !weights.equals(lastWeights);
+    Set<NodeId> onProbation =
+        available.stream()
+            .map(Member::node)
+            .filter(host.probation()::includes)
+            .collect(Collectors.toSet());
+    boolean news =
+        mapChanged || !weights.equals(lastWeights) || !onProbation.equals(lastOnProbation);
     if (!news || !host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)) {
       return;
     }
-    var draft = new Draft(host.map(), available, weights);
+    var draft = new Draft(host.map(), available, weights, onProbation);
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
     proposals.addAll(new ReplicaMoves(draft).propose());
     proposals.addAll(new OwnerMoves(draft).propose());
     proposals.forEach(this::deliver);
     lastWeights = weights;
+    lastOnProbation = onProbation;
     // A proposal may be lost or declined, so only a round with none lets the balancer rest.
     mapChanged = !proposals.isEmpty();
   }

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Draft {
   private final Map<NodeId, Station> stations = new LinkedHashMap<>();
   private final Map<Integer, Integer> weights;
+  private final Set<NodeId> onProbation;
   private final Set<Integer> moving = new HashSet<>();
 
   /** One available node. */
@@ -51,8 +52,13 @@ final class Draft {
     }
   }
 
-  Draft(ShardMap map, List<Member> available, Map<Integer, Integer> weights) {
+  Draft(
+      ShardMap map,
+      List<Member> available,
+      Map<Integer, Integer> weights,
+      Set<NodeId> onProbation) {
     this.weights = weights;
+    this.onProbation = onProbation;
     int typical = Member.typicalCapacity(available);
     available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
     for (int shard = 0; shard < map.shardCount(); shard++) {
@@ -83,11 +89,14 @@ final class Draft {
         && record.voters().stream().allMatch(voter -> stations.containsKey(voter.node()));
   }
 
-  /**
-   * Whether the shard would be spread over zones no worse, with {@code to} in {@code from}'s seat.
-   */
+  boolean takesMore(Station station) {
+    return !onProbation.contains(station.member.node());
+  }
+
+  /** Whether {@code to} may have {@code from}'s seat, with the spread over zones no worse. */
   boolean maySwap(ShardRecord record, Station from, Station to) {
-    return staying(record, from).noneMatch(to::equals)
+    return takesMore(to)
+        && staying(record, from).noneMatch(to::equals)
         && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
   }
 

@@ -47,6 +47,7 @@ final class HotMoves {
     Station owner = shard.owner();
     return draft
         .staying(shard.record(), owner)
+        .filter(draft::takesMore)
         .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
         .min(Comparator.comparingDouble(follower -> follower.load / follower.size))
         .map(follower -> draft.handOver(shard.record(), owner, follower));

@@ -52,6 +52,7 @@ final class OwnerMoves {
     Station to =
         record.voters().stream()
             .map(draft::stationOf)
+            .filter(station -> station.equals(from) || draft.takesMore(station))
             .filter(station -> weight == 1 || station.size >= from.size)
             .min(Comparator.comparingDouble(station -> station.load / station.size))
             .orElseThrow();

@@ -14,6 +14,7 @@ import dev.holdfast.replication.placement.Copysets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ class BalancingTest {
   private static final int SHARDS = 256;
 
   private final ShardMap map = new ShardMap(SHARDS);
+  private Set<NodeId> onProbation = Set.of();
 
   @Test
   void aGrownClusterSettlesEvenlyAndKeepsEachShardAcrossZones() {
@@ -80,9 +82,35 @@ class BalancingTest {
   }
 
   @Test
+  void aNodeOnProbationIsGivenNoReplica() {
+    found(members(12));
+    NodeId newcomer = new NodeId("n12");
+    onProbation = Set.of(newcomer);
+
+    Draft draft = settle(members(18), Map.of());
+
+    assertThat(draft.stations())
+        .filteredOn(station -> station.seats == 0)
+        .extracting(station -> station.member.node())
+        .containsExactly(newcomer);
+  }
+
+  @Test
+  void aLargeNodeOnProbationIsNotGivenAHotShard() {
+    found(members(3));
+    NodeId large = new NodeId("n0");
+    onProbation = Set.of(large);
+    map.learn(ownedBy(map.record(7), new NodeId("n1")));
+
+    settle(withLarge(members(3), 1), Map.of(7, OwnerMoves.weightOf(40_000)));
+
+    assertThat(map.record(7).owner().node()).isNotEqualTo(large);
+  }
+
+  @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
-    var draft = new Draft(map, members(12), Map.of());
+    var draft = new Draft(map, members(12), Map.of(), Set.of());
 
     assertThat(new ReplicaMoves(draft).propose()).isEmpty();
     assertThat(new OwnerMoves(draft).propose()).isEmpty();
@@ -95,7 +123,7 @@ class BalancingTest {
 
   private Draft settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
-      var draft = new Draft(map, members, weights);
+      var draft = new Draft(map, members, weights, onProbation);
       List<Message.WithRecord> hot = new HotMoves(draft).propose();
       var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
       var handovers = new ArrayList<>(new OwnerMoves(draft).propose());

@@ -40,6 +40,7 @@ class DecodersTest {
           new Message.Move(RECORD, RECORD.voters()),
           new Message.HandOver(RECORD, PEER.node()),
           new Message.News(RECORD),
+          new Message.OnProbation(10_000_000_000L),
           new Message.Doubt(RECORD, POINT, Trust.UNPROVEN),
           new Message.Invite(RECORD),
           new Message.Fence(RECORD),

@@ -26,6 +26,7 @@ final class Instruments {
   private volatile long entriesWritten;
   private volatile long parked;
   private volatile long sealed;
+  private volatile long probationNanos;
 
   Instruments(Metrics metrics) {
     this.metrics = metrics;
@@ -39,10 +40,15 @@ final class Instruments {
           stats = node.stats();
           sealed = node.shards().sealed().size();
           entriesWritten = node.replicator().entriesWritten();
+          probationNanos = node.replicator().probationNanosLeft();
           shards.onStatus(node.replicator().status());
         });
     metrics.counter("log_entries", "Entries written to the log.", () -> entriesWritten);
     metrics.gauge("sealed_shards", "Owned, and waiting to be restored.", () -> sealed);
+    metrics.gauge(
+        "probation_seconds",
+        "For how much longer this node is given no shards, because it has stalled.",
+        () -> probationNanos / NANOS_PER_SECOND);
     metrics.gauge(
         "parked_messages",
         "Held up by a handler that throws, as of the scrape before.",

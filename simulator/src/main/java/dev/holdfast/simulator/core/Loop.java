@@ -19,6 +19,7 @@ public final class Loop {
   private Runnable check = () -> {};
   private boolean awake;
   private boolean paused;
+  private long pausedAt;
   private boolean dead;
 
   public Loop(Scheduler scheduler, Dice dice) {
@@ -67,6 +68,7 @@ public final class Loop {
 
   public void pause() {
     paused = true;
+    pausedAt = scheduler.now();
   }
 
   public void resume() {
@@ -83,6 +85,10 @@ public final class Loop {
 
   public boolean isPaused() {
     return paused;
+  }
+
+  public boolean hasBeenPausedFor(long nanos) {
+    return paused && scheduler.now() - pausedAt >= nanos;
   }
 
   public boolean isDead() {

@@ -5,6 +5,7 @@ public enum Fault {
   KILL,
   POWER_CUT,
   PAUSE,
+  STARVATION,
   KILL_MANY,
   POWER_CUT_MANY,
   GRACEFUL_RESTART,

@@ -49,6 +49,10 @@ final class Saboteur {
       case KILL -> each(List.of(victim), Machine::kill, Machine::start);
       case POWER_CUT -> each(List.of(victim), Machine::cutPower, Machine::start);
       case PAUSE -> each(List.of(victim), Machine::pause, Machine::resume);
+      case STARVATION -> {
+        long silence = cluster.layout().settings().silenceNanos();
+        yield victim.starve(dice.scaled(silence / 8, 2 * silence));
+      }
       case KILL_MANY -> each(most(victim), Machine::kill, Machine::start);
       case POWER_CUT_MANY -> each(most(victim), Machine::cutPower, Machine::start);
       case GRACEFUL_RESTART -> stopGracefully(victim);

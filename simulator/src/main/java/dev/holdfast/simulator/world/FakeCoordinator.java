@@ -275,8 +275,9 @@ public final class FakeCoordinator {
       rosters.post(() -> hints.learn(roster));
     }
 
+    /** A session outlasts a short stall, so a starved node stays in the roster. */
     private boolean isSilent() {
-      return loop.isDead() || loop.isPaused() || cutOff.contains(node);
+      return loop.isDead() || loop.hasBeenPausedFor(SESSION_CHECK) || cutOff.contains(node);
     }
 
     private boolean hearsHints() {

@@ -146,6 +146,16 @@ public final class Machine {
     }
   }
 
+  /**
+   * As on a host with no CPU left: the process runs in fits, between stalls of about this long.
+   * Returns what ends that.
+   */
+  public Runnable starve(long stallNanos) {
+    var starvation = new Starvation(this, cluster.scheduler, dice.fork(), stallNanos);
+    starvation.stall();
+    return starvation::end;
+  }
+
   public void wipeDisk() {
     replaceFolder(new DataFolder(cluster.newDiskId()), "gets an empty disk");
   }

@@ -1,0 +1,168 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full host looks dead and well in turn. Its shards must leave it once, and stay away. */
+class StarvationStoriesTest extends Stories {
+  /** The first node runs the balancer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aStarvedNodeLosesItsShardsOnceAndGetsItsShareBackWhenItIsWell(int node) {
+    givenTwelveShards();
+    Machine full = machines().get(node);
+    Runnable feed = full.starve(settings.silenceNanos());
+    await(() -> ownedBy(full) == 0);
+    pass(seconds(5));
+
+    long settled = ownerChanges();
+    pass(seconds(60));
+
+    assertThat(ownerChanges() - settled).isZero();
+    assertThat(machines()).extracting(this::ownedBy).containsExactlyInAnyOrder(0L, 6L, 6L);
+    feed.run();
+    await(() -> ownedBy(full) >= 3);
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeThatNoticesNoStallOfItsOwnIsTriedLessAndLessOften() {
+    givenTwelveShards();
+    int losses = 0;
+
+    for (int fit = 0; fit < 60; fit++) {
+      long owned = ownedBy(c);
+      Withheld late = withhold(from(c));
+      pass(millis(800));
+      late.release();
+      losses += ownedBy(c) < owned ? 1 : 0;
+      pass(millis(1200));
+    }
+
+    assertThat(losses).as("at once, and then 10, 20 and 40 s later").isEqualTo(4);
+    itEndsWell();
+  }
+
+  @Test
+  void twoStarvedVotersDoNotPassAShardBackAndForthWhileTheThirdIsWell() {
+    givenTheNextInLineHasStalled();
+    long before = ownerChanges();
+
+    List<Runnable> feeds =
+        List.of(a.starve(settings.silenceNanos()), c.starve(settings.silenceNanos()));
+    pass(seconds(60));
+
+    assertThat(ownerChanges() - before).isOne();
+    assertThat(owner()).isSameAs(b);
+    feeds.forEach(Runnable::run);
+    itEndsWell();
+  }
+
+  @Test
+  void passingOverANodeThatHasStalledCostsATakeoverNoTime() {
+    givenTheNextInLineHasStalled();
+
+    a.kill();
+    pass(millis(30));
+
+    assertThat(status(b).serving()).isTrue();
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeThatHasStalledClaimsAtOnceIfItsLogIsTheBest() {
+    givenTheNextInLineHasStalled();
+    Withheld lag = withhold(to(b).and(entries()));
+    String hold = hold(a, 14);
+
+    a.kill();
+    lag.stop();
+    pass(millis(30));
+
+    assertThat(status(c).serving()).isTrue();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeThatHasStalledClaimsSoonIfTheOtherCannot() {
+    givenTheNextInLineHasStalled();
+    loseCoordinator(b);
+
+    a.kill();
+    pass(settings.deferenceNanos() + millis(50));
+
+    assertThat(status(c).serving()).isTrue();
+    itEndsWell();
+  }
+
+  @Test
+  void anOwnerDeclinesAProposalThatWasMadeBeforeItsSuccessorStalled() {
+    givenTwelveShards();
+    Withheld proposals = withhold(any(Message.HandOver.class));
+    stall(b);
+    pass(seconds(12));
+    assertThat(proposals.frames).isNotEmpty();
+    stall(b);
+
+    proposals.release();
+    pass(seconds(1));
+
+    assertThat(ownedBy(b)).isZero();
+    itEndsWell();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeavingOwnerTurnsToANodeThatHasStalledOnlyIfItMust(boolean must) {
+    givenTheNextInLineHasStalled();
+    if (must) {
+      loseCoordinator(b);
+    }
+
+    a.node().orElseThrow().post(node -> node.replicator().handOverAll());
+    pass(seconds(2));
+
+    assertThat(status(must ? c : b).serving()).isTrue();
+    itEndsWell();
+  }
+
+  private void givenTwelveShards() {
+    shards = 12;
+    givenReplicas(3);
+    pass(seconds(12));
+    assertThat(machines()).extracting(this::ownedBy).containsOnly(4L);
+  }
+
+  private void givenTheNextInLineHasStalled() {
+    givenReplicas(3);
+    assertThat(record().electors()).containsExactly(a.id(), c.id(), b.id());
+    stall(c);
+  }
+
+  private void stall(Machine machine) {
+    machine.pause();
+    pass(seconds(1));
+    machine.resume();
+    pass(millis(500));
+  }
+
+  private long ownedBy(Machine machine) {
+    return world.cluster.coordinator().records().stream()
+        .filter(record -> world.cluster.claimantOf(record.shard()).orElseThrow() == machine)
+        .count();
+  }
+
+  private long ownerChanges() {
+    return world.cluster.coordinator().records().stream().mapToLong(ShardRecord::epoch).sum();
+  }
+}
