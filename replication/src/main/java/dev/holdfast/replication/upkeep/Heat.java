@@ -12,24 +12,26 @@ import java.util.TreeMap;
  * any node, since an owner that is swamped gets little done and so does not look busy.
  */
 final class Heat {
-  private final Map<Integer, Claim> expected = new TreeMap<>();
-  private final Map<Source, Claim> reported = new HashMap<>();
+  private final Map<Integer, Estimate> expected = new TreeMap<>();
+  private final Map<Source, Estimate> reported = new HashMap<>();
 
   private record Source(NodeId node, int shard) {}
 
-  private record Claim(long writesPerSecond, long untilNanos) {
+  private record Estimate(long writesPerSecond, long untilNanos) {
     boolean hasLapsed(long nowNanos) {
       return nowNanos - untilNanos >= 0;
     }
   }
 
   void expect(int shard, long writesPerSecond, long untilNanos) {
-    expected.put(shard, new Claim(writesPerSecond, untilNanos));
+    expected.put(shard, new Estimate(writesPerSecond, untilNanos));
   }
 
   /** Returns what this node has been told to expect, which it reports beside what it measures. */
   List<ShardLoad> expected(long nowNanos) {
-    expected.values().removeIf(claim -> claim.hasLapsed(nowNanos) || claim.writesPerSecond == 0);
+    expected
+        .values()
+        .removeIf(estimate -> estimate.hasLapsed(nowNanos) || estimate.writesPerSecond == 0);
     return expected.entrySet().stream()
         .map(entry -> new ShardLoad(entry.getKey(), entry.getValue().writesPerSecond))
         .toList();
@@ -40,15 +42,15 @@ final class Heat {
     var highest = new HashMap<Integer, Long>();
     loads.forEach(load -> highest.merge(load.shard(), load.writesPerSecond(), Math::max));
     highest.forEach(
-        (shard, rate) -> reported.put(new Source(from, shard), new Claim(rate, untilNanos)));
+        (shard, rate) -> reported.put(new Source(from, shard), new Estimate(rate, untilNanos)));
   }
 
   /** Returns the weight of each reported shard, by the highest report that is still believed. */
   Map<Integer, Integer> weights(long nowNanos) {
-    reported.values().removeIf(claim -> claim.hasLapsed(nowNanos));
+    reported.values().removeIf(estimate -> estimate.hasLapsed(nowNanos));
     var weights = new HashMap<Integer, Integer>();
-    reported.forEach((source, claim) ->
-        weights.merge(source.shard, OwnerMoves.weightOf(claim.writesPerSecond), Math::max));
+    reported.forEach((source, estimate) ->
+        weights.merge(source.shard, OwnerMoves.weightOf(estimate.writesPerSecond), Math::max));
     return weights;
   }
 }
