@@ -53,6 +53,7 @@ were only weighed, or tried and thrown away.
 - [The coordinator's own disks](coordinator-disks.md): a member that comes back old must not vote (D6).
 - [Placement](placement.md): copysets, built in rounds.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
+- [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
 

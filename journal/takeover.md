@@ -100,8 +100,16 @@ so a voter's snapshot is as good as an owner's, and the same sender and receiver
 What is left needs the coordinator by design: a claimant whose log has parted from the best one, which takes a failed owner.
 `HandoverStoriesTest` tells the seed's story, and the same with a slow copy, a lender that dies, and a coordinator that stays.
 
-**A gap that is left**, found by reading. If no part of that snapshot arrives for 2 s, the claimant starts again from the first key. So with the coordinator down,
-a large shard on a disk that keeps stalling may stay shut until the coordinator is back. Nothing is lost. It should resume, as an owner's sender does.
+**A copy that never ended**, found by reading. If no part of that snapshot arrived for 2 s, the claimant started again from the first key, and after a
+longer gap it gave up the claim. So with the coordinator down, a large shard on a bad link could stay shut until the coordinator was back. Three things changed (b69aca1).
+
+- **The claimant waits out a gap for as long again as its claim has lasted.** A copy that has cost much resumes, and each one that is given up makes the next
+  more patient, so one gets through if the gaps have any bound. The price is that a lender's death is waited out for as long.
+- **The lender waits for ever**, since the shard takes no writes meanwhile. We first gave it the claimant's rule with a second to spare. The story failed: its last receipt was
+  older than the claimant's last part, so it gave up first.
+- **A claim that has begun to copy does not lapse.** If it is stuck it invites all the voters instead, so it is in nobody's way once the coordinator is back.
+
+We did not resume across lenders, whose stores stand at different points.
 
 ## Where the time goes after a failure
 

@@ -114,6 +114,7 @@ No machine came up with broken links this time, and none was seen to lose them, 
 or two claimed them again; and one that had just lost all of its own was handed another's. One shard changed owner five times in nine seconds.
 Each change costs a full host more work. It stayed among a few hosts, lost nothing and ended after 50 s, but 334 requests were given up. We would try two things: a node that has just been
 fenced should defer its claims for longer each time, and the balancer should give it nothing for a while. Both touch takeovers, so we did not make them without another run to check them.
+We have since [reproduced it on one machine and mended it there](probation.md). Nearly all of those claims turned out to be the balancer's handovers.
 
 **Not explained.** The hot show's successor took nearly twice the CPU that the first owner had, for the 20 s that we watched, and its buyers' median wait was 67 to 82 ms, against 23 to 25. And in one
 short rehearsal at 30,000 holds a second, no charge was reported for the first six seconds, after which the show stalled for 2.5 s and shed for ten more.
