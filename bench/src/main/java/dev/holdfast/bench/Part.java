@@ -5,6 +5,7 @@ import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.team.Team;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Scheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -88,6 +89,7 @@ interface Part {
   }
 
   private void reportEachSecond(Team team, CountDownLatch ended) {
+    Scheduler.standBack();
     try {
       for (long due = RunClock.SECOND_MICROS;
           !ended.await(due - team.clock().micros(), TimeUnit.MICROSECONDS);

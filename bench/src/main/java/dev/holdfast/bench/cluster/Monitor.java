@@ -3,6 +3,7 @@ package dev.holdfast.bench.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 public final class Monitor {
 
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
+
+  /** Nodes are asked in turn, as Prometheus does. On one machine, all at once would fill it. */
+  private static final Duration ROUND = Duration.ofMillis(240);
 
   private final Target target;
   private final List<Long> loadPids;
@@ -51,16 +55,20 @@ public final class Monitor {
     target
         .otherPids()
         .forEach((name, pid) -> usage.addProcess(name, newCpuSeconds(pid), residentBytes(pid)));
-    for (var node : target.nodes()) {
+    var nodes = target.nodes();
+    for (var node : nodes) {
       if (node.pid() != 0)
         usage.addProcess(node.name(), newCpuSeconds(node.pid()), residentBytes(node.pid()));
-      if (beingAsked.add(node.name())) asking.add(Thread.ofVirtual().start(() -> ask(node, usage)));
+      var delay = ROUND.multipliedBy(asking.size()).dividedBy(nodes.size());
+      if (beingAsked.add(node.name()))
+        asking.add(Thread.ofVirtual().start(() -> ask(node, delay, usage)));
     }
     return asking;
   }
 
-  private void ask(Node node, Usage usage) {
+  private void ask(Node node, Duration delay, Usage usage) {
     try {
+      Thread.sleep(delay);
       node.ask("/metrics").map(Metrics::parse).ifPresent(now -> add(node, now, usage));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -5,7 +5,9 @@ import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Seating;
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.wire.Dozing;
+import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -66,9 +68,12 @@ public final class Buyers implements AutoCloseable {
   /** A crowd that is meant to be refused is too large to be woken for each answer. */
   private Loop loopFor(Traffic traffic) {
     var name = "buyers-" + traffic.label();
-    return traffic == Traffic.HOT && !setup.client().retryRefusals()
-        ? new Loop(name, setup.plan(), () -> new Dozing(Duration.ofMillis(1).dividedBy(2), 32))
-        : new Loop(name, setup.plan());
+    if (traffic == Traffic.HOT && !setup.client().retryRefusals()) {
+      return new Loop(name, setup.plan(), () -> new Dozing(Duration.ofMillis(1).dividedBy(2), 32));
+    }
+    var loop = new Loop(name, setup.plan());
+    loop.thread().execute(Fatal.guard(Scheduler::cutIn));
+    return loop;
   }
 
   private List<Request> preload(int show) {

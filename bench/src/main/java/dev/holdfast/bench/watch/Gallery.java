@@ -4,6 +4,7 @@ import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.wire.Dozing;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Scheduler;
 import dev.holdfast.bench.wire.SeatMap;
 import dev.holdfast.bench.wire.Trust;
 import io.netty.bootstrap.Bootstrap;
@@ -40,7 +41,7 @@ final class Gallery {
   Gallery(Setup setup, int process) {
     this.setup = setup;
     this.loop = new Loop("watchers", setup.plan(), () -> new Dozing(Duration.ofMillis(2), 1000));
-    loop.thread().execute(Fatal.guard(Backseat::take));
+    loop.thread().execute(Fatal.guard(Scheduler::standBack));
     this.process = process;
     this.bootstrap =
         loop.client()

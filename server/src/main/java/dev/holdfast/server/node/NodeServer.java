@@ -19,6 +19,7 @@ import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
@@ -165,6 +166,8 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private Service guardedAdminService(Loop thread) {
+    // A page of metrics takes milliseconds, and is made too seldom to be compiled.
+    thread.execute(Precedence::yieldToRequests);
     Service routes = adminService(thread);
     return config.security().token().<Service>map(it -> new TokenGuard(it, routes)).orElse(routes);
   }

@@ -60,6 +60,7 @@ public final class Precedence {
   /** For the calling thread, and those that it starts, which keep no client waiting. */
   public static void yieldToRequests() {
     Kernel.setNice(Kernel.THIS_THREAD, BULK);
+    Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
   }
 
   /** For the calling thread, whose work is heavy, never ends, and keeps no client waiting. */
