@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Packet(Kind kind, List<byte[]> frames) {
   static final int MAGIC = 0x48_46_4C_4B; // "HFLK"
-  static final short VERSION = 1;
+
+  /** Covers all that nodes say to each other, the frames too. Any change to that must raise it. */
+  static final short VERSION = 2;
 
   /** A packet takes no more frames once it is this large. */
   static final int FULL_BYTES = 256 << 10;
@@ -54,7 +56,9 @@ record Packet(Kind kind, List<byte[]> frames) {
     }
     short version = in.readShort();
     if (version != VERSION) {
-      throw new MalformedException("it speaks link version " + version + ", not " + VERSION);
+      throw new MalformedException(
+          "it speaks link version %d, not %d, and such builds cannot share a cluster"
+              .formatted(version, VERSION));
     }
   }
 

@@ -223,8 +223,9 @@ class LinksTest {
     a.send("b", "before");
     b.next();
 
+    String preamble = "HFLK\0" + (char) Packet.VERSION;
     for (String said :
-        List.of("GET / HTTP/1.1\r\n\r\n", "HFLK\0\2", "HFLK\0\1" + "x".repeat(99), "")) {
+        List.of("GET / HTTP/1.1\r\n\r\n", "HFLK\0\1", preamble + "x".repeat(99), "")) {
       try (var stranger = new Socket(b.address.getAddress(), b.address.getPort())) {
         stranger.getOutputStream().write(said.getBytes(UTF_8));
         assertThat(readOrReset(stranger)).isEqualTo(-1);

@@ -1,0 +1,118 @@
+package dev.holdfast.server.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Ties {@link Packet#VERSION} to what is on the wire: the bytes of a sample of each replication
+ * message, and the fields of all else that carries requests, messages and feeds.
+ */
+class WireVersionTest {
+  /** One for each version, from the second. Add to these, and change none. */
+  private static final List<String> FINGERPRINTS = List.of("d9666743");
+
+  private static final List<String> OTHER_FRAMES =
+      List.of(
+          "runtime.feed.Hop",
+          "runtime.feed.Probe",
+          "runtime.feed.Probe$Answer",
+          "runtime.forward.Channel$Header",
+          "runtime.forward.Envelope",
+          "runtime.forward.Note",
+          "runtime.forward.Parcel",
+          "server.link.Hello",
+          "server.link.Packet");
+
+  private static final Peer PEER = new Peer(new NodeId("n1"), 7, 3);
+
+  @Test
+  void theWireDoesNotChangeUnlessItsVersionDoes() throws Exception {
+    var lines = new ArrayList<String>();
+    for (Class<?> kind : kindsOf(Message.class).toList()) {
+      lines.add(HexFormat.of().formatHex(MessageCodec.encode((Message) sampleOf(kind, 1))));
+    }
+    for (String name : OTHER_FRAMES) {
+      lines.add(shapeOf(Class.forName("dev.holdfast." + name)));
+    }
+    var checksum = new CRC32C();
+    lines.stream().sorted().forEach(line -> checksum.update(line.getBytes(UTF_8)));
+
+    assertThat(Long.toHexString(checksum.getValue()))
+        .as("The wire has changed. Raise Packet.VERSION, and add this fingerprint")
+        .isEqualTo(FINGERPRINTS.getLast());
+    assertThat(Packet.VERSION).isEqualTo((short) (FINGERPRINTS.size() + 1));
+  }
+
+  @Test
+  void aBuildOfAnotherVersionIsToldFromAStranger() {
+    var preamble = Unpooled.buffer().writeInt(Packet.MAGIC).writeShort(1);
+
+    assertThatThrownBy(() -> Packet.readPreamble(preamble))
+        .hasMessageContaining("link version 1, not " + Packet.VERSION);
+  }
+
+  private static Stream<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(WireVersionTest::kindsOf)
+        : Stream.of(type);
+  }
+
+  /** Leaves out the names of records and their fields, which may change freely. */
+  private static String shapeOf(Type type) {
+    return switch (type) {
+      case ParameterizedType generic -> "many " + shapeOf(generic.getActualTypeArguments()[0]);
+      case Class<?> kind when kind.isEnum() -> Arrays.toString(kind.getEnumConstants());
+      case Class<?> kind when kind.isSealed() ->
+          kindsOf(kind).map(WireVersionTest::shapeOf).sorted().collect(joining("|", "{", "}"));
+      case Class<?> kind when kind.isRecord() ->
+          Stream.of(kind.getRecordComponents())
+              .map(field -> shapeOf(field.getGenericType()))
+              .collect(joining(",", "(", ")"));
+      default -> type.getTypeName();
+    };
+  }
+
+  /** Neighbouring fields get different numbers, so that a change of their order shows. */
+  private static Object sampleOf(Type type, int number) throws ReflectiveOperationException {
+    return switch (type) {
+      case ParameterizedType list -> List.of(sampleOf(list.getActualTypeArguments()[0], number));
+      case Class<?> kind when kind == int.class || kind == long.class -> number;
+      case Class<?> kind when kind == byte[].class -> new byte[] {(byte) number};
+      case Class<?> kind when kind == String.class -> "n" + number;
+      case Class<?> kind when kind == ShardRecord.class ->
+          ShardRecord.initial(number, List.of(PEER.replica())).claimedBy(PEER);
+      case Class<?> kind when kind.isEnum() -> kind.getEnumConstants()[1];
+      case Class<?> kind when kind.isRecord() -> recordOf(kind, number);
+      default -> throw new AssertionError("no sample of " + type);
+    };
+  }
+
+  private static Object recordOf(Class<?> kind, int number) throws ReflectiveOperationException {
+    RecordComponent[] fields = kind.getRecordComponents();
+    var values = new Object[fields.length];
+    for (int i = 0; i < fields.length; i++) {
+      values[i] = sampleOf(fields[i].getGenericType(), 10 * number + i);
+    }
+    Class<?>[] types = Stream.of(fields).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    return kind.getConstructor(types).newInstance(values);
+  }
+}
