@@ -13,7 +13,8 @@ We also suspected that a node blames its peers for its own stall. But its clock 
 ## Why the simulator had missed it
 
 It had no such fault, and when we added one (`Starvation`), the old code at first passed. The fake coordinator called a node absent if it was paused at
-the instant of a check. So the roster kept changing, and the balancer, which waits for calm, never ran. A real session outlasts a short stall, and now the fake one does.
+the instant of a check. So the roster kept changing, and the balancer, which waits for calm, never ran. A real session outlasts a short stall, and now the fake one does,
+in half of all seeds. We first changed it for all, but then seeds whose faults are short never had a paused node leave the roster.
 
 ## Options
 
@@ -26,7 +27,7 @@ A term begins when the loop has stood still for 400 ms, or when the node is depo
 a full host's delay may lie in the network in front of the node. The term is 10 s, and each new lapse begins it again. One that follows soon after
 a term doubles it, up to 160 s, since a node that has only the second sign finds out by being tried.
 
-Meanwhile the balancer proposes nothing for it, and owners decline older proposals. A leaving owner tries it last. In a takeover it loses ties, and all
+Meanwhile the balancer proposes nothing for it, and owners decline older proposals. A leaving owner tries it after one attempt at each of the others. In a takeover it loses ties, and all
 voters know that, so nobody waits. With the best log it claims at once, and if the favourite does not claim, it does so after the usual 400 ms. No rule of safety looks at any of this.
 
 ## What we measured
@@ -43,6 +44,14 @@ voters know that, so nobody waits. With the best log it claims at once, and if t
 
 The first four are `StarvationStoriesTest`. The rest are one run each, at 734e352 and 684fb11, of `bench fleet --nodes 3 --objects-per-node 1000 --writes-per-node 1000`:
 64 shards, 1,500 holds a second, and one node stopped by SIGSTOP for 0.7 s in every 1.5, twenty times. The 21 are that node's own shards, once each.
+
+## What a review found
+
+- **A slow start counted as a stall.** The clock's first reading was taken before the disk's verdict was saved. A node now judges itself only from its first tick.
+- **A leaving owner could try one voter three times** before the one on probation, which is 2 of SIGTERM's 3 s. It had only counted its failures. Now it remembers who failed.
+- **We added a message and left the link's version at 1.** An older node would have passed the handshake, and then reset the link at each `OnProbation`. The version is now 2,
+  and `WireVersionTest` fails if the messages change without it. We did not make nodes skip what they do not know: no build has been released, and some messages cannot safely be skipped.
+- **Starvation woke a machine that another fault had paused**, which made the simulator's zombies younger. Each pause now ends by itself.
 
 ## What is left
 

@@ -109,7 +109,16 @@ longer gap it gave up the claim. So with the coordinator down, a large shard on 
   older than the claimant's last part, so it gave up first.
 - **A claim that has begun to copy does not lapse.** If it is stuck it invites all the voters instead, so it is in nobody's way once the coordinator is back.
 
-We did not resume across lenders, whose stores stand at different points.
+**That price was too high**, as a review showed. A lender killed five minutes into a copy was awaited for five more, though another voter was up. A claim that had only sat out a
+partition was as patient. The rules are now these.
+
+- **A lender that is down is given up after 2 s, if another voter that is up would satisfy T3.** If none would, the claimant waits, since starting again gains nothing.
+- **A lender that is up is given as long again as has gone into copying**, not as the claim has lasted. It may be one that cannot hear the claimant, so there must be some limit.
+- **The claimant keeps asking, and the lender sends nothing unasked.** So a lender that has dropped its transfer begins another at once, and one that was given up falls silent.
+  Before, it repeated four parts a second until the shard had an owner.
+- **A claimant weighs its answers again with each fence.** One that never lapses had not noticed `declare-lost`.
+
+The price now is that a long copy is thrown away if its lender alone is out of reach for a few seconds. We did not resume across lenders, whose stores stand at different points.
 
 ## Where the time goes after a failure
 

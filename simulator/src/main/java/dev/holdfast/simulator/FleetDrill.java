@@ -106,7 +106,8 @@ final class FleetDrill {
             micros(300),
             millis(1),
             Settings.DEFAULTS,
-            Limits.DEFAULTS);
+            Limits.DEFAULTS,
+            Layout.LONG_SESSION_NANOS);
     world = new World(layout, new Dice(seed), new Options(false, null, false));
     world.scheduler.allowStepsTimes(nodes);
     cluster = world.cluster;

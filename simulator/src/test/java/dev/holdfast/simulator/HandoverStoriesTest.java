@@ -4,9 +4,11 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -194,6 +196,111 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
+  void aLenderThatDiesLateInASlowCopyIsNotWaitedForLong() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    Machine lender = copySlowly();
+
+    lender.cutPower();
+    pass(seconds(3));
+
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aLongPartitionBuysNoPatienceWithALenderThatThenStopsHearing() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+    letAFewPartsThrough();
+    partition(b);
+    pass(seconds(60));
+    healLinks();
+    letAFewPartsThrough();
+    assertThat(status(b).serving()).isFalse();
+
+    withhold(from(b).and(to(senderOf(parts.getLast()))));
+    pass(seconds(6));
+
+    assertThat(status(b).serving()).isTrue();
+    itEndsWell();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+  }
+
+  @Test
+  void aCopyEndsThoughOnlyItsPartsAreLostForSecondsAfterEveryFew() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+
+    for (int gaps = 0; gaps < 30 && !status(b).serving(); gaps++) {
+      letAFewPartsThrough();
+      Withheld lost = withhold(any(Message.SnapshotPart.class));
+      pass(seconds(10));
+      lost.stop();
+    }
+
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aLenderThatHasDroppedItsTransferBeginsAnotherAtOnce() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    List<Frame> fetches = overhear(any(Message.Fetch.class));
+    copySlowly();
+    long copiesBegun = world.story.countOf(Moment.SNAPSHOT_STARTED);
+
+    world.cluster.network().deliver(fetches.getLast());
+    pass(seconds(1));
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isEqualTo(copiesBegun + 1);
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void aLenderThatIsNoLongerAskedSendsNothing() {
+    bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+    letAFewPartsThrough();
+    Machine lender = senderOf(parts.getLast());
+    withhold(from(b).and(to(lender)).and(any(Message.Heartbeat.class).negate()));
+    await(() -> status(b).serving());
+
+    parts.clear();
+    pass(seconds(5));
+
+    assertThat(parts).noneMatch(from(lender));
+    itEndsWell();
+  }
+
+  @Test
+  void aClaimThatHasBegunToCopyNoticesThatAVoterIsDeclaredLost() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    withhold(any(Message.Invite.class));
+    Machine lender = copySlowly();
+    Machine lost = lender == a ? c : a;
+    lost.cutPower();
+    lender.cutPower();
+    lender.start();
+    pass(seconds(10));
+    assertThat(status(b).serving()).isFalse();
+
+    regainCoordinator(b);
+    world.cluster.coordinator().setState(lost.id(), Member.State.BARRED);
+    pass(seconds(1));
+
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+  }
+
+  @Test
   void nobodyWaitsForTheCopyWhileTheCoordinatorIsThere() {
     List<String> holds = bClaimsLateAndFarBehind();
     withhold(any(Message.SnapshotPart.class));
@@ -232,6 +339,23 @@ class HandoverStoriesTest extends Stories {
     claimLandsFor(b);
     lag.stop();
     return holds;
+  }
+
+  /** Lets some seconds go into b's copy, which does not end. Returns the lender. */
+  private Machine copySlowly() {
+    Withheld slow = withhold(any(Message.SnapshotPart.class));
+    for (int part = 0; part < 4; part++) {
+      pass(millis(1500));
+      world.cluster.network().deliver(slow.frames.get(part));
+    }
+    pass(millis(50));
+    slow.stop();
+    assertThat(status(b).serving()).isFalse();
+    return senderOf(slow.frames.getLast());
+  }
+
+  private Machine senderOf(Frame frame) {
+    return world.cluster.machine(frame.from().node());
   }
 
   private void letAFewPartsThrough() {

@@ -4,10 +4,17 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +140,74 @@ class StarvationStoriesTest extends Stories {
     pass(seconds(2));
 
     assertThat(status(must ? c : b).serving()).isTrue();
+    itEndsWell();
+  }
+
+  @Test
+  void aLeavingOwnerTriesASteadyVoterOnlyOnceBeforeOneThatHasStalled() {
+    givenReplicas(3);
+    stall(b);
+    loseCoordinator(c);
+    List<Frame> invitations = overhear(any(Message.Invite.class));
+
+    a.node().orElseThrow().post(node -> node.replicator().handOverAll());
+    await(() -> status(b).serving());
+
+    assertThat(invitations).extracting(Frame::to).containsExactly(c.id(), b.id());
+    itEndsWell();
+  }
+
+  @Test
+  void aSlowStartIsNoStall() {
+    givenReplicas(3);
+    c.kill();
+    c.drive().stall();
+    c.start();
+    pass(seconds(1));
+    assertThat(c.node()).isEmpty();
+
+    c.drive().carryOn();
+    pass(seconds(1));
+
+    assertThat(c.node().orElseThrow().replicator().probationNanosLeft()).isZero();
+    itEndsWell();
+  }
+
+  @Test
+  void starvationDoesNotCutAPauseShort() {
+    givenReplicas(3);
+    NodeProcess process = c.node().orElseThrow();
+    Runnable wake = c.pause();
+    Runnable feed = c.starve(millis(100));
+    var ran = new AtomicBoolean();
+    process.post(_ -> ran.set(true));
+
+    pass(seconds(1));
+    feed.run();
+    pass(seconds(1));
+    assertThat(ran).isFalse();
+
+    wake.run();
+    await(ran::get);
+    itEndsWell();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Layout.LONG_SESSION_NANOS})
+  void seedsDifferInWhetherAStarvedNodeIsEverAbsent(long session) {
+    assertThat(LongStream.rangeClosed(1, 20).mapToObj(seed -> Layout.draw(new Dice(seed))))
+        .anyMatch(layout -> layout.sessionNanos() == session);
+    sessionNanos = session;
+    givenReplicas(3);
+    Roster whole = world.cluster.coordinator().roster();
+
+    Runnable feed = c.starve(settings.silenceNanos());
+    boolean missed =
+        world.scheduler.runUntil(
+            () -> !world.cluster.coordinator().roster().equals(whole), seconds(20));
+
+    assertThat(missed).isEqualTo(session == 0);
+    feed.run();
     itEndsWell();
   }
 

@@ -43,6 +43,7 @@ abstract class Stories {
   Settings settings = Settings.DEFAULTS;
   Limits limits = Limits.DEFAULTS;
   int shards = 1;
+  long sessionNanos = Layout.LONG_SESSION_NANOS;
 
   World world;
   BoxOffice show;
@@ -82,7 +83,8 @@ abstract class Stories {
             micros(300),
             millis(1),
             settings,
-            limits);
+            limits,
+            sessionNanos);
     world = new World(layout, new Dice(1), new Options(omniscient, trace::add, false));
     world.cluster.network().intercept(frame -> withheld.stream().anyMatch(w -> w.takes(frame)));
     var machines = Stream.concat(machines().stream(), Stream.generate(() -> null)).iterator();

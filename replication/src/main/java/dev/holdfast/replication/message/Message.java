@@ -88,7 +88,10 @@ public sealed interface Message {
   record Tail(int shard, long epoch, LogPoint previous, long base, List<Entry> entries)
       implements AboutShard {}
 
-  /** T3. A claimant whose log ends before a voter's base asks that voter for a snapshot. */
+  /**
+   * T3. A claimant whose log ends before a voter's base asks that voter for a snapshot. It keeps
+   * asking, and the voter begins one or goes on with the one that it has begun.
+   */
   record FetchSnapshot(int shard, long epoch, Addressee to) implements AboutShard {}
 
   /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */

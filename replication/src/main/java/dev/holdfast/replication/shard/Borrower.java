@@ -21,8 +21,12 @@ final class Borrower {
 
   private @Nullable SnapshotReceiver snapshot;
   private long heardAt;
+  private long askedAt;
 
-  /** How much longer than usual a gap may be, before what has been copied is thrown away. */
+  /** When there was last neither the lender nor anybody else to copy from. */
+  private long strandedAt;
+
+  /** How much longer than usual a gap may be while the lender is up. */
   private long extraPatienceNanos;
 
   Borrower(Replica replica, Claimant claimant, NodeId lender) {
@@ -51,13 +55,28 @@ final class Borrower {
 
   /** Whether a snapshot is on its way, which may rightly take longer than any claim should. */
   boolean isCopying() {
-    return snapshot != null && !hasGap(0);
+    return snapshot != null && !hasGap(0, heardAt);
   }
 
+  void tick() {
+    if (snapshot == null) {
+      return;
+    }
+    if (!host.liveness.isUp(lender) && !claimant.canDoWithout(lender)) {
+      strandedAt = host.now();
+    }
+    if (host.hasPassed(host.settings.retryNanos(), askedAt)) {
+      askForSnapshot();
+    }
+  }
+
+  /** Time spent stranded does not count, since throwing the copy away would gain nothing then. */
   boolean isOverdue() {
-    return snapshot == null
-        ? host.hasPassed(host.settings.retryNanos(), heardAt)
-        : hasGap(extraPatienceNanos);
+    if (snapshot == null) {
+      return host.hasPassed(host.settings.retryNanos(), heardAt);
+    }
+    long extraNanos = host.liveness.isUp(lender) ? extraPatienceNanos : 0;
+    return hasGap(extraNanos, Math.max(heardAt, strandedAt));
   }
 
   void stop() {
@@ -74,8 +93,7 @@ final class Borrower {
     } else if (end().position() < tail.base()) {
       heardAt = host.now();
       snapshot = new SnapshotReceiver(replica, claimant::onBorrowed);
-      host.send(
-          lender, new Message.FetchSnapshot(replica.shard(), replica.epoch(), replica.addressee()));
+      askForSnapshot();
       // If the coordinator is there after all, a second claim is much quicker than a large copy.
       host.send(lender, new Message.Invite(replica.record()));
     } else {
@@ -83,22 +101,29 @@ final class Borrower {
     }
   }
 
+  private void askForSnapshot() {
+    askedAt = host.now();
+    host.send(
+        lender, new Message.FetchSnapshot(replica.shard(), replica.epoch(), replica.addressee()));
+  }
+
   /**
-   * A gap is waited out for as long again as the claim has lasted. So a copy that has cost much
-   * resumes, and each one that is given up makes the next more patient, until one gets through.
+   * A lender that is up is given as long again as has gone into copying. So a copy that has cost
+   * much resumes, and each one that is given up makes the next more patient, until one gets
+   * through.
    */
   private void onPart(SnapshotReceiver receiver, Message.SnapshotPart part) {
     long taken = receiver.partsTaken();
     receiver.onPart(lender, part);
     if (receiver.partsTaken() != taken) {
       heardAt = host.now();
-      extraPatienceNanos = claimant.ageNanos();
+      extraPatienceNanos = claimant.copyingNanos();
     }
   }
 
-  private boolean hasGap(long extraNanos) {
+  private boolean hasGap(long extraNanos, long since) {
     return !replica.copy.isInstalling()
-        && host.hasPassed(PART_PATIENCE * host.settings.retryNanos() + extraNanos, heardAt);
+        && host.hasPassed(PART_PATIENCE * host.settings.retryNanos() + extraNanos, since);
   }
 
   private LogPoint end() {

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,13 @@ final class Claimant implements Role {
   private final Replica replica;
   private final Host host;
   private final SortedMap<NodeId, Answer> answers = new TreeMap<>();
-  private final long beganAt;
 
+  private long tickedAt;
   private long progressAt;
   private long fencedAt;
   private boolean syncRequested;
   private boolean synced;
-  private boolean hasCopied;
+  private long copyingNanos;
 
   private @Nullable Borrower borrower;
 
@@ -42,8 +43,8 @@ final class Claimant implements Role {
   Claimant(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
-    beganAt = host.now();
-    progressAt = beganAt;
+    tickedAt = host.now();
+    progressAt = tickedAt;
   }
 
   @Override
@@ -75,10 +76,11 @@ final class Claimant implements Role {
   public void tick() {
     if (borrower != null && borrower.isCopying()) {
       progressAt = host.now();
-      hasCopied = true;
+      copyingNanos += host.now() - tickedAt;
     }
+    tickedAt = host.now();
     if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {
-      if (!hasCopied) {
+      if (copyingNanos == 0) {
         abandon(null);
         return;
       }
@@ -88,6 +90,9 @@ final class Claimant implements Role {
       host.sendToOthers(replica.record().electors(), new Message.Invite(replica.record()));
     }
     syncOwnLog();
+    if (borrower != null) {
+      borrower.tick();
+    }
     if (borrower != null && borrower.isOverdue()) {
       // The lender may have died since it answered. If not, it will answer the next fence.
       answers.remove(borrower.lender());
@@ -95,6 +100,7 @@ final class Claimant implements Role {
       choose();
     } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
       fence();
+      choose(); // The operator may have declared a silent voter lost.
     }
   }
 
@@ -108,8 +114,21 @@ final class Claimant implements Role {
     stopBorrowing();
   }
 
-  long ageNanos() {
-    return host.now() - beganAt;
+  /** How long snapshots have been arriving for this claim, those that were given up included. */
+  long copyingNanos() {
+    return copyingNanos;
+  }
+
+  /**
+   * Whether the log of some other voter that is up would satisfy T3, with no word from this one.
+   */
+  boolean canDoWithout(NodeId voter) {
+    List<Report> reports = reports();
+    reports.removeIf(report -> report.from().node().equals(voter));
+    return reports.stream()
+        .filter(report -> host.liveness.isUp(report.from().node()))
+        .anyMatch(
+            report -> Takeover.allows(report.end(), replica.record(), reports, host.roster()));
   }
 
   /** The log has come nearer to the best one. It counts once it is synced. */
@@ -154,9 +173,7 @@ final class Claimant implements Role {
     }
     ShardRecord record = replica.record();
     LogPoint end = replica.copy.log().endPoint();
-    var reports = new ArrayList<Report>();
-    reports.add(new Report(host.self.replica(), end, replica.copy.trust()));
-    answers.values().forEach(answer -> reports.add(answer.report()));
+    List<Report> reports = reports();
     Report best = Takeover.best(record, reports);
     if (Takeover.allows(end, record, reports, host.roster())) {
       var owner = new Owner(replica);
@@ -166,6 +183,14 @@ final class Claimant implements Role {
       borrower = new Borrower(replica, this, best.from().node());
       borrower.begin();
     }
+  }
+
+  private List<Report> reports() {
+    var reports = new ArrayList<Report>();
+    reports.add(
+        new Report(host.self.replica(), replica.copy.log().endPoint(), replica.copy.trust()));
+    answers.values().forEach(answer -> reports.add(answer.report()));
+    return reports;
   }
 
   private void stopBorrowing() {

@@ -192,7 +192,6 @@ final class Follower implements Role {
   @Override
   public void tick() {
     watch.tick();
-    lender.tick();
   }
 
   @Override

@@ -40,10 +40,13 @@ final class Handover {
   private final Owner owner;
   private final Shippers shippers;
   private final ReplicaChange change;
+
+  /** The successors that did not claim in time, the latest last. */
+  private final List<NodeId> lapsed = new ArrayList<>();
+
   private Step step = Step.IDLE;
   private long stepBeganAt;
   private @Nullable NodeId successor;
-  private int lapses;
 
   Handover(Replica replica, Owner owner, Shippers shippers, ReplicaChange change) {
     this.replica = replica;
@@ -87,12 +90,12 @@ final class Handover {
 
   void beginWithAnyone() {
     List<ReplicaId> heirs = new ArrayList<>(change.electorates().getLast());
-    // Each shard starts with another voter, so that a leaving node's shards spread out, and so does
-    // each attempt, in case that voter is the one that cannot claim.
-    Collections.rotate(heirs, -(replica.shard() + lapses));
-    if (lapses == 0) {
-      heirs.sort(Comparator.comparing(heir -> host.probation.includes(heir.node())));
-    }
+    // Each shard starts with another voter, so that a leaving node's shards spread out. None is
+    // tried again before all the others, in case it is the one that cannot claim.
+    Collections.rotate(heirs, -replica.shard());
+    heirs.sort(
+        Comparator.comparingInt((ReplicaId heir) -> lapsed.indexOf(heir.node()))
+            .thenComparing(heir -> host.probation.includes(heir.node())));
     for (int i = 0; i < heirs.size() && step == Step.IDLE; i++) {
       begin(heirs.get(i).node());
     }
@@ -111,8 +114,9 @@ final class Handover {
         }
       }
       case INVITED -> {
-        if (hasLasted(CLAIM_NANOS)) {
-          lapses++;
+        if (successor != null && hasLasted(CLAIM_NANOS)) {
+          lapsed.remove(successor);
+          lapsed.add(successor);
           enter(Step.BACKING_OFF);
           owner.resume();
         }

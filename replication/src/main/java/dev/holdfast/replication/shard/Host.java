@@ -44,6 +44,7 @@ public final class Host {
   private Consumer<Event> observer = _ -> {};
   private Roster roster;
   private boolean leaving;
+  private boolean hasTicked;
   private long serial;
 
   public Host(
@@ -115,6 +116,7 @@ public final class Host {
 
   public void tick() {
     readClock();
+    hasTicked = true;
     copies.tick();
     repairCredit.tick(now(), ports.log().end());
   }
@@ -211,9 +213,12 @@ public final class Host {
     observer.accept(event);
   }
 
-  /** Heartbeats may be a third of a silence apart, so a stall of the rest can look like death. */
+  /**
+   * Heartbeats may be a third of a silence apart, so a stall of the rest can look like death. The
+   * time before the first tick is no stall, however long the node took to start.
+   */
   private void readClock() {
-    if (clock.tick() >= settings.silenceNanos() * 2 / 3) {
+    if (clock.tick() >= settings.silenceNanos() * 2 / 3 && hasTicked) {
       probation.onLapse();
     }
   }

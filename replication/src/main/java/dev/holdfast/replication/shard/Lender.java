@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's side of a {@link Borrower}: it lends its log, or its store, to the claimant. It waits
- * out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles up.
+ * out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles up. It
+ * sends nothing unasked, so a claimant that has turned elsewhere need not say so.
  */
 final class Lender {
   private final Replica replica;
@@ -26,6 +27,7 @@ final class Lender {
   }
 
   void onFetch(NodeId claimant, Message.Fetch fetch) {
+    stop(); // Each attempt begins with this, and has no use for the last one's snapshot.
     ShardLog log = copy.log();
     List<Entry> entries =
         copy.isInstalling() || !log.contains(fetch.end())
@@ -38,8 +40,9 @@ final class Lender {
 
   /** The store holds only what is durable, so a voter's snapshot is as good as an owner's. */
   void onFetchSnapshot(NodeId claimant, Message.FetchSnapshot fetch) {
-    stop();
-    if (!copy.isInstalling()) {
+    if (snapshot != null) {
+      snapshot.repeatOverdue();
+    } else if (!copy.isInstalling()) {
       snapshot = new SnapshotSender(replica, claimant, fetch.to(), this::stop);
       copy.retainAfter(snapshot.position());
       snapshot.start();
@@ -49,12 +52,6 @@ final class Lender {
   void onReceipt(Message.SnapshotReceipt receipt) {
     if (snapshot != null) {
       snapshot.onReceipt(receipt);
-    }
-  }
-
-  void tick() {
-    if (snapshot != null) {
-      snapshot.tick();
     }
   }
 

@@ -112,7 +112,7 @@ final class Shipper {
       if (snapshot.isOverdue() && !host.liveness.isUp(node)) {
         ask(); // A member that may never return must not hold this shard's entries in memory.
       } else {
-        snapshot.tick();
+        snapshot.repeatOverdue();
       }
       return;
     }

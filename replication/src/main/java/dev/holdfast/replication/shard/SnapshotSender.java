@@ -92,7 +92,7 @@ final class SnapshotSender {
   }
 
   /** Repeats what is overdue, once the member is heard from. It never gives up by itself. */
-  void tick() {
+  void repeatOverdue() {
     if (isOverdue() && host.liveness.isUp(node)) {
       activeAt = host.now();
       unconfirmed.forEach(part -> host.send(node, part));

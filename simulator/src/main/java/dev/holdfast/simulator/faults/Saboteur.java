@@ -48,7 +48,7 @@ final class Saboteur {
     return switch (fault) {
       case KILL -> each(List.of(victim), Machine::kill, Machine::start);
       case POWER_CUT -> each(List.of(victim), Machine::cutPower, Machine::start);
-      case PAUSE -> each(List.of(victim), Machine::pause, Machine::resume);
+      case PAUSE -> victim.pause();
       case STARVATION -> {
         long silence = cluster.layout().settings().silenceNanos();
         yield victim.starve(dice.scaled(silence / 8, 2 * silence));

@@ -52,7 +52,9 @@ public final class Cluster {
     network =
         new FakeNetwork(
             scheduler, dice.fork(), story, frame -> witness.sent(frame), layout.latencyNanos());
-    coordinator = new FakeCoordinator(scheduler, dice.fork(), story, layout.hintNanos());
+    coordinator =
+        new FakeCoordinator(
+            scheduler, dice.fork(), story, layout.hintNanos(), layout.sessionNanos());
     for (int i = 0; i < layout.nodes(); i++) {
       var machine =
           new Machine(new NodeId(nameOf(i)), nameOf(i % layout.zones()), this, dice.fork());

@@ -40,6 +40,7 @@ public final class FakeCoordinator {
   private final Dice dice;
   private final Story story;
   private final long hintNanos;
+  private final long sessionNanos;
   private final Turnstile turnstile;
   private final List<List<ShardRecord>> history = new ArrayList<>();
   private final TreeMap<NodeId, Member> members = new TreeMap<>();
@@ -59,7 +60,8 @@ public final class FakeCoordinator {
     void learn(Roster roster);
   }
 
-  FakeCoordinator(Scheduler scheduler, Dice dice, Story story, long hintNanos) {
+  FakeCoordinator(Scheduler scheduler, Dice dice, Story story, long hintNanos, long sessionNanos) {
+    this.sessionNanos = sessionNanos;
     this.hintNanos = hintNanos;
     this.scheduler = scheduler;
     this.dice = dice;
@@ -275,9 +277,8 @@ public final class FakeCoordinator {
       rosters.post(() -> hints.learn(roster));
     }
 
-    /** A session outlasts a short stall, so a starved node stays in the roster. */
     private boolean isSilent() {
-      return loop.isDead() || loop.hasBeenPausedFor(SESSION_CHECK) || cutOff.contains(node);
+      return loop.isDead() || loop.hasBeenPausedFor(sessionNanos) || cutOff.contains(node);
     }
 
     private boolean hearsHints() {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param zones how many zones the nodes are dealt out to
  * @param spares how many of the nodes start with no shard
  * @param hintNanos how late the coordinator may tell nodes of a change
+ * @param sessionNanos how long a node may be paused before the coordinator can find it absent
  */
 public record Layout(
     int nodes,
@@ -26,7 +27,11 @@ public record Layout(
     long syncNanos,
     long hintNanos,
     Settings settings,
-    Limits limits) {
+    Limits limits,
+    long sessionNanos) {
+
+  /** Outlasts the stalls of a starved node, which therefore stays in the roster. */
+  public static final long LONG_SESSION_NANOS = 1_500_000_000;
 
   /** A few relays form a chain, or a tree, or all hear from the owner. */
   private static final List<Integer> FEED_FAN_OUTS = List.of(1, 1, 2, Limits.DEFAULTS.feedFanOut());
@@ -43,7 +48,8 @@ public record Layout(
         micros(300),
         millis(1),
         Settings.DEFAULTS,
-        Limits.DEFAULTS);
+        Limits.DEFAULTS,
+        LONG_SESSION_NANOS);
   }
 
   /** Bounds are tiny, so that a few hundred writes reach what millions do in production. */
@@ -60,7 +66,8 @@ public record Layout(
         dice.scaled(micros(100), millis(4)),
         dice.chance(0.5) ? millis(1) : dice.scaled(millis(100), seconds(5)),
         drawSettings(dice),
-        drawLimits(dice));
+        drawLimits(dice),
+        dice.chance(0.5) ? 0 : LONG_SESSION_NANOS);
   }
 
   private static Settings drawSettings(Dice dice) {

@@ -28,6 +28,7 @@ public final class Machine {
   private final Dice dice;
   private final Drive drive;
   private final List<DataFolder> folders = new ArrayList<>();
+  private final List<Object> pauses = new ArrayList<>();
   private @Nullable Loop loop;
   private @Nullable NodeProcess process;
   private boolean destroyed;
@@ -132,14 +133,27 @@ public final class Machine {
     return destroyed;
   }
 
-  public void pause() {
-    if (loop != null && !loop.isPaused()) {
+  /** Returns what ends this pause. The process wakes when no other holds it. */
+  public Runnable pause() {
+    if (loop == null) {
+      return () -> {};
+    }
+    if (!loop.isPaused()) {
       tell("is paused");
       loop.pause();
     }
+    var pause = new Object();
+    pauses.add(pause);
+    return () -> {
+      if (pauses.remove(pause) && pauses.isEmpty()) {
+        resume();
+      }
+    };
   }
 
+  /** Ends every pause. */
   public void resume() {
+    pauses.clear();
     if (loop != null && loop.isPaused()) {
       tell("wakes");
       loop.resume();
@@ -219,6 +233,7 @@ public final class Machine {
     if (process != null) {
       process.died();
     }
+    pauses.clear();
     loop = null;
     process = null;
   }

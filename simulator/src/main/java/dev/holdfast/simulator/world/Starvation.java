@@ -9,6 +9,7 @@ final class Starvation {
   private final Scheduler scheduler;
   private final Dice dice;
   private final long stallNanos;
+  private Runnable endStall = () -> {};
   private boolean ended;
 
   Starvation(Machine machine, Scheduler scheduler, Dice dice, long stallNanos) {
@@ -20,19 +21,19 @@ final class Starvation {
 
   void stall() {
     if (!ended) {
-      machine.pause();
+      endStall = machine.pause();
       scheduler.after(dice.between(stallNanos / 2, stallNanos * 3 / 2), this::run);
     }
   }
 
   void end() {
     ended = true;
-    machine.resume();
+    endStall.run();
   }
 
   private void run() {
     if (!ended) {
-      machine.resume();
+      endStall.run();
       long fit = dice.chance(0.3) ? dice.scaled(1, stallNanos) : dice.between(0, 2 * stallNanos);
       scheduler.after(fit, this::stall);
     }
