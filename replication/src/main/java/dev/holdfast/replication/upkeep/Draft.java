@@ -37,7 +37,7 @@ final class Draft {
     /** Replicas that it is still being sent. */
     int arriving;
 
-    /** The weight of the shards that it owns, and of its part in the busy ones that it follows. */
+    /** The weight of the shards that it owns. */
     int load;
 
     /** The weight of the busy shards that it has a copy of, and so may come to own. */
@@ -82,16 +82,6 @@ final class Draft {
     return weights.getOrDefault(record.shard(), 1);
   }
 
-  /** What a shard weighs more to its owner than to a follower, and so what a handover moves. */
-  int ownersWeight(ShardRecord record) {
-    return weight(record) - followersWeight(record);
-  }
-
-  /** A follower logs and stores every write too, which is about half the work. */
-  private int followersWeight(ShardRecord record) {
-    return weight(record) / 2;
-  }
-
   /** A shard that is short of a voter is left to repair, and one that is moving is left alone. */
   boolean isMovable(ShardRecord record) {
     return record.owner() != null
@@ -121,8 +111,6 @@ final class Draft {
     from.seats--;
     to.seats++;
     to.arriving++;
-    from.load -= followersWeight(record);
-    to.load += followersWeight(record);
     from.heat -= weight(record) - 1;
     to.heat += weight(record) - 1;
     return new Message.Move(record, record.votersWith(to.member.replica(), from.member.replica()));
@@ -131,8 +119,8 @@ final class Draft {
   /** Notes a handover, and returns its proposal. */
   Message.HandOver handOver(ShardRecord record, Station from, Station to) {
     markMoving(record);
-    from.load -= ownersWeight(record);
-    to.load += ownersWeight(record);
+    from.load -= weight(record);
+    to.load += weight(record);
     return new Message.HandOver(record, to.member.node());
   }
 
@@ -156,7 +144,6 @@ final class Draft {
       if (station != null) {
         station.held.add(record);
         station.seats++;
-        station.load += followersWeight(record);
         station.heat += weight(record) - 1;
         station.arriving += record.voters().contains(seat) ? 0 : 1;
         eventual.forEach(other -> station.neighbours.add(other.node()));
@@ -166,7 +153,7 @@ final class Draft {
     Station station = owner == null ? null : stations.get(owner.node());
     if (station != null) {
       station.owned.add(record);
-      station.load += ownersWeight(record);
+      station.load += weight(record);
     }
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Evens out the load that each node owns, for its size, by handovers, which copy no data. A busy
  * shard weighs as much as many idle ones, and the lightest go first: so a hot shard stays where it
- * is, and its neighbours move away, from its followers as well as from its owner.
+ * is, and its neighbours move away.
  */
 final class OwnerMoves {
   /** A shard weighs one, and one more for each so many writes a second. */
@@ -57,7 +57,7 @@ final class OwnerMoves {
             .min(Comparator.comparingDouble(station -> station.load / station.size))
             .orElseThrow();
     // The margin keeps a rate that wavers from sending a shard back and forth.
-    double margin = 0.75 * draft.ownersWeight(record) + 0.25;
+    double margin = 0.75 * weight + 0.25;
     if ((from.load - margin) / from.size > (to.load + margin) / to.size) {
       moves.add(draft.handOver(record, from, to));
     }
