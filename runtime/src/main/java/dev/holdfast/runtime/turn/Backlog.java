@@ -12,6 +12,9 @@ import dev.holdfast.runtime.port.Limits;
  * pass. So the wait in both queues counts. The wait at the gate does not, because turning requests
  * away would not make a disk or a link any faster.
  *
+ * <p>They are also late after a shorter wait that has lasted longer. Clients with few connections
+ * keep most of their queue to themselves, and all that shows here is one that never goes away.
+ *
  * <p>A stall makes them late too, and then refusing them would only turn a delay into failures. So
  * a queue that is getting shorter is left to drain. A new owner is also given time: its caches and
  * its code may be cold, and most of what it inherits may still be waiting for a connection, out of
@@ -34,6 +37,9 @@ final class Backlog {
   /** Waits are averaged over this part of a burst's length, which evens out the waves. */
   private static final int SPANS_PER_BURST = 4;
 
+  /** A queue is standing while it averages this part of the wait that is too long. */
+  private static final int STANDING_PART = 5;
+
   private static final int PATIENCES_PER_BURST = 5;
 
   private final Limits limits;
@@ -45,10 +51,13 @@ final class Backlog {
   private long spanWaitNanos;
   private long spanLoopWaitNanos;
   private int spanTurns;
-  private int lateSpans;
+
+  /** How far the spans since the queue last went away add up to being late, which is at 1. */
+  private double lateness;
+
   private boolean crowded;
   private long allowance = LEAST_ALLOWANCE;
-  private long refusedAtNanos;
+  private long pressedAtNanos;
 
   Backlog(Limits limits, long ownedSinceNanos) {
     this.limits = limits;
@@ -60,15 +69,15 @@ final class Backlog {
   boolean admits(long forecastNanos, long nowNanos) {
     boolean draining = tide.isFalling(arrivals, nowNanos, limits.burstNanos() / 2);
     boolean congested = forecastNanos > limits.queueDelayNanos();
-    crowded &= nowNanos - refusedAtNanos < limits.burstNanos();
+    crowded &= nowNanos - pressedAtNanos < limits.burstNanos();
     if (!crowded && (congested || hasBeenLate(nowNanos))) {
       boolean newlyOwned = nowNanos - ownedSinceNanos < limits.deadlineNanos();
       // Past the deadline, the choice is only between a 429 now and a 503 then.
       crowded = !(draining || newlyOwned) || forecastNanos > limits.deadlineNanos();
-      refusedAtNanos = nowNanos;
+      pressedAtNanos = nowNanos;
     }
     if (crowded && (congested || arrivals >= allowance)) {
-      refusedAtNanos = nowNanos;
+      pressedAtNanos = nowNanos;
       return false;
     }
     return true;
@@ -91,8 +100,8 @@ final class Backlog {
     long ageNanos = nowNanos - spanBeganNanos;
     long spanNanos = limits.burstNanos() / SPANS_PER_BURST;
     if (spanTurns == 0 || ageNanos >= spanNanos) {
-      boolean late = spanWaitNanos > spanTurns * limits.queueDelayNanos();
-      lateSpans = late && ageNanos < 2 * spanNanos ? lateSpans + 1 : 0;
+      double excess = excessOf(spanWaitNanos / Math.max(1, spanTurns));
+      lateness = excess > 0 && ageNanos < 2 * spanNanos ? lateness + excess / SPANS_PER_BURST : 0;
       boolean loopKeepsUp = spanLoopWaitNanos <= spanTurns * LOOP_WAIT_NANOS_MAX;
       long fits = spanTurns * CROWDED_QUEUE_NANOS / Math.max(spanNanos, ageNanos);
       allowance = Math.max(LEAST_ALLOWANCE, loopKeepsUp ? fits : allowance / 2);
@@ -106,7 +115,14 @@ final class Backlog {
     spanTurns++;
   }
 
+  /** Returns 0 for a queue that only just stands, and at most 1, so that no one stall is enough. */
+  private double excessOf(long waitNanos) {
+    long standingNanos = limits.queueDelayNanos() / STANDING_PART;
+    return Math.min(
+        1, (double) (waitNanos - standingNanos) / (limits.queueDelayNanos() - standingNanos));
+  }
+
   private boolean hasBeenLate(long nowNanos) {
-    return lateSpans >= SPANS_PER_BURST && nowNanos - spanBeganNanos < limits.burstNanos() / 2;
+    return lateness >= 1 && nowNanos - spanBeganNanos < limits.burstNanos() / 2;
   }
 }

@@ -18,6 +18,20 @@ class BacklogTest {
   }
 
   @Test
+  void aShortQueueThatNeverGoesAwayIsACrowdToo() {
+    assertThat(waves(80, 25)).isEqualTo(WAVE);
+    assertThat(waves(40, 25)).isEqualTo(Backlog.LEAST_ALLOWANCE);
+  }
+
+  @Test
+  void aQueueThatGoesAwayNowAndThenIsNot() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(waves(80, 25)).isEqualTo(WAVE);
+      assertThat(waves(100, 5)).isEqualTo(WAVE);
+    }
+  }
+
+  @Test
   void aBurstIsAdmittedWholeAndSoIsTheNext() {
     assertThat(waves(8, 100)).isEqualTo(WAVE);
     now += TimeUnit.SECONDS.toNanos(1);
