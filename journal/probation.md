@@ -56,6 +56,6 @@ The first four are `StarvationStoriesTest`. The rest are one run each, at 734e35
 ## What is left
 
 - **We have not repeated the run on 300 hosts.**
-- A full host still loses its shards once, and the requests that clients send to it still wait. Its health check does not mention the probation.
+- A full host still loses its shards once, and the requests that clients send to it still wait. It fails `/health/spare` meanwhile, so a load balancer can send them elsewhere; we have not timed that.
 - If all of a shard's voters are full, there is nobody to prefer. One that alone has the best log also takes the shard, and may lose it again.
 - After one long pause, a healthy node waits 10 s for its share.

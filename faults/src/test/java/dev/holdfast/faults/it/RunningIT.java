@@ -129,6 +129,19 @@ class RunningIT {
   }
 
   @Test
+  void aNodeThatHasStalledIsReadyButHasNothingToSpare() {
+    Node node = cluster.nodes().get(1);
+    await("it has time to spare", () -> node.askAdmin("/health/spare").status() == 200);
+
+    node.pause();
+    Time.sleep(Site.SILENCE);
+    node.resume();
+
+    await("it asks to be spared", () -> node.askAdmin("/health/spare").status() == 503);
+    expect(200, node.askAdmin("/health/ready"));
+  }
+
+  @Test
   void aSignalStopsTheNodesAndTheSameFolderBringsTheSameClusterBack() {
     String hold = sellASeat("lasting");
     // The launcher stops only the nodes that it started, and other tests have restarted some.

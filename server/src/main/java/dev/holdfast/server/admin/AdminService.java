@@ -37,8 +37,8 @@ public final class AdminService implements Service {
   private static final Response READY = Inspector.ok(Map.of("ready", true));
   private static final Response NOT_READY =
       Problems.of(503, "unavailable", "The node is starting or stopping.");
-  private static final Response CROWDED =
-      Problems.of(503, "unavailable", "An object here is overloaded. Prefer other nodes.");
+  private static final Response PRESSED =
+      Problems.of(503, "unavailable", "The node has lately shed load or stalled. Prefer others.");
   private static final Response NO_ANSWER =
       Problems.of(503, "unavailable", "The node or the coordinator did not answer in time.");
 
@@ -88,8 +88,9 @@ public final class AdminService implements Service {
         "/health/spare",
         (at, _) ->
             at.inspector
-                .hasCrowd()
-                .thenApply(crowd -> !ready.getAsBoolean() ? NOT_READY : crowd ? CROWDED : READY));
+                .isPressed()
+                .thenApply(
+                    pressed -> !ready.getAsBoolean() ? NOT_READY : pressed ? PRESSED : READY));
     route("GET", "/cluster", (at, _) -> at.inspector.cluster());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));

@@ -74,8 +74,8 @@ public final class Inspector {
                 .orElse(Problems.of(404, "not_found", "No shard of that number is known.")));
   }
 
-  CompletableFuture<Boolean> hasCrowd() {
-    return lookout.hasCrowd();
+  CompletableFuture<Boolean> isPressed() {
+    return lookout.isPressed();
   }
 
   CompletableFuture<Activity> activity() {

@@ -68,8 +68,11 @@ public final class Lookout {
     parked.onLinkClosed(peer);
   }
 
-  CompletableFuture<Boolean> hasCrowd() {
-    return reach.loop().ask(node.shards()::hasCrowd);
+  /** Whether the node has lately shed a crowd, or stalled. */
+  CompletableFuture<Boolean> isPressed() {
+    return reach
+        .loop()
+        .ask(() -> node.shards().hasCrowd() || node.replicator().probationNanosLeft() > 0);
   }
 
   CompletableFuture<Activity> activity() {
