@@ -12,8 +12,8 @@ import dev.holdfast.runtime.port.Limits;
  * pass. So the wait in both queues counts. The wait at the gate does not, because turning requests
  * away would not make a disk or a link any faster.
  *
- * <p>They are also late after a shorter wait that has lasted longer. Clients with few connections
- * keep most of their queue to themselves, and all that shows here is one that never goes away.
+ * <p>They are also late if many have waited less, but for longer. Clients with few connections keep
+ * most of their queue to themselves, and all that shows here is one that never goes away.
  *
  * <p>A stall makes them late too, and then refusing them would only turn a delay into failures. So
  * a queue that is getting shorter is left to drain. A new owner is also given time: its caches and
@@ -39,6 +39,8 @@ final class Backlog {
 
   /** A queue is standing while it averages this part of the wait that is too long. */
   private static final int STANDING_PART = 5;
+
+  private static final double FADING = 0.9;
 
   private static final int PATIENCES_PER_BURST = 5;
 
@@ -100,8 +102,7 @@ final class Backlog {
     long ageNanos = nowNanos - spanBeganNanos;
     long spanNanos = limits.burstNanos() / SPANS_PER_BURST;
     if (spanTurns == 0 || ageNanos >= spanNanos) {
-      double excess = excessOf(spanWaitNanos / Math.max(1, spanTurns));
-      lateness = excess > 0 && ageNanos < 2 * spanNanos ? lateness + excess / SPANS_PER_BURST : 0;
+      lateness = ageNanos < 2 * spanNanos ? latenessAfterSpan(ageNanos) : 0;
       boolean loopKeepsUp = spanLoopWaitNanos <= spanTurns * LOOP_WAIT_NANOS_MAX;
       long fits = spanTurns * CROWDED_QUEUE_NANOS / Math.max(spanNanos, ageNanos);
       allowance = Math.max(LEAST_ALLOWANCE, loopKeepsUp ? fits : allowance / 2);
@@ -115,11 +116,21 @@ final class Backlog {
     spanTurns++;
   }
 
-  /** Returns 0 for a queue that only just stands, and at most 1, so that no one stall is enough. */
-  private double excessOf(long waitNanos) {
+  private double latenessAfterSpan(long ageNanos) {
+    long waitNanos = spanWaitNanos / Math.max(1, spanTurns);
     long standingNanos = limits.queueDelayNanos() / STANDING_PART;
-    return Math.min(
-        1, (double) (waitNanos - standingNanos) / (limits.queueDelayNanos() - standingNanos));
+    double excess =
+        (double) (waitNanos - standingNanos) / (limits.queueDelayNanos() - standingNanos);
+    if (excess <= 0) {
+      return 0;
+    }
+    // By Little's law. A few that wait a little are a slow host's doing, and no crowd.
+    boolean many = spanWaitNanos > LEAST_ALLOWANCE * ageNanos;
+    if (excess < 1 && !many) {
+      return lateness * FADING;
+    }
+    // No span counts for more than its part of a burst, so one stall is never enough.
+    return Math.min(1, lateness + Math.min(1, excess) / SPANS_PER_BURST);
   }
 
   private boolean hasBeenLate(long nowNanos) {

@@ -14,13 +14,22 @@ class BacklogTest {
 
   @Test
   void wavesThatDoNotWaitLongAreAdmittedWhole() {
-    assertThat(waves(100, 20)).isEqualTo(WAVE);
+    assertThat(waves(5000, 9)).isEqualTo(WAVE);
   }
 
   @Test
-  void aShortQueueThatNeverGoesAwayIsACrowdToo() {
+  void aQueueThatIsQuickButNeverGoesAwayIsACrowdToo() {
     assertThat(waves(80, 25)).isEqualTo(WAVE);
     assertThat(waves(40, 25)).isEqualTo(Backlog.LEAST_ALLOWANCE);
+  }
+
+  @Test
+  void aShowThatKeepsUpOnASlowHostIsNotTakenForOneWhenItHiccups() {
+    for (int wave = 0; wave < 4000; wave++) {
+      wave(300, 15);
+    }
+
+    assertThat(waves(1, 100)).isEqualTo(WAVE);
   }
 
   @Test
@@ -63,16 +72,22 @@ class BacklogTest {
 
   /** Offers waves that each take so long, and returns how much of the last was admitted. */
   private int waves(int count, int millis) {
-    long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
     int admitted = 0;
     for (int wave = 0; wave < count; wave++) {
-      for (admitted = 0; admitted < WAVE && backlog.admits(0, now); admitted++) {
-        backlog.entered();
-      }
-      now += nanos;
-      for (int i = 0; i < admitted; i++) {
-        backlog.left(0, nanos, now);
-      }
+      admitted = wave(WAVE, millis);
+    }
+    return admitted;
+  }
+
+  private int wave(int size, int millis) {
+    long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    int admitted = 0;
+    for (; admitted < size && backlog.admits(0, now); admitted++) {
+      backlog.entered();
+    }
+    now += nanos;
+    for (int i = 0; i < admitted; i++) {
+      backlog.left(0, nanos, now);
     }
     return admitted;
   }
