@@ -119,6 +119,7 @@ partition was as patient. The rules are now these.
 - **A claimant weighs its answers again with each fence.** One that never lapses had not noticed `declare-lost`.
 
 The price now is that a long copy is thrown away if its lender alone is out of reach for a few seconds. We did not resume across lenders, whose stores stand at different points.
+A second review found that two lenders failing in turn could do that for ever. So the 2 s now count from when the lender was last up, and grow by 2 s for each copy given up.
 
 ## Where the time goes after a failure
 

@@ -210,6 +210,26 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
+  void aCopyEndsThoughItsLendersGoOutOfReachInTurn() {
+    List<String> holds = bClaimsLateAndFarBehind();
+    loseCoordinator(a, c);
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+
+    for (int gaps = 0; gaps < 30 && !status(b).serving(); gaps++) {
+      letAFewPartsThrough();
+      long copiesBegun = world.story.countOf(Moment.SNAPSHOT_STARTED);
+      Withheld away = withhold(from(senderOf(parts.getLast())));
+      world.scheduler.runUntil(
+          () -> world.story.countOf(Moment.SNAPSHOT_STARTED) > copiesBegun, seconds(5));
+      away.stop();
+    }
+
+    assertThat(status(b).serving()).isTrue();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
   void aLongPartitionBuysNoPatienceWithALenderThatThenStopsHearing() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);

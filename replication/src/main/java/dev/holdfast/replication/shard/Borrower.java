@@ -26,6 +26,9 @@ final class Borrower {
   /** When there was last neither the lender nor anybody else to copy from. */
   private long strandedAt;
 
+  /** When the lender was last up, or else the only one to copy from. */
+  private long wantedAt;
+
   /** How much longer than usual a gap may be while the lender is up. */
   private long extraPatienceNanos;
 
@@ -58,11 +61,18 @@ final class Borrower {
     return snapshot != null && !hasGap(0, heardAt);
   }
 
+  boolean hasBegunToCopy() {
+    return snapshot != null;
+  }
+
   void tick() {
     if (snapshot == null) {
       return;
     }
-    if (!host.liveness.isUp(lender) && !claimant.canDoWithout(lender)) {
+    if (host.liveness.isUp(lender)) {
+      wantedAt = host.now();
+    } else if (!claimant.canDoWithout(lender)) {
+      wantedAt = host.now();
       strandedAt = host.now();
     }
     if (host.hasPassed(host.settings.retryNanos(), askedAt)) {
@@ -70,13 +80,18 @@ final class Borrower {
     }
   }
 
-  /** Time spent stranded does not count, since throwing the copy away would gain nothing then. */
+  /**
+   * Time spent stranded does not count, since throwing the copy away would gain nothing then. A
+   * lender that is down gets longer for each copy given up, or two that fail in turn could keep the
+   * shard shut for ever.
+   */
   boolean isOverdue() {
     if (snapshot == null) {
       return host.hasPassed(host.settings.retryNanos(), heardAt);
     }
-    long extraNanos = host.liveness.isUp(lender) ? extraPatienceNanos : 0;
-    return hasGap(extraNanos, Math.max(heardAt, strandedAt));
+    return host.liveness.isUp(lender)
+        ? hasGap(extraPatienceNanos, Math.max(heardAt, strandedAt))
+        : hasGap(claimant.copiesGivenUp() * usualPatienceNanos(), Math.max(heardAt, wantedAt));
   }
 
   void stop() {
@@ -92,6 +107,7 @@ final class Borrower {
       claimant.onBorrowed();
     } else if (end().position() < tail.base()) {
       heardAt = host.now();
+      extraPatienceNanos = claimant.copyingNanos();
       snapshot = new SnapshotReceiver(replica, claimant::onBorrowed);
       askForSnapshot();
       // If the coordinator is there after all, a second claim is much quicker than a large copy.
@@ -122,8 +138,11 @@ final class Borrower {
   }
 
   private boolean hasGap(long extraNanos, long since) {
-    return !replica.copy.isInstalling()
-        && host.hasPassed(PART_PATIENCE * host.settings.retryNanos() + extraNanos, since);
+    return !replica.copy.isInstalling() && host.hasPassed(usualPatienceNanos() + extraNanos, since);
+  }
+
+  private long usualPatienceNanos() {
+    return PART_PATIENCE * host.settings.retryNanos();
   }
 
   private LogPoint end() {

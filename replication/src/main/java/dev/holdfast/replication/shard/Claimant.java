@@ -31,6 +31,7 @@ final class Claimant implements Role {
   private boolean syncRequested;
   private boolean synced;
   private long copyingNanos;
+  private int copiesGivenUp;
 
   private @Nullable Borrower borrower;
 
@@ -96,6 +97,7 @@ final class Claimant implements Role {
     if (borrower != null && borrower.isOverdue()) {
       // The lender may have died since it answered. If not, it will answer the next fence.
       answers.remove(borrower.lender());
+      copiesGivenUp += borrower.hasBegunToCopy() ? 1 : 0;
       stopBorrowing();
       choose();
     } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
@@ -117,6 +119,10 @@ final class Claimant implements Role {
   /** How long snapshots have been arriving for this claim, those that were given up included. */
   long copyingNanos() {
     return copyingNanos;
+  }
+
+  int copiesGivenUp() {
+    return copiesGivenUp;
   }
 
   /**

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Ties {@link Packet#VERSION} to what is on the wire: the bytes of a sample of each replication
@@ -62,12 +64,13 @@ class WireVersionTest {
     assertThat(Packet.VERSION).isEqualTo((short) (FINGERPRINTS.size() + 1));
   }
 
-  @Test
-  void aBuildOfAnotherVersionIsToldFromAStranger() {
-    var preamble = Unpooled.buffer().writeInt(Packet.MAGIC).writeShort(1);
+  @ParameterizedTest
+  @ValueSource(ints = {Packet.VERSION - 1, Packet.VERSION + 1})
+  void aBuildOfAnotherVersionIsToldFromAStranger(int version) {
+    var preamble = Unpooled.buffer().writeInt(Packet.MAGIC).writeShort(version);
 
     assertThatThrownBy(() -> Packet.readPreamble(preamble))
-        .hasMessageContaining("link version 1, not " + Packet.VERSION);
+        .hasMessageContaining("link version " + version + ", not " + Packet.VERSION);
   }
 
   private static Stream<Class<?>> kindsOf(Class<?> type) {
