@@ -67,6 +67,7 @@ were only weighed, or tried and thrown away.
 - [Beats](beats.md): fewer wake-ups, and what they cost in waiting.
 - [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.
 - [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer, and telling a crowd from a stall.
+- [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 
 ## Operating

@@ -92,9 +92,43 @@ the loop counts as keeping up to 5 ms, and passes double once refusals cease. We
 
 With the provider out of the way the show sustained 55,000 a second, so three times its best became 180,000, and the other shows' p99 went back up to
 16 to 21 ms ([performance.md](../docs/performance.md#overload)). The 9.5 above was at 150,000, with the show granting less. Generator and nodes then use
-four fifths of the machine, and we have no more waste to point at. The next thing to try is quiet machines of their own.
+four fifths of the machine, and we had no more waste to point at. Most of the rest was [our own measuring](the-observer.md).
 
-A show that is only just overloaded, behind too few connections to queue for 50 ms, still sheds nothing. It cannot see that queue.
+## A crowd that stays outside
+
+We had known that a show behind few connections might shed nothing, and had thought it a corner. Then we gave each node two cores of its own, and raised the
+load slowly to three times what the show could take. For 45 s it shed only in fits. Buyers waited 10 s, in the generator, and the other shows' p99 was 200 ms.
+
+Our old guess, that the wait was at the gate, was half right. With 2,256 connections, a request spent some 80 ms in the cluster. A log of `Backlog`'s spans
+showed that it saw 12 to 42 of them, with now and then a spike. The rest were in sockets, and in the loop's other two crossings. So no four spans in a row were late.
+
+| option | |
+|---|---|
+| count the wait at the gate | a slow disk would then bring 429s, which cannot make it faster |
+| count the loop's wait three times, once for each crossing | by that log, 18 to 96 ms: still not four in a row |
+| a lower threshold | an on-sale on a noisy host would be refused after one bad second |
+| **let shorter waits add up** | chosen: 50 ms still takes a second, 25 takes three, and a span under 10 starts the count afresh |
+
+With its first version, shedding began 1, 3 and 6 s after the queue had, in three runs. We did not trace the slow one; a new owner's ten seconds would explain it.
+
+**Our first version would have refused a show that keeps up**, as a review found: a steady 15 ms on a slow host added up too, and the next hiccup brought 429s.
+So a short wait now counts only if more than 512 share it on average, and otherwise the count fades. Behind fewer connections than that, nothing is shed, and little is harmed.
+
+## Two cores each: what did not help
+
+On two cores the show takes about 30,000 a second, and its followers' cores are nearly full as well. Of the other shows' slow requests, 13 to 44% were
+those that share the hot show's shard, and most of the rest had touched a follower. Each figure is the other shows' p99 over nine seconds, at 90,000 offered.
+
+| | p99 | granted a second |
+|---|---|---|
+| as it is | 13.3; 8.5; 10.7 | 23,700; 25,700; 24,300 |
+| compactions in Linux's idle class, in turn with the above | 8.8; 9.3; 10.3 | 30,800; 30,900; 29,800 |
+| all the store's threads in it (another run, 14 s) | 7.3 | 23,900, and other shows were refused |
+| a busy shard weighs on its followers too (another run) | 11.3; 9.6; 10.5; 8.6 | 25,700 to 29,300 |
+
+The idle class grants more only by putting compactions off, and that debt stops the whole node's writes when it falls due. The balancer's change
+(3719ba9, removed in 3a0d295) took just six of seventeen shards from each follower. We think that the others have all their replicas on the same three nodes, which is what copysets are for.
+Helping those would mean copying data off hosts that are already full.
 
 ## Commits
 
@@ -105,3 +139,4 @@ held to.
 The allowance now follows the loop (8f8aa84). While it takes turns back within 2 ms, a queue in the mailbox hurts nobody else, and the
 object may have 20 ms of work waiting; otherwise the allowance halves, down to 256. 9ba95d1 made those 5 ms and 512.
 2f9f5b3 and 3735cc6 are the cure for takeovers, and c99cf94 and 9de4dd9 the naps and the water mark.
+97bc418 and b651f27 let shorter waits add up.
