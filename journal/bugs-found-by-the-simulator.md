@@ -41,4 +41,8 @@ aside only when it is not asking. One stuck message left it just under half full
 dropped and read again, and every message of the shard stood still. It takes a row of over half the window, which a large message can be on a
 node whose windows are full. A window now keeps its last row if it would ask for a page without it. (`MessagesTest`)
 
+**9. A copy deleted too early in a run.** 1 of 100,000 seeds (76271, at 6fd3d87). A node that had been replaced while down deleted its copy as it started, and logged that first, as always.
+But a run's log counts only from its first checkpoint. Killed in between, it came back to an empty store under the last run's log, which called the copy trusted. Recovery saw the gap and
+said "lost", so no write was at risk. The deletion now waits for that checkpoint, and the simulator's store refuses one that does not, with or without a kill. (`RegressionStoriesTest`)
+
 **Commits.** 31cab8e mends the first five, 5f108c5 the sixth, f2aaabf the seventh and e1f8523 the eighth.

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -49,6 +50,10 @@ public final class Replicator {
   private final Balancer balancer;
   private final SortedMap<Integer, Replica> replicas = new TreeMap<>();
   private final Set<Integer> beingRead = new HashSet<>();
+
+  /** Shards that a record left this node out of before it was ready. */
+  private final Set<Integer> putOff = new TreeSet<>();
+
   private boolean ready;
 
   public Replicator(
@@ -73,17 +78,22 @@ public final class Replicator {
     map.onChange(this::onRecord);
   }
 
-  /** Saves the verdict on the disk (D3). Until that is done, the node answers no peer. */
+  /**
+   * Saves the verdict on the disk (D3). Until that is done, the node answers no peer. Nor does it
+   * delete a copy, since a restart would still read the last run's log, which vouches for it.
+   */
   public void start(Runnable started) {
-    for (Replica replica : List.copyOf(replicas.values())) {
+    for (Replica replica : replicas.values()) {
       if (isMember(replica.record())) {
         replica.reportStart();
       } else {
-        drop(replica);
+        putOff.add(replica.record().shard());
       }
     }
     host.checkpoint(() -> {
       ready = true;
+      putOff.forEach(shard -> onRecord(Objects.requireNonNull(map.record(shard))));
+      putOff.clear();
       heartbeats.send();
       started.run();
     });
@@ -252,8 +262,10 @@ public final class Replicator {
       }
     } else if (isMember(record)) {
       replica.onRecord(record);
-    } else {
+    } else if (ready) {
       drop(replica);
+    } else {
+      putOff.add(record.shard());
     }
   }
 

@@ -82,6 +82,21 @@ class RegressionStoriesTest extends Stories {
   }
 
   @Test
+  void aNodeThatWasReplacedWhileDownDeletesItsCopyOnlyOnceItsNewLogCounts() {
+    givenReplicasAndSpares(3, 1);
+    hold(a, 14);
+    pass(seconds(1));
+    c.kill();
+    beginMove(a, b, d);
+    await(() -> !record().members().contains(c.id()));
+
+    c.start();
+
+    awaitNext(Moment.REPLICA_DROPPED);
+    itEndsWell();
+  }
+
+  @Test
   void aPromiseFromADeletedCopyIsNotBelievedWhenItsNodeJoinsAgain() {
     givenReplicasAndSpares(3, 1);
     Withheld stale = withhold(from(d).and(any(Message.Promise.class)));

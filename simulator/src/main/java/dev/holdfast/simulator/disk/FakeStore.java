@@ -34,6 +34,7 @@ public final class FakeStore implements Store {
   private final Loop.Source callbacks;
   private final StoreContents visible;
   private final Map<Integer, ShardState> staging = new HashMap<>();
+  private boolean checkpointed;
 
   public FakeStore(
       NodeId node,
@@ -90,6 +91,7 @@ public final class FakeStore implements Store {
     NODES_STAY_SOUND.check(
         folder.isSynced(checkpoint), () -> node + " took a checkpoint beyond its synced log");
     worker.submit(1, () -> write(contents -> contents.record(checkpoint)));
+    checkpointed = true;
     story.reach(Moment.CHECKPOINT, node, () -> "at offset " + checkpoint.offset());
     flush(done);
   }
@@ -138,6 +140,9 @@ public final class FakeStore implements Store {
 
   @Override
   public void drop(int shard) {
+    NODES_STAY_SOUND.check(
+        checkpointed,
+        () -> node + " dropped a copy while a restart would read an earlier run's log");
     worker.submit(
         1,
         () -> {
