@@ -101,3 +101,18 @@ filling an array from the live holds gives what the look-up of each seat gave. T
 random maps over 20,000 random ledgers, flawed ones included; 420,484 of the maps were wrong. They differ only on seats that the
 show lacks. One that was held and freed again no longer fails a map, but still fails as a hold that differs from its request. A
 negative one now ends the judging with an exception, which is not a pass.
+
+## A third change: the clock setter
+
+At d4d1ba8 one run broke `TIMERS` 19 times, and nothing else. All 19 holds were asked for within 0.3 s, and expired 8 to 129 ms early. One node's log of its
+clock showed why: our script had set it 140 ms back, and three seconds later, at that moment, 142 ms forward.
+
+The time server read its clock *before* it waited for a question. So the first answer of each batch of 60 was as old as the server had been idle, and now and
+then that one had the shortest round trip, and was believed. We first blamed a late answer taken for the next, and could not reproduce that. On one machine, after an idle
+0.3 s, the old script's first answer gives a lead of 304 ms and the mended one's gives none.
+
+The check, its 2 ms, the load and the faults stayed as they were, and the change was reviewed apart. In the run that followed, 632 readings were all within 0.4 ms.
+We did not record which node owned the shows in question; the busier one answered fastest through that node.
+
+The same script kept the clocks in the earlier runs on separate machines. A wrong step cannot make a lost write pass, since the check reads only its own clock. But a figure
+there that compares two machines' times, such as the lag of a charge or a watcher, may have a few seconds of such error in it.
