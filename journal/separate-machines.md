@@ -115,4 +115,4 @@ The check, its 2 ms, the load and the faults stayed as they were, and the change
 We did not record which node owned the shows in question; the busier one answered fastest through that node.
 
 The same script kept the clocks in the earlier runs on separate machines. A wrong step cannot make a lost write pass, since the check reads only its own clock. But a figure
-there that compares two machines' times, such as the lag of a charge or a watcher, may have a few seconds of such error in it.
+there that compares two machines' times, such as the lag of a charge or a watcher, may include a stretch in which one clock was wrong. The on-sale and the fleet set theirs every 30 or 40 s.
