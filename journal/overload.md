@@ -113,6 +113,7 @@ With its first version, shedding began 1, 3 and 6 s after the queue had, in thre
 
 **Our first version would have refused a show that keeps up**, as a review found: a steady 15 ms on a slow host added up too, and the next hiccup brought 429s.
 So a short wait now counts only if more than 512 share it on average, and otherwise the count fades. Behind fewer connections than that, nothing is shed, and little is harmed.
+With that rule, at d4d1ba8, we ran both slow climbs again, to 45,000 and to 90,000 a second. Each time shedding began 2 s after the queue had. The other shows' p99 was up to 195 ms until then, and 8.3 and 9.3 in the measured 15 s.
 
 ## Two cores each: what did not help
 
