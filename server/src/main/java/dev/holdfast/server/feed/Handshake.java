@@ -18,13 +18,19 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
-/** A client's request to speak WebSocket, and the two ways to answer it (RFC 6455, section 4.2). */
-record Handshake(String key) {
+/**
+ * A client's request to speak WebSocket, and the two ways to answer it (RFC 6455, section 4.2).
+ *
+ * @param wantsHeartbeats whether its query has {@code heartbeat=true}
+ */
+record Handshake(String key, boolean wantsHeartbeats) {
   static final Response REQUIRED =
       Problems.badRequest("This path is watched over a WebSocket, version 13.");
 
   private static final String GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+  private static final Pattern HEARTBEAT = Pattern.compile("[?&]heartbeat=true(&|$)");
 
   static Optional<Handshake> of(HttpRequest request) {
     HttpHeaders headers = request.headers();
@@ -34,7 +40,7 @@ record Handshake(String key) {
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false);
     return Optional.ofNullable(upgrades ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null)
-        .map(Handshake::new);
+        .map(key -> new Handshake(key, HEARTBEAT.matcher(request.uri()).find()));
   }
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */

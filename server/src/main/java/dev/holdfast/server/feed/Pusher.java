@@ -78,7 +78,7 @@ final class Pusher implements AutoCloseable {
 
   private void admit(Channel channel, Handshake handshake, Watch watch) {
     long now = System.nanoTime();
-    var watcher = new Watcher(handshake.accept(channel), watch, now);
+    var watcher = new Watcher(handshake.accept(channel), watch, handshake.wantsHeartbeats(), now);
     if (!channel.isOpen()) {
       watch.close();
       return;
@@ -132,8 +132,8 @@ final class Pusher implements AutoCloseable {
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
     } else {
-      if (send(watcher, pass) == 0 && watcher.nanosSinceLastWrite(now) > limits.quiet().toNanos()) {
-        watcher.ping(now);
+      if (send(watcher, pass) == 0) {
+        watcher.keepAlive(now, limits.quiet().toNanos());
       }
       ring.add(watcher);
     }

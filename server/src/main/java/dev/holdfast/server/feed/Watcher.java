@@ -22,6 +22,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Left alone, the kernel would keep megabytes of stale messages for each slow reader. */
   private static final int SEND_BUFFER_BYTES = 128 << 10;
 
+  /** Clients count on this: they leave a node from which they have heard nothing for 7 seconds. */
+  private static final long HEARTBEAT_NANOS = 2_500_000_000L;
+
   /** A watcher has nothing to say, beyond ping, pong and close. */
   private static final WebSocketDecoderConfig INPUT =
       WebSocketDecoderConfig.newBuilder()
@@ -36,14 +39,16 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private final Channel channel;
   private final int socket;
+  private final boolean wantsHeartbeats;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
   private byte @Nullable [] unansweredPing;
 
-  Watcher(ChannelFuture accepted, Watch watch, long nowNanos) {
+  Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
     channel = accepted.channel();
     socket = Spool.socketOf(channel);
     this.watch = watch;
+    this.wantsHeartbeats = wantsHeartbeats;
     lastWrite = accepted;
     lastWriteNanos = nowNanos;
   }
@@ -85,9 +90,15 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   /**
    * Keeps proxies from closing a quiet connection, and makes TCP notice a peer that is gone. No
    * pong is demanded: a reader that has merely paused may come back.
+   *
+   * <p>A script in a browser cannot see pings, so a watcher may ask for heartbeats in their place.
+   * A heartbeat is an empty text message, which no feed sends.
    */
-  void ping(long nowNanos) {
-    write(Frames.frame(Frames.PING, new byte[0]), nowNanos);
+  void keepAlive(long nowNanos, long quietNanos) {
+    long dueNanos = wantsHeartbeats ? Math.min(quietNanos, HEARTBEAT_NANOS) : quietNanos;
+    if (nanosSinceLastWrite(nowNanos) > dueNanos) {
+      write(Frames.frame(wantsHeartbeats ? Frames.TEXT : Frames.PING, new byte[0]), nowNanos);
+    }
   }
 
   /** Answers only the latest ping, as RFC 6455 allows, so that pings cannot pile up pongs. */

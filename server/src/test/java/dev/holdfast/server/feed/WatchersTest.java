@@ -140,6 +140,19 @@ class WatchersTest {
   }
 
   @Test
+  void onlyAWatcherThatAsksGetsHeartbeats() throws Exception {
+    start();
+    Client plain = watching();
+    var asking = new Client("/sign?token=t&heartbeat=true", UPGRADE);
+    assertThat(asking.read(Frames.TEXT)).contains("view");
+
+    assertThat(asking.read(Frames.TEXT)).isEmpty();
+    write("a");
+
+    assertThat(plain.read(Frames.TEXT)).contains("changes");
+  }
+
+  @Test
   void aPingIsAnsweredAndSoIsAClose() throws Exception {
     start();
     Client client = watching();
@@ -282,11 +295,15 @@ class WatchersTest {
     String head = "";
 
     Client(String headers) throws IOException {
+      this("/sign", headers);
+    }
+
+    Client(String target, String headers) throws IOException {
       opened.push(socket);
       socket.setReceiveBufferSize(64 << 10);
       socket.setSoTimeout(60_000);
       socket.connect(server.address());
-      String request = "GET /sign HTTP/1.1\r\nHost: test\r\n" + headers + "\r\n";
+      String request = "GET " + target + " HTTP/1.1\r\nHost: test\r\n" + headers + "\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       in = new DataInputStream(socket.getInputStream());
       while (!head.endsWith("\r\n\r\n")) {
