@@ -17,7 +17,8 @@ import java.util.function.IntPredicate;
  * @param ratePerSecond how many attempts a node may start in a second
  * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare
  *     calls to this service refuse all requests but {@code GET} with 429. No call is ever dropped.
- * @param answers which statuses are answers; after any other, the call is tried again
+ * @param answers which statuses are answers; after any other, the call is tried again. It is asked
+ *     once about each status from 100 to 599, when the destination is declared.
  */
 public record Destination(
     String name,

@@ -11,12 +11,14 @@ import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects and checks what an application declares, on the way to a {@link Blueprint}. */
@@ -49,7 +51,14 @@ final class Declarations implements Definition {
 
   @Override
   public void destination(Destination destination) {
-    declareOnce(destinations, "destination", destination.name(), destination);
+    declareOnce(destinations, "destination", destination.name(), tabulated(destination));
+  }
+
+  /** Asks the application about every status now, so that the loop never runs its code. */
+  private static Destination tabulated(Destination destination) {
+    var answers = new BitSet();
+    IntStream.rangeClosed(100, 599).filter(destination.answers()).forEach(answers::set);
+    return destination.withAnswers(status -> status >= 0 && answers.get(status));
   }
 
   @Override

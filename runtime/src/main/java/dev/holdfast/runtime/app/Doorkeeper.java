@@ -3,6 +3,8 @@ package dev.holdfast.runtime.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Authenticator;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import java.security.MessageDigest;
@@ -11,9 +13,12 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks the application who is calling, and turns away those whom it does not know. */
 public record Doorkeeper(Authenticator authenticator) {
+  private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
   private static final Routed STRANGER =
       new Routed.Refused(Problems.of(401, "unauthorized", "The caller is not known."));
 
@@ -27,9 +32,20 @@ public record Doorkeeper(Authenticator authenticator) {
     if (routed instanceof Routed.Asset || routed instanceof Routed.Refused) {
       return routed;
     }
+    var knock = new Knock(routed, method, target, headers);
+    try {
+      return Guard.call(() -> authenticate(routed, knock));
+    } catch (ApplicationException failure) {
+      // The query is left out, because it may hold the caller's credentials.
+      LOG.error("The authenticator failed on {} {}", method, knock.path(), failure);
+      return new Routed.Refused(Problems.NODE_FAILED);
+    }
+  }
+
+  private Routed authenticate(Routed routed, Knock knock) {
     Optional<String> caller;
     try {
-      caller = authenticator.callerOf(new Knock(routed, method, target, headers));
+      caller = authenticator.callerOf(knock);
     } catch (BadRequest e) {
       return new Routed.Refused(Problems.badRequest(e.detail()));
     }

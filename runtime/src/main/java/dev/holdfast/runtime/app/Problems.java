@@ -24,6 +24,10 @@ public final class Problems {
   public static final Response HANDLER_FAILED =
       of(500, "internal_error", "The request failed, and changed nothing.");
 
+  /** Not a handler's {@code internal_error}, which clients take as final for all attempts. */
+  public static final Response NODE_FAILED =
+      of(500, "node_error", "The server failed. Its log says why.");
+
   /** No route has this path. */
   public static final Response NO_ROUTE = of(404, "not_found", "No route has this path.");
 

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.index.Row;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.state.Key;
@@ -76,7 +77,7 @@ final class PendingCall extends Row {
     }
 
     @Override
-    public void failed(Turn turn, Throwable failure) {
+    public void failed(Turn turn, ApplicationException failure) {
       turn.emit(PendingCall.this::retry);
     }
   }

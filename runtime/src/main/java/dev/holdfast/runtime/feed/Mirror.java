@@ -2,6 +2,8 @@ package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.Feed;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,30 +154,38 @@ final class Mirror {
       if (from < oldest) {
         return whole(atLeast, pass.nowNanos());
       }
-      Watch.Message changes = messagesByFrom.computeIfAbsent(from, this::encodeChanges);
+      Watch.Message changes = messagesByFrom.get(from);
+      if (changes == null) {
+        changes = encodeChanges(from);
+        messagesByFrom.put(from, changes);
+      }
       pass.remember(this, from, changes);
       return changes;
-    } catch (RuntimeException e) {
+    } catch (ApplicationException e) {
       fail(e);
       return null;
     }
   }
 
-  private Watch.Message encodeChanges(long from) {
+  private Watch.Message encodeChanges(long from) throws ApplicationException {
     var changes = new ArrayList<>((int) (version - from));
     for (Batch batch : history) {
       if (batch.from >= from) { // A watcher's version always lies between two batches.
         changes.addAll(batch.changes);
       }
     }
-    return new Watch.Message(version, copy().encodeChanges(from, version, changes));
+    return message(() -> copy().encodeChanges(from, version, changes));
   }
 
-  private Watch.@Nullable Message whole(long atLeast, long nowNanos) {
+  private Watch.Message message(Supplier<byte[]> encoder) throws ApplicationException {
+    return Guard.call(() -> new Watch.Message(version, encoder.get()));
+  }
+
+  private Watch.@Nullable Message whole(long atLeast, long nowNanos) throws ApplicationException {
     if (whole == null
         || (whole.version() < version
             && nowNanos - wholeAtNanos >= whole.bytes().length * WHOLE_NANOS_PER_BYTE)) {
-      whole = new Watch.Message(version, copy().encodeWhole(version));
+      whole = message(() -> copy().encodeWhole(version));
       wholeAtNanos = nowNanos;
     }
     return whole.version() >= atLeast ? whole : null;
@@ -186,10 +197,10 @@ final class Mirror {
       messagesByFrom.clear();
       try {
         switch (update) {
-          case View view -> restart(view);
-          case Changes changes -> apply(changes.push, changes.atNanos);
+          case View view -> Guard.run(() -> restart(view));
+          case Changes changes -> Guard.run(() -> apply(changes.push, changes.atNanos));
         }
-      } catch (RuntimeException e) {
+      } catch (ApplicationException e) {
         fail(e);
       }
     }
@@ -239,7 +250,7 @@ final class Mirror {
     return Objects.requireNonNull(copy);
   }
 
-  private void fail(RuntimeException cause) {
+  private void fail(ApplicationException cause) {
     LOG.error("The feed {} failed, so its watchers are disconnected", topic, cause);
     ended = true;
   }

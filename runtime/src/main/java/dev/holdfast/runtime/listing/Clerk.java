@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Key;
@@ -67,7 +68,7 @@ public final class Clerk {
     }
 
     @Override
-    public void failed(Turn turn, Throwable failure) {
+    public void failed(Turn turn, ApplicationException failure) {
       answer(turn, Problems.HANDLER_FAILED);
     }
 

@@ -4,6 +4,7 @@ import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Receipt;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.function.Consumer;
 
@@ -21,7 +22,7 @@ public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done)
   }
 
   @Override
-  public void failed(Turn turn, Throwable failure) {
+  public void failed(Turn turn, ApplicationException failure) {
     if (delivery.lastChance()) {
       new Inbox(turn, delivery.envelope().sender()).park(delivery.envelope(), failure);
     }

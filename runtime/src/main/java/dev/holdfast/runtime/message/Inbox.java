@@ -3,6 +3,7 @@ package dev.holdfast.runtime.message;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.state.Key;
@@ -19,7 +20,6 @@ import java.util.Objects;
  * once". The last few of those messages may be parked, and not handled yet.
  */
 public final class Inbox {
-  private static final int FAILURE_LENGTH_MAX = 500;
   private static final int LISTED_PER_SHARD_MAX = 1000;
 
   private final Turn turn;
@@ -76,7 +76,7 @@ public final class Inbox {
   }
 
   /** Accepts the next message without handling it. */
-  void park(Envelope envelope, Throwable failure) {
+  void park(Envelope envelope, ApplicationException failure) {
     keep(envelope);
     stillFailing(failure);
   }
@@ -96,11 +96,8 @@ public final class Inbox {
   }
 
   /** Tells the operator why the first parked message is where it is. */
-  void stillFailing(Throwable failure) {
-    String reason = failure.toString();
-    writeNotice(
-        firstParked().handler(),
-        reason.substring(0, Math.min(reason.length(), FAILURE_LENGTH_MAX)));
+  void stillFailing(ApplicationException failure) {
+    writeNotice(firstParked().handler(), failure.getMessage());
   }
 
   private void keep(Envelope envelope) {

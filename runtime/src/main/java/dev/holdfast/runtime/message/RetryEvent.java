@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.message;
 
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.ObjectHost;
@@ -24,7 +25,7 @@ public record RetryEvent(ObjectHost host, ObjectAddress receiver, ObjectAddress 
   }
 
   @Override
-  public void failed(Turn turn, Throwable failure) {
+  public void failed(Turn turn, ApplicationException failure) {
     new Inbox(turn, sender).stillFailing(failure);
   }
 }

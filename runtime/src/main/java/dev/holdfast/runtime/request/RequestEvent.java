@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
@@ -41,7 +42,7 @@ public record RequestEvent(
   }
 
   @Override
-  public void failed(Turn turn, Throwable failure) {
+  public void failed(Turn turn, ApplicationException failure) {
     answer(turn, Problems.HANDLER_FAILED);
   }
 

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
+import dev.holdfast.runtime.guard.Guard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +22,9 @@ public final class ObjectState {
   private static final int KEPT_VALUE_OVERHEAD_BYTES = 112;
 
   /** Ends a turn whose tenure is over: the store may have moved on, or be gone (G4). */
-  public static final class Fenced extends Error {
+  public static final class Fenced extends Guard.RuntimeError {
     private Fenced() {
-      super("the tenure ended during this turn", null, false, false);
+      super("the tenure ended during this turn", null);
     }
   }
 

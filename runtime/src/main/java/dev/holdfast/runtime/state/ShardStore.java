@@ -1,13 +1,14 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.guard.Guard;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's folded state. It may block, so only workers use it. */
 public record ShardStore(StoreReader reader, int shard) {
   /** The store could not be read. It is no handler's fault, and no handler may carry on from it. */
-  public static final class Failure extends Error {
+  public static final class Failure extends Guard.RuntimeError {
     Failure(RuntimeException cause) {
       super("the state store cannot be read", cause);
     }

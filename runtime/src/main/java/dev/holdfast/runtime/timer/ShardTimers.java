@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.timer;
 
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.index.PagedIndex;
 import dev.holdfast.runtime.index.Row;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -145,7 +146,7 @@ public final class ShardTimers {
     }
 
     @Override
-    public void failed(Turn turn, Throwable failure) {
+    public void failed(Turn turn, ApplicationException failure) {
       TimerId id = TimerId.ofRow(key());
       new TimerFamily(turn, index, id.family()).postpone(id.name(), dueMillis);
       turn.emit(this::finished);

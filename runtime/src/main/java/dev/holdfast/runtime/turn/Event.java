@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.guard.ApplicationException;
+
 /** Something for an object to handle in one turn. */
 public interface Event {
   /** Handles the event, on a worker. */
@@ -9,7 +11,7 @@ public interface Event {
    * Called on the same worker if {@link #run} threw, with all that it did undone. What this writes
    * and emits takes its place. It must not throw, and so must not run the application's code.
    */
-  void failed(Turn turn, Throwable failure);
+  void failed(Turn turn, ApplicationException failure);
 
   /**
    * Returns whether requests may pass this for a moment. Not if others like it are posted only as

@@ -1,11 +1,12 @@
 package dev.holdfast.runtime.turn;
 
-import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.ObjectState;
-import dev.holdfast.runtime.state.ShardStore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,12 +65,8 @@ final class TurnRunner implements Runnable {
     byte[] entry;
     boolean failed = false;
     try {
-      event.run(turn);
-      turn.end();
-      entry = turn.state().commit();
-    } catch (ObjectState.Fenced | ShardStore.Failure | Invariant.Violation notTheHandlers) {
-      throw notTheHandlers;
-    } catch (Throwable failure) {
+      entry = Guard.<byte @Nullable []>call(() -> apply(event));
+    } catch (ApplicationException failure) {
       failed = true;
       report(failure);
       turn.undo();
@@ -81,7 +78,13 @@ final class TurnRunner implements Runnable {
     return TurnResult.of(event, entry, turn, failed, queuedNanos, ports.clock().nanos());
   }
 
-  private void report(Throwable failure) {
+  private byte @Nullable [] apply(Event event) {
+    event.run(turn);
+    turn.end();
+    return turn.state().commit();
+  }
+
+  private void report(ApplicationException failure) {
     long now = ports.clock().nanos();
     if (now - quietUntilNanos >= 0) {
       quietUntilNanos = now + LOG_INTERVAL_NANOS;

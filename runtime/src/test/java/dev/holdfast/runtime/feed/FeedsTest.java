@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedsTest {
   private final Newsroom room = new Newsroom();
@@ -289,17 +291,18 @@ class FeedsTest {
     assertThat(watching().watch.hasEnded()).isFalse();
   }
 
-  @Test
-  void aCopyThatThrowsEndsItsWatchersButNotTheFeed() {
+  @ParameterizedTest
+  @ValueSource(strings = {"boom", "overflow"})
+  void aCopyThatThrowsEndsItsWatchersButNotTheFeed(String word) {
     Reader reader = watching();
-    write("boom");
+    write(word);
     assertThat(reader.read()).isNull();
     assertThat(reader.watch.hasEnded()).isTrue();
 
     Reader next = room.join();
     room.run(200);
 
-    assertThat(next.read()).isEqualTo("{'version':1,'view':'boom'}");
+    assertThat(next.read()).isEqualTo("{'version':1,'view':'" + word + "'}");
   }
 
   @Test

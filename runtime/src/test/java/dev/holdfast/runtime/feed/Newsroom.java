@@ -185,6 +185,9 @@ final class Newsroom implements Clock, Network {
     if (word.equals("boom")) {
       throw new IllegalStateException("a bug in the application");
     }
+    if (word.equals("overflow")) {
+      throw new StackOverflowError();
+    }
     return words + word;
   }
 

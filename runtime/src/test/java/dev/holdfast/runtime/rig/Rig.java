@@ -21,6 +21,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -66,6 +67,10 @@ public final class Rig implements Clock {
 
   public Predicate<Frame> intercept = _ -> false;
   public Consumer<Call> service = calls::add;
+
+  /** Runs within the turn whenever a timer, a message or an answer adds a line to a diary. */
+  public Consumer<String> onLine = _ -> {};
+
   public HandLog log;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
@@ -171,6 +176,13 @@ public final class Rig implements Clock {
     return List.of(Json.read(json.getBytes(UTF_8), String[].class));
   }
 
+  public List<ParkedMessage> parked() {
+    var found = new ArrayList<ParkedMessage>();
+    owner().shards.parked(found::addAll);
+    settle();
+    return found;
+  }
+
   public Site owner() {
     return site(record.owner().node());
   }
@@ -256,7 +268,14 @@ public final class Rig implements Clock {
 
   private Thing construct(Context self) {
     constructed++;
-    return new Thing(self, poison);
+    return new Thing(self, this::written);
+  }
+
+  private void written(String line) {
+    onLine.accept(line);
+    if (poison.contains(line)) {
+      throw new IllegalStateException("cannot stand " + line);
+    }
   }
 
   private Reply run(Thing thing, String script) {

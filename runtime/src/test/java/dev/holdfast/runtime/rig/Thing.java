@@ -11,7 +11,7 @@ import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 
 /** An object with one of everything. Its handlers write what they are given into its diary. */
 public final class Thing {
@@ -31,11 +31,11 @@ public final class Thing {
 
   private final Counter lines;
   private final OrderedMap<Long, String> diary;
-  private final Set<String> poison;
+  private final Consumer<String> onLine;
 
-  Thing(Context self, Set<String> poison) {
+  Thing(Context self, Consumer<String> onLine) {
     this.self = self;
-    this.poison = poison;
+    this.onLine = onLine;
     count = self.counter("count");
     label = self.cell("label", String.class);
     items = self.map("items", Long.class, String.class);
@@ -57,8 +57,6 @@ public final class Thing {
 
   private void write(String line) {
     diary.put(lines.next(), line);
-    if (poison.contains(line)) {
-      throw new IllegalStateException("cannot stand " + line);
-    }
+    onLine.accept(line);
   }
 }

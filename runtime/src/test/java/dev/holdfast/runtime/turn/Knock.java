@@ -1,12 +1,14 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.guard.ApplicationException;
+
 /** An arrival that does nothing. */
 record Knock() implements Arrival {
   @Override
   public void run(Turn turn) {}
 
   @Override
-  public void failed(Turn turn, Throwable failure) {}
+  public void failed(Turn turn, ApplicationException failure) {}
 
   @Override
   public void refused() {}

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.turn;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Limits;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -101,6 +102,6 @@ class MailboxTest {
     public void run(Turn turn) {}
 
     @Override
-    public void failed(Turn turn, Throwable failure) {}
+    public void failed(Turn turn, ApplicationException failure) {}
   }
 }

@@ -1,7 +1,6 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.loop.Loop;
 import io.netty.channel.socket.SocketChannel;
 import java.lang.management.ManagementFactory;
@@ -21,10 +20,6 @@ import org.slf4j.LoggerFactory;
 final class HttpThread {
   private static final Logger log = LoggerFactory.getLogger(HttpThread.class);
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** Not a handler's {@code internal_error}, which clients take as final for all attempts. */
-  private static final Response SERVER_FAILED =
-      Problems.of(500, "node_error", "The server failed. Its log says why.");
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -110,7 +105,7 @@ final class HttpThread {
     } catch (RuntimeException unexpected) {
       // A query may hold a caller's credentials.
       log.error("Failed to serve {} {}", exchange.method(), exchange.path(), unexpected);
-      exchange.respond(SERVER_FAILED);
+      exchange.respond(Problems.NODE_FAILED);
     }
   }
 
