@@ -9,13 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message from one object to another, as it is stored and sent.
  *
- * @param sequence how many messages this sender has sent to this receiver before
  * @param handler the name under which the receiver declares it
  */
 public record Envelope(
     ObjectAddress sender,
     ObjectAddress receiver,
-    long sequence,
+    MessageNumber number,
     Kind kind,
     String handler,
     byte[] payload,
@@ -34,7 +33,7 @@ public record Envelope(
     return new Envelope(
         ObjectAddress.read(in),
         ObjectAddress.read(in),
-        in.number(),
+        MessageNumber.read(in),
         in.choice(Kind.values()),
         in.text(),
         in.bytes(),
@@ -46,7 +45,7 @@ public record Envelope(
     var out = new Encoder(128 + payload.length);
     sender.write(out);
     receiver.write(out);
-    out.number(sequence).choice(kind).text(handler).bytes(payload);
+    number.write(out).choice(kind).text(handler).bytes(payload);
     return Trace.write(trace, out).toBytes();
   }
 }

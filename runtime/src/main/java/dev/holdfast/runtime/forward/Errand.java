@@ -29,7 +29,7 @@ public sealed interface Errand {
   static Errand read(Decoder in, @Nullable Errand before) {
     return in.flag()
         ? Request.read(in, before instanceof Request(var like) ? like : null)
-        : new Delivery(Envelope.decode(in.bytes()), in.flag());
+        : new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in), in.flag());
   }
 
   /** A client's request. If it may write, it has a key. */
@@ -89,9 +89,12 @@ public sealed interface Errand {
   /**
    * A message.
    *
+   * @param predecessor the last earlier message between the same two objects for which the sender
+   *     has no receipt as it makes this attempt, or {@link MessageNumber#NONE}
    * @param lastChance whether the receiver should park it if its handler throws again
    */
-  record Delivery(Envelope envelope, boolean lastChance) implements Errand {
+  record Delivery(Envelope envelope, MessageNumber predecessor, boolean lastChance)
+      implements Errand {
     @Override
     public ObjectAddress object() {
       return envelope.receiver();
@@ -109,7 +112,7 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      out.flag(false).bytes(envelope.encode()).flag(lastChance);
+      predecessor.write(out.flag(false).bytes(envelope.encode())).flag(lastChance);
     }
   }
 }

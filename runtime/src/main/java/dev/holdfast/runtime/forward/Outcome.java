@@ -14,7 +14,7 @@ public sealed interface Outcome {
   enum Receipt implements Outcome {
     /** Handled or parked, now or before, and saved. */
     ACCEPTED,
-    /** A message before it has not been accepted. */
+    /** Its predecessor has not been accepted. */
     OUT_OF_ORDER,
     /** Its handler threw. */
     FAILED

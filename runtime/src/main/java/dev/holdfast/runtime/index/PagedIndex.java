@@ -106,6 +106,11 @@ public final class PagedIndex<R extends Row> {
     return window.between(from, to);
   }
 
+  /** Returns whether any row is set aside. If none is, memory has the first rows without a gap. */
+  public boolean hasAside() {
+    return window.hasAside();
+  }
+
   /** Keeps the window filled with rows that can make progress. */
   public void tick(long nowNanos) {
     while (!paging && !recent.isEmpty() && recent.peek().isSettled()) {

@@ -39,6 +39,9 @@ public abstract class Row {
   /** Returns whether the row is getting nowhere, and should make way for those behind it. */
   protected abstract boolean isStuck();
 
+  /** Called when the row leaves memory because it is stuck, so that later rows come in first. */
+  protected void setAside() {}
+
   /** Returns whether it is too early to work on this row, and so on any behind it. */
   protected boolean isEarly() {
     return false;

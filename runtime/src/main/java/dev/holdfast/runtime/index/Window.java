@@ -132,11 +132,12 @@ final class Window<R extends Row> {
     if (!keepsWorkOut() || wantsPage()) {
       return false;
     }
-    List<Key> stuck = rows.values().stream().filter(Row::isStuck).map(Row::key).toList();
-    for (Key key : stuck) {
-      firstAside = firstAside == null ? key : key.min(firstAside);
+    List<R> stuck = rows.values().stream().filter(Row::isStuck).toList();
+    for (Row row : stuck) {
+      firstAside = firstAside == null ? row.key() : row.key().min(firstAside);
       gainedSinceAside = false;
-      remove(key);
+      remove(row.key());
+      row.setAside();
     }
     return !stuck.isEmpty();
   }

@@ -14,11 +14,14 @@ public record DeliveryEvent(Errand.Delivery delivery, Consumer<Outcome> done)
   @Override
   public void run(Turn turn) {
     var inbox = new Inbox(turn, delivery.envelope().sender());
-    long ahead = delivery.envelope().sequence() - inbox.expected();
-    if (ahead == 0) {
+    if (inbox.hasReached(delivery.envelope().number())) {
+      answer(turn, Receipt.ACCEPTED);
+    } else if (inbox.hasReached(delivery.predecessor())) {
       inbox.accept(delivery.envelope());
+      answer(turn, Receipt.ACCEPTED);
+    } else {
+      answer(turn, Receipt.OUT_OF_ORDER);
     }
-    answer(turn, ahead > 0 ? Receipt.OUT_OF_ORDER : Receipt.ACCEPTED);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.message;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.forward.MessageNumber;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedMessage;
@@ -15,9 +16,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What an object remembers of one sender, for the length of one turn. The count of messages it has
- * accepted is written in the same entry as the handler's changes, which is what makes "exactly
- * once". The last few of those messages may be parked, and not handled yet.
+ * What an object remembers of one sender, for the length of one turn. The highest number that it
+ * has accepted is written in the same entry as the handler's changes, which is what makes "exactly
+ * once". The last few of the accepted messages may be parked, and not handled yet.
  */
 public final class Inbox {
   private static final int LISTED_PER_SHARD_MAX = 1000;
@@ -25,8 +26,12 @@ public final class Inbox {
   private final Turn turn;
   private final ObjectAddress sender;
   private final Key key;
-  private long accepted;
+  private MessageNumber highest = MessageNumber.NONE;
+
+  /** The parked messages are a queue, with this many places from {@link #firstPlace} on. */
   private long parked;
+
+  private long firstPlace;
 
   Inbox(Turn turn, ObjectAddress sender) {
     this.turn = turn;
@@ -35,8 +40,9 @@ public final class Inbox {
     byte[] stored = turn.state().get(key);
     if (stored != null) {
       var in = new Decoder(stored);
-      accepted = in.number();
+      highest = MessageNumber.read(in);
       parked = in.number();
+      firstPlace = in.number();
     }
   }
 
@@ -53,9 +59,9 @@ public final class Inbox {
     return found;
   }
 
-  /** Returns the sequence number of the next message. */
-  long expected() {
-    return accepted;
+  /** Returns whether this message, or a later one, has been accepted. */
+  boolean hasReached(MessageNumber number) {
+    return !number.isAfter(highest);
   }
 
   boolean hasParked() {
@@ -69,7 +75,7 @@ public final class Inbox {
       keep(envelope);
       writeNotice(notice.message(), notice.failure());
     } else {
-      accepted++;
+      highest = envelope.number();
       save();
       Correspondence.handle(turn, envelope);
     }
@@ -84,7 +90,8 @@ public final class Inbox {
   /** Handles the first parked message. */
   void unpark() {
     Envelope first = firstParked();
-    turn.state().write(parkedKey(first.sequence()), null);
+    turn.state().write(parkedKey(firstPlace), null);
+    firstPlace++;
     parked--;
     save();
     if (hasParked()) {
@@ -101,18 +108,19 @@ public final class Inbox {
   }
 
   private void keep(Envelope envelope) {
-    turn.state().write(parkedKey(envelope.sequence()), envelope.encode());
-    accepted++;
+    turn.state().write(parkedKey(firstPlace + parked), envelope.encode());
+    highest = envelope.number();
     parked++;
     save();
   }
 
   private Envelope firstParked() {
-    return Envelope.decode(stored(parkedKey(accepted - parked)));
+    return Envelope.decode(stored(parkedKey(firstPlace)));
   }
 
   private void save() {
-    turn.state().write(key, new Encoder(20).number(accepted).number(parked).toBytes());
+    turn.state()
+        .write(key, highest.write(new Encoder(40)).number(parked).number(firstPlace).toBytes());
   }
 
   private void writeNotice(String message, String failure) {
@@ -131,8 +139,8 @@ public final class Inbox {
     return Layout.PARKED.address(turn.address()).address(sender);
   }
 
-  private Key parkedKey(long sequence) {
-    return Layout.Part.PARKED.of(turn.address()).address(sender).number(sequence);
+  private Key parkedKey(long place) {
+    return Layout.Part.PARKED.of(turn.address()).address(sender).number(place);
   }
 
   private byte[] stored(Key key) {

@@ -1,10 +1,9 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.MessageNumber;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.index.Backoff;
 import dev.holdfast.runtime.index.PagedIndex;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,6 +29,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * The messages that a shard's objects have sent and that have not been accepted yet, oldest first.
  * It only makes sure that each arrives at least once: the receiver's {@link Inbox} sees to "at most
  * once" and to the order.
+ *
+ * <p>Each attempt names the message's predecessor, which is worked out anew from the messages that
+ * are still open. So a receiver that has lost a message to an accepted loss (D4) is never asked to
+ * wait for it.
  */
 public final class MessageOutbox {
   private static final int PAYLOAD_BYTES_MAX = 1 << 20;
@@ -38,6 +42,7 @@ public final class MessageOutbox {
   private final ObjectHost host;
   private final Forwarder forwarder;
   private final PagedIndex<Outgoing> index;
+  private final long tenure;
   private final Key tenurePrefix;
   private final AtomicLong made = new AtomicLong();
 
@@ -45,16 +50,9 @@ public final class MessageOutbox {
   private final ArrayDeque<Conversation> stirred = new ArrayDeque<>();
   private final List<Key> accepted = new ArrayList<>();
 
-  private int holds;
+  private final PairsSetAside setAside;
 
-  private record Pair(ObjectAddress sender, ObjectAddress receiver) implements Comparable<Pair> {
-    /** For hash maps, as {@link ObjectAddress#compareTo} is. */
-    @Override
-    public int compareTo(Pair other) {
-      int order = sender.compareTo(other.sender);
-      return order != 0 ? order : receiver.compareTo(other.receiver);
-    }
-  }
+  private int holds;
 
   /** Opens the messages that the shard's earlier owners left. */
   public MessageOutbox(ObjectHost host, Head head, Forwarder forwarder) {
@@ -62,12 +60,17 @@ public final class MessageOutbox {
     this.forwarder = forwarder;
     long windowBytes = host.limits().windowBytes() / 4;
     index = new PagedIndex<>(host, head, Layout.MESSAGES, windowBytes, Outgoing::new);
-    tenurePrefix = Layout.MESSAGES.number(Origin.of(head).ordinalOf(host.tenure()));
+    tenure = Origin.of(head).ordinalOf(host.tenure());
+    tenurePrefix = Layout.MESSAGES.number(tenure);
+    setAside = new PairsSetAside(host.ports().random());
   }
 
   /** Loads more messages, and resumes the conversations that have backed off. */
   public void tick(long nowNanos) {
     index.tick(nowNanos);
+    if (!index.hasAside()) {
+      setAside.clear();
+    }
     conversations.values().removeIf(Conversation::isOver);
     stirred.addAll(conversations.values());
   }
@@ -107,14 +110,10 @@ public final class MessageOutbox {
     if (payload.length > PAYLOAD_BYTES_MAX) {
       throw new IllegalArgumentException("a message may have " + PAYLOAD_BYTES_MAX + " bytes");
     }
-    Key sentKey = Layout.Part.SENT.of(turn.address()).address(to);
-    byte[] sent = turn.state().get(sentKey);
-    long sequence = sent == null ? 0 : new Decoder(sent).number();
-    turn.state().write(sentKey, new Encoder(10).number(sequence + 1).toBytes());
-
-    Key key = tenurePrefix.number(made.incrementAndGet());
+    var number = new MessageNumber(tenure, made.incrementAndGet());
+    Key key = tenurePrefix.number(number.count());
     byte[] envelope =
-        new Envelope(turn.address(), to, sequence, kind, handler, payload, turn.trace()).encode();
+        new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace()).encode();
     turn.state().writeUnread(key, envelope);
     turn.emit(index.changed(key, envelope));
   }
@@ -140,6 +139,11 @@ public final class MessageOutbox {
     }
 
     @Override
+    protected void setAside() {
+      setAside.add(pair);
+    }
+
+    @Override
     protected boolean isStuck() {
       Conversation conversation = conversations.get(pair);
       return conversation != null
@@ -149,9 +153,9 @@ public final class MessageOutbox {
 
   /** One pair's messages: many at a time while all goes well, and one at a time after a setback. */
   private final class Conversation {
-    private final TreeMap<Long, Outgoing> unsent = new TreeMap<>();
-    private long lastAdded = -1;
-    private int inFlight;
+    private final TreeMap<MessageNumber, Outgoing> unsent = new TreeMap<>();
+    private final TreeMap<MessageNumber, Outgoing> inFlight = new TreeMap<>();
+    private MessageNumber lastAdded = MessageNumber.NONE;
     private int setbacks;
     private long progressAtNanos = nanos();
     private long resumeAtNanos;
@@ -159,26 +163,23 @@ public final class MessageOutbox {
     void add(Outgoing message) {
       // Rows that were set aside have come back. If they inherited the back-off of the later rows
       // that failed without them, they would be set aside again before they were ever tried.
-      if (message.envelope.sequence() <= lastAdded) {
+      if (!message.envelope.number().isAfter(lastAdded)) {
         setbacks = 0;
         progressAtNanos = nanos();
       }
-      lastAdded = message.envelope.sequence();
-      unsent.put(message.envelope.sequence(), message);
+      lastAdded = message.envelope.number();
+      unsent.put(message.envelope.number(), message);
       stirred.add(this);
     }
 
     void send() {
       while (!unsent.isEmpty()) {
-        if (unsent.firstEntry().getValue().isGone()) {
+        Outgoing first = unsent.firstEntry().getValue();
+        if (first.isGone()) {
           unsent.pollFirstEntry();
-        } else if (maySend()) {
-          Outgoing message = unsent.pollFirstEntry().getValue();
-          inFlight++;
-          host.ports().metrics().count(Count.SENT_MESSAGES);
-          boolean lastChance = message.failures >= FAILURES_BEFORE_PARKING;
-          forwarder.carry(
-              new Errand.Delivery(message.envelope, lastChance), end -> finish(message, end));
+        } else if (maySend() && !setAside.mayContain(first.pair)) {
+          unsent.pollFirstEntry();
+          attempt(first);
         } else {
           return;
         }
@@ -186,17 +187,30 @@ public final class MessageOutbox {
     }
 
     boolean isOver() {
-      return inFlight == 0 && unsent.isEmpty();
+      return inFlight.isEmpty() && unsent.isEmpty();
+    }
+
+    /** No earlier message of the pair is unsent or set aside, so any that is open is in flight. */
+    private void attempt(Outgoing message) {
+      MessageNumber number = message.envelope.number();
+      MessageNumber predecessor =
+          Objects.requireNonNullElse(inFlight.lowerKey(number), MessageNumber.NONE);
+      inFlight.put(number, message);
+      host.ports().metrics().count(Count.SENT_MESSAGES);
+      boolean lastChance = message.failures >= FAILURES_BEFORE_PARKING;
+      forwarder.carry(
+          new Errand.Delivery(message.envelope, predecessor, lastChance),
+          end -> finish(message, end));
     }
 
     private boolean maySend() {
       return setbacks == 0
-          ? inFlight < IN_FLIGHT_PER_PAIR_MAX
-          : inFlight == 0 && nanos() - resumeAtNanos >= 0;
+          ? inFlight.size() < IN_FLIGHT_PER_PAIR_MAX
+          : inFlight.isEmpty() && nanos() - resumeAtNanos >= 0;
     }
 
     private void finish(Outgoing message, Outcome outcome) {
-      inFlight--;
+      inFlight.remove(message.envelope.number(), message);
       if (outcome == Outcome.Receipt.ACCEPTED) {
         accepted.add(message.key());
         setbacks = 0;
@@ -208,7 +222,7 @@ public final class MessageOutbox {
         message.failures++;
       }
       if (!message.isGone()) {
-        unsent.put(message.envelope.sequence(), message);
+        unsent.put(message.envelope.number(), message);
       }
       // All that was in flight behind a setback comes back too, and counts as the same one.
       if (setbacks == 0 || nanos() - resumeAtNanos >= 0) {

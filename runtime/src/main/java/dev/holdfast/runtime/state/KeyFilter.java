@@ -7,7 +7,7 @@ import java.util.List;
  * A Bloom filter that grows: it can say that a key was certainly never added. Each key's bits lie
  * in one word of a segment, so a look costs one memory access for each.
  */
-final class KeyFilter {
+public final class KeyFilter {
   private static final int FIRST_WORDS = 1 << 6;
   private static final int WORDS_MAX = 1 << 20;
   private static final int GROWTH = 16;
@@ -22,7 +22,7 @@ final class KeyFilter {
   private long weightBytes;
 
   /** Notes a key, by its hash. */
-  void add(long hash) {
+  public void add(long hash) {
     if (room-- == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
@@ -31,7 +31,7 @@ final class KeyFilter {
   }
 
   /** Returns false only if the key was never added. */
-  boolean mayHave(long hash) {
+  public boolean mayHave(long hash) {
     long bits = bitsOf(hash);
     for (long[] words : segments) {
       if ((words[wordOf(hash, words)] & bits) == bits) {

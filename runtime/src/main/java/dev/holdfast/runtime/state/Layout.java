@@ -38,11 +38,9 @@ public final class Layout {
     LIFE('l'),
     /** number, and then one of the first three parts: those, after a deletion. */
     LATER_LIVES('L'),
-    /** receiver: how many messages were sent to it. */
-    SENT('s'),
-    /** sender: how many of its messages were accepted, and how many of those are parked. */
+    /** sender: the highest number accepted from it, and the places of its parked messages. */
     INBOX('i'),
-    /** sender, sequence: the envelope. */
+    /** sender, place: the envelope. */
     PARKED('p');
 
     private final char tag;

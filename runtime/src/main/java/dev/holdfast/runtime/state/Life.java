@@ -38,9 +38,12 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return number == 0 ? handler : handler + "#" + number;
   }
 
-  /** Returns whether an answer that was awaited under {@code signed} is this life's. */
+  /**
+   * Returns whether an answer that was awaited under {@code signed} is this life's. After an
+   * accepted loss, it may be for a later life as well as for an earlier one.
+   */
   public boolean hasSigned(String signed) {
-    return number == 0 || signed.endsWith("#" + number);
+    return number == 0 ? signed.indexOf('#') < 0 : signed.endsWith("#" + number);
   }
 
   /** Within a turn: records the next life, whose feeds start above {@code feedVersion}. */

@@ -23,7 +23,7 @@ class CollidingIdsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"feed.Topic", "message.MessageOutbox$Pair"})
+  @ValueSource(strings = {"feed.Topic", "message.Pair"})
   void keysThatHoldAnAddressHaveAnOrderToo(String key) throws ClassNotFoundException {
     assertThat(Comparable.class).isAssignableFrom(Class.forName("dev.holdfast.runtime." + key));
   }

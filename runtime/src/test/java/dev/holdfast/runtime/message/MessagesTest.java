@@ -102,6 +102,34 @@ class MessagesTest {
     assertThat(rig.diary("y")).containsExactly(many);
   }
 
+  /** The first messages are refused and set aside, and the receiver recovers before they return. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1250, 1500, 2000, 3000, 4000})
+  void messagesDoNotOvertakeThoseThatWereSetAside(int refusedMillis) {
+    String[] many = IntStream.range(0, 100).mapToObj(i -> "m" + i).toArray(String[]::new);
+    rig.log.syncs = false;
+    send("x", "y", many);
+    rig.log.room = false;
+    rig.log.syncs = true;
+    rig.passMillis(refusedMillis);
+
+    rig.log.room = true;
+    rig.passMillis(20_000);
+    assertThat(rig.diary("y")).containsExactly(many);
+  }
+
+  @Test
+  void sendingReadsNothingFromTheStore() {
+    send("x", "y", "first");
+    rig.log.syncs = false;
+    int reads = rig.store.gets;
+    rig.turn("x", _ -> {});
+    int readsOfAnyRequest = rig.store.gets - reads;
+
+    send("x", "stranger", "hello");
+    assertThat(rig.store.gets - reads).isEqualTo(2 * readsOfAnyRequest);
+  }
+
   /** The blocked one leaves the window nearly empty, and yet with no room for the next. */
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // The failure is a spin.

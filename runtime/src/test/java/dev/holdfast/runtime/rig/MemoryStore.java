@@ -19,6 +19,20 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
     return rows.subMap(prefix, prefix.end()).size();
   }
 
+  /** Returns an action that puts the rows under these prefixes back as they are now. */
+  public Runnable savepoint(Key... prefixes) {
+    var saved = new TreeMap<Key, byte[]>();
+    for (Key prefix : prefixes) {
+      saved.putAll(rows.subMap(prefix, prefix.end()));
+    }
+    return () -> {
+      for (Key prefix : prefixes) {
+        rows.subMap(prefix, prefix.end()).clear();
+      }
+      rows.putAll(saved);
+    };
+  }
+
   @Override
   public byte[] get(int shard, byte[] key) {
     if (broken) {

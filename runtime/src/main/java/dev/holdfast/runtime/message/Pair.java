@@ -1,0 +1,13 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+
+/** Two objects, between which messages keep their order. */
+record Pair(ObjectAddress sender, ObjectAddress receiver) implements Comparable<Pair> {
+  /** For hash maps, as {@link ObjectAddress#compareTo} is. */
+  @Override
+  public int compareTo(Pair other) {
+    int order = sender.compareTo(other.sender);
+    return order != 0 ? order : receiver.compareTo(other.receiver);
+  }
+}

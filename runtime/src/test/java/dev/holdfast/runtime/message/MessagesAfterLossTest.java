@@ -1,0 +1,145 @@
+package dev.holdfast.runtime.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An accepted loss (D4) takes one of two objects back in time, and leaves the other as it was. */
+class MessagesAfterLossTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+  private static final ObjectAddress Y = new ObjectAddress("thing", "y");
+  private static final Key ROWS_OF_X = Layout.OBJECTS.address(X);
+  private static final Key ROWS_OF_Y = Layout.OBJECTS.address(Y);
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void theNewMessagesOfASenderThatWentBackAreNotTakenForRepeats() {
+    send("kept");
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    send("forgotten 1", "forgotten 2");
+
+    loseWritesSince(savepoint);
+    send("a", "b", "c");
+
+    assertThat(rig.diary("y")).containsExactly("kept", "forgotten 1", "forgotten 2", "a", "b", "c");
+  }
+
+  @Test
+  void aReceiverThatWentBackDoesNotWaitForTheMessagesThatItLost() {
+    send("kept");
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y);
+    send("lost 1", "lost 2");
+
+    loseWritesSince(savepoint);
+    send("a", "b", "c");
+
+    assertThat(rig.diary("y")).containsExactly("kept", "a", "b", "c");
+    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+  }
+
+  @Test
+  void messagesThatComeBackIntoTheOutboxAreNotHandledAgain() {
+    rig.log.syncs = false;
+    send("first", "second");
+    rig.log.syncThrough(rig.log.length());
+    rig.settle();
+    assertThat(rig.store.count(Layout.MESSAGES)).isEqualTo(2);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    rig.log.syncs = true;
+    send("third");
+
+    loseWritesSince(savepoint);
+    send("fourth");
+
+    assertThat(rig.diary("y")).containsExactly("first", "second", "third", "fourth");
+  }
+
+  @Test
+  void questionsAreAnsweredAfterTheAskerWentBack() {
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    ask("lost");
+
+    loseWritesSince(savepoint);
+    ask("a", "bb");
+
+    assertThat(rig.diary("x")).containsExactly("a=1", "bb=2");
+  }
+
+  @Test
+  void questionsAreAnsweredAfterTheAnswererWentBack() {
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y, Layout.MESSAGES);
+    ask("kept");
+
+    loseWritesSince(savepoint);
+    ask("a", "bb");
+
+    assertThat(rig.diary("x")).containsExactly("kept=4", "a=1", "bb=2");
+  }
+
+  @Test
+  void anAnswerToALifeThatWasLostDoesNotHoldUpLaterAnswers() {
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
+    rig.turn("x", thing -> thing.self.delete());
+    rig.log.syncs = false;
+    ask("from the second life");
+    rig.log.syncThrough(rig.log.length());
+
+    loseWritesSince(savepoint);
+    ask("a");
+    rig.passMillis(3000);
+
+    assertThat(rig.diary("x")).containsExactly("a=1");
+    assertThat(parked()).isEmpty();
+  }
+
+  @Test
+  void newMessagesQueueBehindThoseThatWereParkedBeforeTheLoss() {
+    rig.poison.add("bad");
+    send("bad", "behind");
+    rig.passMillis(3000);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y, Layout.PARKED);
+    send("lost");
+
+    loseWritesSince(savepoint);
+    send("a", "b");
+    assertThat(parked()).extracting(ParkedMessage::waiting).containsExactly(4L);
+
+    rig.poison.clear();
+    rig.owner().shards.retryParked(Y, X);
+    rig.passMillis(100);
+    assertThat(rig.diary("y")).containsExactly("bad", "behind", "a", "b");
+    assertThat(parked()).isEmpty();
+  }
+
+  private void loseWritesSince(Runnable savepoint) {
+    rig.log.fence();
+    savepoint.run();
+    rig.takeOver(rig.b);
+  }
+
+  private void send(String... notes) {
+    rig.turn("x", thing -> Arrays.stream(notes).forEach(note -> thing.notes.send("y", note)));
+    rig.passMillis(100);
+  }
+
+  private void ask(String... texts) {
+    rig.turn("x", thing -> Arrays.stream(texts).forEach(text -> thing.lengths.send("y", text)));
+    rig.passMillis(100);
+  }
+
+  private List<ParkedMessage> parked() {
+    var found = new ArrayList<ParkedMessage>();
+    rig.owner().shards.parked(found::addAll);
+    rig.settle();
+    return found;
+  }
+}
