@@ -43,6 +43,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--outside-only", description = "Check only what clients and services see.")
   private boolean outsideOnly;
 
+  @Option(names = "--losses", description = "Lose majorities, accept that, and check messages.")
+  private boolean losses;
+
   @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -69,17 +72,20 @@ public final class Main implements Callable<Integer> {
     require(seed != null || !(trace || frames), "--trace and --frames need --seed.");
     PrintWriter out = spec.commandLine().getOut();
     var options = new Options(!outsideOnly, trace || frames ? out::println : null, frames);
+    Sweep.Scenario scenario = losses ? LossSimulation::run : Simulation::run;
     var sweep =
         seed == null
-            ? new Sweep(from, seeds, options, failuresMax)
-            : new Sweep(seed, 1, options, 1);
+            ? new Sweep(scenario, from, seeds, options, failuresMax)
+            : new Sweep(scenario, seed, 1, options, 1);
     long began = System.nanoTime();
     sweep.run(threads, outcome -> report(sweep, outcome, out));
     if (seed == null) {
       sweep.coverage().forEach(out::println);
     }
     if (seed == null && !sweep.failures().isEmpty()) {
-      out.println("To see why: ./holdfast simulate --trace --seed " + sweep.failures().firstKey());
+      out.printf(
+          "To see why: ./holdfast simulate %s--trace --seed %s%n",
+          losses ? "--losses " : "", sweep.failures().firstKey());
     }
     out.println(sweep.summary((System.nanoTime() - began) / 1e9));
     return sweep.failures().isEmpty() ? 0 : 1;

@@ -6,6 +6,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
@@ -23,8 +24,20 @@ final class Simulation {
   private static final long STRAGGLERS = seconds(3);
 
   /** How a seed went. */
-  record Outcome(
-      long seed, Story story, long nanos, long steps, Promise.@Nullable Broken failure) {}
+  record Outcome(long seed, Story story, long nanos, long steps, Promise.@Nullable Broken failure) {
+    /** Plays a seed to its end, or until a promise is broken. */
+    static Outcome of(long seed, Story story, Scheduler scheduler, Runnable play) {
+      Promise.Broken failure = null;
+      try {
+        play.run();
+      } catch (Promise.Broken broken) {
+        failure = broken;
+      } catch (RuntimeException | Error thrown) {
+        failure = Promise.NODES_STAY_SOUND.broken(thrown.toString(), thrown);
+      }
+      return new Outcome(seed, story, scheduler.now(), scheduler.stepsTaken(), failure);
+    }
+  }
 
   private final Dice dice;
   private final World world;
@@ -41,17 +54,7 @@ final class Simulation {
 
   static Outcome run(long seed, Options options) {
     var simulation = new Simulation(seed, options);
-    Promise.Broken failure = null;
-    try {
-      simulation.play();
-    } catch (Promise.Broken broken) {
-      failure = broken;
-    } catch (RuntimeException | Error thrown) {
-      failure = Promise.NODES_STAY_SOUND.broken(thrown.toString(), thrown);
-    }
-    World world = simulation.world;
-    return new Outcome(
-        seed, world.story, world.scheduler.now(), world.scheduler.stepsTaken(), failure);
+    return Outcome.of(seed, simulation.world.story, simulation.world.scheduler, simulation::play);
   }
 
   private void play() {

@@ -13,6 +13,12 @@ import java.util.function.Consumer;
 
 /** Runs a range of seeds, one on each thread at a time, and adds up what they reached. */
 final class Sweep {
+  /** A kind of simulation. */
+  interface Scenario {
+    Simulation.Outcome run(long seed, Options options);
+  }
+
+  private final Scenario scenario;
   private final long from;
   private final long count;
   private final Options options;
@@ -27,8 +33,14 @@ final class Sweep {
   private long nanos;
   private long steps;
 
-  /** It starts no more seeds once {@code failuresMax} have failed. */
+  /** A sweep of the usual {@link Simulation}. */
   Sweep(long from, long count, Options options, int failuresMax) {
+    this(Simulation::run, from, count, options, failuresMax);
+  }
+
+  /** It starts no more seeds once {@code failuresMax} have failed. */
+  Sweep(Scenario scenario, long from, long count, Options options, int failuresMax) {
+    this.scenario = scenario;
     this.from = from;
     this.count = count;
     this.options = options;
@@ -89,7 +101,7 @@ final class Sweep {
 
   private void work(Consumer<Simulation.Outcome> listener) {
     for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
-      if (!add(Simulation.run(from + next, options), listener)) {
+      if (!add(scenario.run(from + next, options), listener)) {
         return;
       }
     }

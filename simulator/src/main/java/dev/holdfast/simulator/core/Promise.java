@@ -36,6 +36,8 @@ public enum Promise {
   /** Nothing of a deleted object reaches its successor, and nothing that it sent is lost. */
   DELETED_MEANS_GONE,
 
+  /** After an accepted loss, all that objects send each other arrives once and in order. */
+  MESSAGES_OUTLIVE_A_LOSS,
   /** No node fails a check of its own, throws, or breaks the contract of a port. */
   NODES_STAY_SOUND,
   /** Requests are answered during a fault that the promises say does not stop them. */

@@ -70,6 +70,22 @@ public record Layout(
         dice.chance(0.5) ? 0 : LONG_SESSION_NANOS);
   }
 
+  /** The same speeds and settings, for a cluster of another shape that has no spares. */
+  public Layout withShape(int nodes, int replicas, int shards) {
+    return new Layout(
+        nodes,
+        nodes,
+        0,
+        replicas,
+        shards,
+        latencyNanos,
+        syncNanos,
+        hintNanos,
+        settings,
+        limits,
+        sessionNanos);
+  }
+
   private static Settings drawSettings(Dice dice) {
     long heartbeat = dice.between(millis(30), millis(100));
     int batchBytes = (int) dice.scaled(200, 16 << 10);
