@@ -1,6 +1,5 @@
 package dev.holdfast.replication.wire;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,7 +87,7 @@ public final class Decoder {
 
   public String text() {
     int length = count();
-    return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
+    return Wtf8.decode(buffer, skip(length), length);
   }
 
   /** Returns {@code likely} itself, and makes nothing, if that is the text and is ASCII. */

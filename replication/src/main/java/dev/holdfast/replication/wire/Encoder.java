@@ -1,6 +1,5 @@
 package dev.holdfast.replication.wire;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -72,7 +71,7 @@ public final class Encoder {
       char next = value.charAt(i);
       if (next >= 0x80) {
         size = start;
-        return bytes(value.getBytes(StandardCharsets.UTF_8));
+        return bytes(Wtf8.encode(value));
       }
       buffer[size++] = (byte) next;
     }

@@ -1,8 +1,7 @@
 package dev.holdfast.runtime.app;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.holdfast.api.Authenticator;
+import dev.holdfast.replication.wire.Wtf8;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -69,7 +68,7 @@ public record Doorkeeper(Authenticator authenticator) {
   /** No other caller can choose a key that comes to the same. */
   private static String ownKey(String caller, String key) {
     try {
-      byte[] both = (caller.length() + ":" + caller + key).getBytes(UTF_8);
+      byte[] both = Wtf8.encode(caller.length() + ":" + caller + key);
       return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-256").digest(both));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);

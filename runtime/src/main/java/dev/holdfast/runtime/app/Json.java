@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.api.StoredAs;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,11 +15,13 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.exc.ValueInstantiationException;
+import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
@@ -49,27 +52,38 @@ public final class Json {
   private static final ThreadLocal<@Nullable JsonStreams[]> IDLE_STREAMS =
       ThreadLocal.withInitial(() -> new JsonStreams[1]);
 
-  // What Jackson would otherwise look up for each value.
-  private static final ClassValue<ObjectWriter> WRITERS =
-      new ClassValue<>() {
-        @Override
-        protected ObjectWriter computeValue(Class<?> type) {
-          return MAPPER.writerFor(type);
-        }
-      };
-  private static final ClassValue<Optional<ObjectReader>> RECORD_READERS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<ObjectReader> computeValue(Class<?> type) {
-          return type.isRecord()
-              ? Optional.of(
-                  MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS))
-              : Optional.empty();
-        }
-      };
+  private static final Dialect FOR_CLIENTS = new Dialect(MAPPER);
+  private static final Dialect FOR_CALLS =
+      new Dialect(MAPPER.rebuild().annotationIntrospector(new StoredNames()).build());
+
+  /** A mapper, and what Jackson would otherwise look up in it for each value. */
+  private static final class Dialect {
+    final JsonMapper mapper;
+    final ClassValue<ObjectWriter> writers =
+        new ClassValue<>() {
+          @Override
+          protected ObjectWriter computeValue(Class<?> type) {
+            return mapper.writerFor(type);
+          }
+        };
+    final ClassValue<Optional<ObjectReader>> recordReaders =
+        new ClassValue<>() {
+          @Override
+          protected Optional<ObjectReader> computeValue(Class<?> type) {
+            return type.isRecord()
+                ? Optional.of(
+                    mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS))
+                : Optional.empty();
+          }
+        };
+
+    Dialect(JsonMapper mapper) {
+      this.mapper = mapper;
+    }
+  }
 
   /** Otherwise a missing number would pass for 0. */
-  private static final class PrimitivesAreRequired extends JacksonAnnotationIntrospector {
+  private static class PrimitivesAreRequired extends JacksonAnnotationIntrospector {
     @Override
     public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
       return member.getRawType().isPrimitive()
@@ -78,11 +92,35 @@ public final class Json {
     }
   }
 
+  /** A call outlives the jar that made it, so its components keep their stored names. */
+  private static final class StoredNames extends PrimitivesAreRequired {
+    @Override
+    public @Nullable PropertyName findNameForSerialization(MapperConfig<?> config, Annotated it) {
+      StoredAs stored = it.getAnnotation(StoredAs.class);
+      return stored == null
+          ? super.findNameForSerialization(config, it)
+          : PropertyName.construct(stored.value());
+    }
+
+    @Override
+    public @Nullable PropertyName findNameForDeserialization(MapperConfig<?> config, Annotated it) {
+      StoredAs stored = it.getAnnotation(StoredAs.class);
+      return stored == null
+          ? super.findNameForDeserialization(config, it)
+          : PropertyName.construct(stored.value());
+    }
+  }
+
   private Json() {}
 
   /** Encodes a value. */
   public static byte[] write(Object value) {
     return document(out -> writeValue(out, value));
+  }
+
+  /** Encodes what a call sends. */
+  public static byte[] writeForCall(Object value) {
+    return document(out -> FOR_CALLS.writers.get(value.getClass()).writeValue(out, value));
   }
 
   /** Returns the one document that {@code writer} writes. */
@@ -94,7 +132,7 @@ public final class Json {
     switch (value) {
       case null -> out.writeNull();
       case Long number -> out.writeNumber(number);
-      default -> WRITERS.get(value.getClass()).writeValue(out, value);
+      default -> FOR_CLIENTS.writers.get(value.getClass()).writeValue(out, value);
     }
   }
 
@@ -104,13 +142,22 @@ public final class Json {
    * @throws IllegalArgumentException with a reason that names no Java class, fit for a client
    */
   public static <V> V read(byte[] json, Class<V> type) {
+    return read(json, type, FOR_CLIENTS);
+  }
+
+  /** Like {@link #read}, for what a call sent or what its service answered. */
+  public static <V> V readOfCall(byte[] json, Class<V> type) {
+    return read(json, type, FOR_CALLS);
+  }
+
+  private static <V> V read(byte[] json, Class<V> type, Dialect dialect) {
     V value;
     try {
-      Optional<ObjectReader> reader = RECORD_READERS.get(type);
+      Optional<ObjectReader> reader = dialect.recordReaders.get(type);
       value =
           reader.isPresent() && JsonStreams.canRead(json)
               ? type.cast(withStreams(streams -> streams.read(json, reader.orElseThrow())))
-              : MAPPER.readValue(json, type);
+              : dialect.mapper.readValue(json, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);
     }

@@ -11,7 +11,6 @@ import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 
 /**
  * One shard's unanswered calls to one destination, oldest first. A call enters with the turn that
@@ -25,9 +24,6 @@ public final class CallOutbox {
   private final Key tenurePrefix;
   private final long series;
   private final AtomicLong made = new AtomicLong();
-
-  /** Is given the JSON of a call and of its answer. */
-  private record Handler(BiConsumer<byte[], byte[]> body) {}
 
   /** Opens the calls that the shard's earlier owners left. */
   public CallOutbox(ObjectHost host, Head head, Dispatcher dispatcher) {
@@ -47,20 +43,11 @@ public final class CallOutbox {
   }
 
   /** For a constructor, on its worker: declares a kind of call. */
-  public <Q, A> Calls<Q> declare(
-      Turn turn,
-      Instance instance,
-      String name,
-      Class<Q> requestType,
-      Class<A> answerType,
-      BiConsumer<Q, A> handler) {
-    String signed = turn.life().sign(name);
-    instance.register(
-        Handler.class,
-        signed,
-        new Handler((q, a) -> handler.accept(Json.read(q, requestType), Json.read(a, answerType))));
+  public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
+    String signed = turn.life().sign(kind.name());
+    instance.register(CallKind.class, signed, kind);
     instance.sendsTo(() -> index.size() >= dispatcher.destination().backlog());
-    return (path, request) -> post(turn, signed, path, Json.write(request));
+    return (path, request) -> post(turn, signed, kind, path, Json.writeForCall(request));
   }
 
   /** Loads more calls, if there is room. */
@@ -80,7 +67,7 @@ public final class CallOutbox {
       turn.state().write(key, null);
       turn.emit(index.changed(key, null));
       if (turn.life().hasSigned(call.handler())) {
-        turn.instance().handler(Handler.class, call.handler()).body.accept(call.body(), answer);
+        turn.instance().handler(CallKind.class, call.handler()).handle(call, answer);
       }
     }
   }
@@ -93,12 +80,21 @@ public final class CallOutbox {
     return dispatcher;
   }
 
-  private void post(Turn turn, String handler, String path, byte[] body) {
+  private void post(Turn turn, String handler, CallKind<?, ?> kind, String path, byte[] body) {
     if (!path.startsWith("/") || !path.chars().allMatch(c -> c > ' ' && c <= '~')) {
       throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
     }
     long number = made.incrementAndGet();
-    var call = new StoredCall(turn.address(), handler, series, number, path, body, turn.trace());
+    var call =
+        new StoredCall(
+            turn.address(),
+            handler,
+            kind.schemaNumbers(),
+            series,
+            number,
+            path,
+            body,
+            turn.trace());
     Key key = tenurePrefix.number(number);
     byte[] value = call.encode();
     turn.state().write(key, value);

@@ -17,17 +17,22 @@ import org.jspecify.annotations.Nullable;
 record StoredCall(
     ObjectAddress caller,
     String handler,
+    Schemas schemas,
     long series,
     long number,
     String path,
     byte[] body,
     @Nullable Trace trace) {
 
+  /** The numbers that the two schemas have in the caller's {@code SchemaTable}. */
+  record Schemas(int request, int answer) {}
+
   static StoredCall decode(byte[] stored) {
     var in = new Decoder(stored);
     return new StoredCall(
         ObjectAddress.read(in),
         in.text(),
+        new Schemas(in.count(), in.count()),
         in.number(),
         in.number(),
         in.text(),
@@ -38,7 +43,8 @@ record StoredCall(
   byte[] encode() {
     var out = new Encoder(128 + body.length);
     caller.write(out);
-    out.text(handler).number(series).number(number).text(path).bytes(body);
+    out.text(handler).number(schemas.request).number(schemas.answer);
+    out.number(series).number(number).text(path).bytes(body);
     return Trace.write(trace, out).toBytes();
   }
 

@@ -3,39 +3,153 @@ package dev.holdfast.runtime.codec;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.time.DateTimeException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Writes and reads one type of stored value. Immutable, so any thread may use it. */
-public interface Codec<V> {
+/** Writes one class of stored value, and reads any version of it. Any thread may use it. */
+public final class Codec<V> {
+  private static final ClassValue<Codec<?>> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return new Codec<>(type);
+        }
+      };
+
+  private final String name;
+  private final ValueType type;
+  private final Schema schema;
+  private final Sources[] sources;
+  private final boolean hasArrays;
+
+  /** The other schema that was last found readable, so that it is not parsed for every value. */
+  private volatile @Nullable Resolved lastResolved;
+
+  /** {@code hasUnknown} says whether {@code stored} has a component that this codec lacks. */
+  private record Resolved(Schema stored, boolean hasUnknown) {}
+
+  private Codec(Class<V> javaClass) {
+    var derivation = new Derivation(RecordComponent::getName, Codec::refuse);
+    name = javaClass.getSimpleName();
+    type = derivation.derive(javaClass);
+    schema = Schema.of(type);
+    sources =
+        derivation.records().stream().map(it -> it.javaClass().sources()).toArray(Sources[]::new);
+    hasArrays = derivation.hasArrays();
+  }
+
   /**
    * Returns the codec of a type.
    *
    * @throws IllegalArgumentException if values of that type cannot be stored
    */
   @SuppressWarnings("unchecked") // The cache holds each class's own codec.
-  static <V> Codec<V> of(Class<V> type) {
-    return (Codec<V>) Codecs.BY_CLASS.get(type);
+  public static <V> Codec<V> of(Class<V> type) {
+    return (Codec<V>) BY_CLASS.get(type);
   }
 
-  /** Writes a value so that others can follow it. */
-  void write(V value, Encoder out);
+  /** Returns the schema of this version of the class. */
+  public Schema schema() {
+    return schema;
+  }
 
-  /** Reads what {@link #write} wrote. */
-  V read(Decoder in);
+  /** Returns whether nobody can change a value that this codec has decoded. */
+  public boolean decodesImmutable() {
+    return !hasArrays;
+  }
 
-  /** Encodes a value that stands alone. */
-  default byte[] encode(V value) {
-    var out = new Encoder(32);
-    write(value, out);
+  /** Returns whether values of {@code stored} can hold anything that this version cannot. */
+  public boolean lacksPartOf(Schema stored) {
+    return !stored.equals(schema) && Compatibility.hasUnknown(stored.type(), type);
+  }
+
+  /** Encodes a value with its schema. */
+  public byte[] encode(V value) {
+    return encode(value, Header.INLINE, null);
+  }
+
+  /**
+   * Encodes a value, and keeps in it the components that this version does not know.
+   *
+   * @param previous the encoded value that it overwrites, if that may have such components
+   * @throws SchemaConflictException if they cannot be kept
+   */
+  public byte[] encode(V value, Header header, byte @Nullable [] previous) {
+    Objects.requireNonNull(value, "null cannot be stored");
+    var out = new Encoder();
+    if (previous == null && !anyWasReadFromAnotherVersion()) {
+      header.write(schema, out);
+      type.write(value, out, 0);
+      return out.toBytes();
+    }
+    Object tree = Trees.fromJava(type, value, 0);
+    if (previous != null) {
+      var in = new Decoder(previous);
+      Merge.keepUnknown(type, tree, read(resolve(header.read(in)).stored.type(), in), name);
+    }
+    Schema wide = Widening.schemaFor(type, tree, name);
+    header.write(wide, out);
+    wide.type().write(tree, out, 0);
     return out.toBytes();
   }
 
-  /** Reads what {@link #encode} wrote. */
-  default V decode(byte[] bytes) {
+  /** Reads what {@link #encode(Object)} wrote. */
+  public V decode(byte[] bytes) {
+    var in = new Decoder(bytes);
+    return decode(Schema.read(in), in, false);
+  }
+
+  /**
+   * Reads the value that follows a header, whichever version of the class encoded it.
+   *
+   * @param amongUnknown whether its neighbours may have components that this version lacks. It is
+   *     then remembered to have none, so that it gets none by overwriting one of them.
+   * @throws SchemaConflictException if this version cannot read it safely
+   */
+  @SuppressWarnings("unchecked") // The type was derived from V.
+  public V decode(Schema stored, Decoder in, boolean amongUnknown) {
+    if (stored.equals(schema) && !amongUnknown) {
+      return (V) read(type, in);
+    }
+    Resolved resolved = resolve(stored);
+    Object tree = read(resolved.stored.type(), in);
+    return (V) Trees.toJava(type, tree, amongUnknown || resolved.hasUnknown);
+  }
+
+  private Resolved resolve(Schema stored) {
+    Resolved resolved = lastResolved;
+    if (resolved == null || !resolved.stored.equals(stored)) {
+      schema.requireReadable(stored, name);
+      resolved = new Resolved(stored, lacksPartOf(stored));
+      lastResolved = resolved;
+    }
+    return resolved;
+  }
+
+  private boolean anyWasReadFromAnotherVersion() {
+    for (Sources ofOneClass : sources) {
+      if (ofOneClass.isInUse()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Object read(ValueType type, Decoder in) {
     try {
-      return read(new Decoder(bytes));
+      Object value = type.read(in, 0);
+      in.expectEnd();
+      return value;
     } catch (ArithmeticException | DateTimeException e) {
       throw new MalformedException("a stored value is out of range: " + e.getMessage());
     }
+  }
+
+  private static ValueType refuse(Type type) {
+    throw new IllegalArgumentException(
+        type.getTypeName() + " cannot be stored; Context lists the types that can");
   }
 }

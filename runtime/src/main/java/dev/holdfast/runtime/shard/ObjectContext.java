@@ -11,12 +11,14 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.call.CallKind;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges;
 import dev.holdfast.runtime.message.Correspondence;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout.Part;
+import dev.holdfast.runtime.state.SchemaTable;
 import dev.holdfast.runtime.state.StoredCell;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.runtime.state.StoredMap;
@@ -35,12 +37,14 @@ final class ObjectContext implements Context {
   private final Turn turn;
   private final Instance instance;
   private final Correspondence messages;
+  private final SchemaTable schemas;
 
   ObjectContext(ShardTenant shard, Turn turn, Instance instance) {
     this.shard = shard;
     this.turn = turn;
     this.instance = instance;
     messages = new Correspondence(turn, instance, shard.messages());
+    schemas = new SchemaTable(turn.state(), turn.address());
   }
 
   @Override
@@ -61,7 +65,7 @@ final class ObjectContext implements Context {
 
   @Override
   public <V> Cell<V> cell(String name, Class<V> type) {
-    return new StoredCell<>(turn.state(), declareState(Part.CELL, name), type);
+    return new StoredCell<>(turn.state(), schemas, name, declareState(Part.CELL, name), type);
   }
 
   @Override
@@ -71,7 +75,8 @@ final class ObjectContext implements Context {
 
   @Override
   public <K, V> OrderedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType) {
-    return new StoredMap<>(turn.state(), declareState(Part.MAP, name), keyType, valueType);
+    return new StoredMap<>(
+        turn.state(), schemas, name, declareState(Part.MAP, name), keyType, valueType);
   }
 
   @Override
@@ -86,9 +91,9 @@ final class ObjectContext implements Context {
       Class<Q> requestType,
       Class<A> answerType,
       BiConsumer<Q, A> handler) {
-    return shard
-        .calls(destination)
-        .declare(turn, instance, ObjectAddress.requireName(name), requestType, answerType, handler);
+    var kind =
+        new CallKind<>(ObjectAddress.requireName(name), requestType, answerType, handler, schemas);
+    return shard.calls(destination).declare(turn, instance, kind);
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.holdfast.runtime.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.Wtf8;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -54,7 +53,7 @@ public final class Key implements Comparable<Key> {
 
   /** Appends text that keeps its order, and ends the key. */
   public Key text(String text) {
-    byte[] encoded = text.getBytes(UTF_8);
+    byte[] encoded = Wtf8.encode(text);
     if (encoded.length > TEXT_BYTES_MAX) {
       throw new IllegalArgumentException("a key may have at most " + TEXT_BYTES_MAX + " bytes");
     }
@@ -96,7 +95,8 @@ public final class Key implements Comparable<Key> {
 
   /** Reads what {@link #text} appended. */
   public static String readText(Decoder in) {
-    return new String(in.raw(in.remaining()), UTF_8);
+    byte[] encoded = in.raw(in.remaining());
+    return Wtf8.decode(encoded, 0, encoded.length);
   }
 
   /** Returns the least key above this one. */

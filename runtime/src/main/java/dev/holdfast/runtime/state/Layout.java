@@ -36,6 +36,8 @@ public final class Layout {
     TIMER('t'),
     /** Nothing more: how often the object has been deleted. See {@link Life}. */
     LIFE('l'),
+    /** Nothing more: the schemas of the object's values. See {@link SchemaTable}. */
+    SCHEMAS('S'),
     /** number, and then one of the first three parts: those, after a deletion. */
     LATER_LIVES('L'),
     /** sender: the highest number accepted from it, and the places of its parked messages. */

@@ -54,6 +54,7 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
 
   /** At the very end of a turn: deletes all that this life has stored. */
   public void erase(ObjectState state) {
+    state.write(Part.SCHEMAS.of(object), null);
     for (Part part : List.of(Part.CELL, Part.MAP, Part.TIMER)) {
       Key prefix = prefixOf(part);
       List<Map.Entry<Key, byte[]>> first =

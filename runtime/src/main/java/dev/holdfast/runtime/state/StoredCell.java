@@ -1,23 +1,25 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.api.Cell;
-import dev.holdfast.runtime.codec.Codec;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A cell. It keeps its decoded value, which is safe since a rolled-back instance is discarded. */
+/**
+ * A cell. It keeps its decoded value, which is safe since a rolled-back instance is discarded. It
+ * never keeps what the author could change, or the next owner would read something else.
+ */
 public final class StoredCell<V> implements Cell<V> {
   private final ObjectState state;
   private final Key key;
-  private final Codec<V> codec;
+  private final Values<V> values;
   private boolean known;
   private @Nullable V value;
 
   /** Makes the cell that is stored at {@code key}. */
-  public StoredCell(ObjectState state, Key key, Class<V> type) {
+  public StoredCell(ObjectState state, SchemaTable schemas, String name, Key key, Class<V> type) {
     this.state = state;
     this.key = key;
-    codec = Codec.of(type);
+    values = new Values<>(state, schemas, name, type);
   }
 
   @Override
@@ -25,25 +27,24 @@ public final class StoredCell<V> implements Cell<V> {
     state.requireTurn();
     if (!known) {
       byte[] stored = state.get(key);
-      remember(stored == null ? null : codec.decode(stored));
+      value = stored == null ? null : values.decode(stored);
+      known = stored == null || values.canShareDecoded();
     }
     return Optional.ofNullable(value);
   }
 
   @Override
   public void set(V value) {
-    state.write(key, codec.encode(value));
-    remember(value);
+    values.put(key, value);
+    // A counter is set and read in most turns, and a number is sure to read back as itself.
+    known = value instanceof Long;
+    this.value = known ? value : null;
   }
 
   @Override
   public void clear() {
     state.write(key, null);
-    remember(null);
-  }
-
-  private void remember(@Nullable V current) {
-    value = current;
+    value = null;
     known = true;
   }
 }

@@ -2,9 +2,18 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Counter;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.codec.Schema;
 
 /** A counter, which is a cell of a long, and is {@code start} while that is empty. */
 public record StoredCounter(Cell<Long> cell, long start) implements Counter {
+  /** Reads a counter's row from outside any turn, as a checker does. */
+  public static long valueOf(byte[] row) {
+    var in = new Decoder(row);
+    return Codec.of(Long.class).decode(Schema.BUILT_IN.get(in.count()), in, false);
+  }
+
   @Override
   public long get() {
     return cell.get().orElse(start);

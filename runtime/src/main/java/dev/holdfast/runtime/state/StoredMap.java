@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.codec.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,25 +17,44 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
   private final ObjectState state;
   private final Key prefix;
   private final Function<Decoder, K> keyReader;
-  private final Codec<V> codec;
+  private final Values<V> values;
+  private final SchemaTable schemas;
+  private final String keysName;
+  private final Schema keySchema;
+  private boolean keysChecked;
+  private boolean keysRecorded;
 
   /** Makes the map that is stored under {@code prefix}. */
-  public StoredMap(ObjectState state, Key prefix, Class<K> keyType, Class<V> valueType) {
+  public StoredMap(
+      ObjectState state,
+      SchemaTable schemas,
+      String name,
+      Key prefix,
+      Class<K> keyType,
+      Class<V> valueType) {
     this.state = state;
     this.prefix = prefix;
     keyReader = keyReader(keyType).andThen(keyType::cast);
-    codec = Codec.of(valueType);
+    values = new Values<>(state, schemas, name, valueType);
+    this.schemas = schemas;
+    keysName = name + "[key]";
+    keySchema = Codec.of(keyType).schema();
   }
 
   @Override
   public Optional<V> get(K key) {
     byte[] stored = state.get(storedKey(key));
-    return stored == null ? Optional.empty() : Optional.of(codec.decode(stored));
+    return stored == null ? Optional.empty() : Optional.of(values.decode(stored));
   }
 
   @Override
   public void put(K key, V value) {
-    state.write(storedKey(key), codec.encode(value));
+    Key stored = storedKey(key);
+    if (!keysRecorded) {
+      schemas.add(keysName, keySchema);
+      keysRecorded = true;
+    }
+    values.put(stored, value);
   }
 
   @Override
@@ -68,13 +88,23 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
     if (limit < 0) {
       throw new IllegalArgumentException("a limit cannot be negative: " + limit);
     }
+    checkKeys();
     return state.scan(start, prefix.end(), limit).stream()
         .map(row ->
-            Map.entry(keyReader.apply(row.getKey().after(prefix)), codec.decode(row.getValue())))
+            Map.entry(keyReader.apply(row.getKey().after(prefix)), values.decode(row.getValue())))
         .toList();
   }
 
+  /** With another type of key, the map would seem to have lost its entries. */
+  private void checkKeys() {
+    if (!keysChecked) {
+      schemas.usedBy(keysName).forEach(stored -> keySchema.requireReadable(stored, keysName));
+      keysChecked = true;
+    }
+  }
+
   private Key storedKey(K key) {
+    checkKeys();
     return key instanceof String text
         ? prefix.text(text)
         : prefix.number(((Number) key).longValue());

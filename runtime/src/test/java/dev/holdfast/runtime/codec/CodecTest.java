@@ -3,6 +3,7 @@ package dev.holdfast.runtime.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.wire.Decoder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -85,7 +86,7 @@ class CodecTest {
 
     assertThat(reread(full, Everything.class)).usingRecursiveComparison().isEqualTo(full);
     assertThat(reread(empty, Everything.class)).isEqualTo(empty);
-    assertThat(Codec.of(Everything.class).encode(empty)).hasSize(1);
+    assertThat(withoutSchema(Codec.of(Everything.class).encode(empty))).hasSize(1);
   }
 
   @Test
@@ -107,13 +108,23 @@ class CodecTest {
 
   @Test
   void theStoredFormDoesNotChange() {
-    assertThat(Codec.of(Seat.class).encode(new Seat(14, "C"))).containsExactly(0b11, 28, 1, 'C');
+    byte[] encoded = Codec.of(Seat.class).encode(new Seat(14, "C"));
+
+    assertThat(new Decoder(encoded).bytes())
+        .containsExactly(0, 0, 2, 3, 'r', 'o', 'w', 0x41, 4, 'n', 'a', 'm', 'e', 0x24);
+    assertThat(withoutSchema(encoded)).containsExactly(0b11, 28, 1, 'C');
   }
 
   @Test
   void aTypeThatCannotBeStoredIsRefusedWhenItIsDeclared() {
     assertThatThrownBy(() -> Codec.of(Unstorable.class))
         .hasMessageContaining("java.lang.Thread cannot be stored");
+  }
+
+  private static byte[] withoutSchema(byte[] encoded) {
+    var in = new Decoder(encoded);
+    Schema.read(in);
+    return in.raw(in.remaining());
   }
 
   @SuppressWarnings("unchecked")

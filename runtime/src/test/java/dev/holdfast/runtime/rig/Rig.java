@@ -71,6 +71,9 @@ public final class Rig implements Clock {
   /** Runs within the turn whenever a timer, a message or an answer adds a line to a diary. */
   public Consumer<String> onLine = _ -> {};
 
+  /** What each new {@link Thing} declares besides. Replace it and take over, to change the jar. */
+  public Consumer<Context> declarations = _ -> {};
+
   public HandLog log;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
@@ -268,6 +271,7 @@ public final class Rig implements Clock {
 
   private Thing construct(Context self) {
     constructed++;
+    declarations.accept(self);
     return new Thing(self, this::written);
   }
 

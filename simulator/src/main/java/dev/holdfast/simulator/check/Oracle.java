@@ -13,9 +13,9 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
-import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.simulator.core.Time;
 import dev.holdfast.simulator.disk.ShardState;
 import dev.holdfast.simulator.world.Cluster;
@@ -127,7 +127,7 @@ public final class Oracle implements Insight {
   public void released(ObjectAddress object, String counter, long value) {
     byte[] key = Layout.Part.CELL.of(object).name(counter).bytes();
     byte[] stored = logs.get(cluster.shardOf(object)).state().get(key);
-    long durable = stored == null ? 0 : Codec.of(Long.class).decode(stored);
+    long durable = stored == null ? 0 : StoredCounter.valueOf(stored);
     RELEASED_MEANS_SYNCED.check(
         value <= durable,
         () ->

@@ -1,0 +1,147 @@
+package dev.holdfast.runtime.codec;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record, which is written as a mask of the components that are present, and then those. It may
+ * contain itself, so it is made first and given its components afterwards.
+ */
+final class RecordType implements ValueType {
+  static final int COMPONENTS_MAX = Long.SIZE;
+
+  /** Without a bound, one thread could write a value for which another has too little stack. */
+  static final int DEPTH_MAX = 100;
+
+  /**
+   * @param primitive whether it is absent when it is zero or false, rather than when it is null
+   */
+  record Component(String name, ValueType type, boolean primitive) {
+    /** Returns the value that is not stored, which is also what an older value has for this. */
+    @Nullable Object absent() {
+      if (!primitive) {
+        return type instanceof OptionalOf ? Optional.empty() : null;
+      }
+      return switch ((Scalar) type) {
+        case BOOLEAN -> false;
+        case INT -> 0;
+        case LONG -> 0L;
+        default -> 0.0;
+      };
+    }
+
+    String describe() {
+      return primitive ? String.valueOf(type).toLowerCase(Locale.ROOT) : type.describe();
+    }
+  }
+
+  private final List<Component> components = new ArrayList<>();
+  private final List<@Nullable Object> absent = new ArrayList<>();
+  private final List<String> retired;
+
+  /** Null if the values are trees. */
+  private final @Nullable RecordClass javaClass;
+
+  RecordType(List<String> retired, @Nullable RecordClass javaClass) {
+    this.retired = retired;
+    this.javaClass = javaClass;
+  }
+
+  void add(Component component) {
+    components.add(component);
+    absent.add(component.absent());
+  }
+
+  List<Component> components() {
+    return components;
+  }
+
+  @Nullable Component component(String name) {
+    for (Component component : components) {
+      if (component.name.equals(name)) {
+        return component;
+      }
+    }
+    return null;
+  }
+
+  List<String> retired() {
+    return retired;
+  }
+
+  RecordClass javaClass() {
+    return Objects.requireNonNull(javaClass);
+  }
+
+  /** Returns the components of a Java record, with null for those that are absent. */
+  @Nullable Object[] presentValuesOf(Object record, int depth) {
+    if (depth >= DEPTH_MAX) {
+      throw new IllegalArgumentException("stored records may nest only " + DEPTH_MAX + " deep");
+    }
+    @Nullable Object[] values = new Object[components.size()];
+    for (int i = 0; i < values.length; i++) {
+      Object value = javaClass().component(record, i);
+      if (value == null && absent.get(i) != null) {
+        throw new IllegalArgumentException(
+            "%s of %s is null, and an Optional that is stored may not be"
+                .formatted(components.get(i).name, record.getClass().getName()));
+      }
+      values[i] = value == null || value.equals(absent.get(i)) ? null : value;
+    }
+    return values;
+  }
+
+  @Override
+  public void write(Object record, Encoder out, int depth) {
+    @Nullable Object[] values =
+        javaClass == null ? ((Fields) record).valuesOf(this) : presentValuesOf(record, depth);
+    long present = 0;
+    for (int i = 0; i < values.length; i++) {
+      present |= values[i] == null ? 0 : 1L << i;
+    }
+    out.number(present);
+    for (int i = 0; i < values.length; i++) {
+      Object value = values[i];
+      if (value != null) {
+        components.get(i).type.write(value, out, depth + 1);
+      }
+    }
+  }
+
+  @Override
+  public Object read(Decoder in, int depth) {
+    if (depth > DEPTH_MAX) {
+      throw new MalformedException("stored records nest too deep");
+    }
+    long present = in.number();
+    @Nullable Object[] values = new Object[components.size()];
+    for (int i = 0; i < values.length; i++) {
+      if ((present >>> i & 1) != 0) {
+        values[i] = components.get(i).type.read(in, depth + 1);
+      }
+    }
+    return javaClass == null ? new Fields(this, values) : construct(values);
+  }
+
+  /** The inverse of {@link #presentValuesOf}. It fills the gaps in {@code values}. */
+  Object construct(@Nullable Object[] values) {
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == null) {
+        values[i] = absent.get(i);
+      }
+    }
+    return javaClass().construct(values);
+  }
+
+  @Override
+  public String describe() {
+    return "a record";
+  }
+}

@@ -1,0 +1,72 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.codec.Header;
+import dev.holdfast.runtime.codec.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the values of one cell or map. Each starts with the number of its schema. */
+final class Values<V> implements Header {
+  private static final int NO_NUMBER = -1;
+
+  private final ObjectState state;
+  private final SchemaTable schemas;
+  private final String name;
+  private final Codec<V> codec;
+  private int ownNumber = NO_NUMBER;
+
+  /** Whether any value here may have a component that this jar lacks. Null until it is needed. */
+  private @Nullable Boolean hasUnknown;
+
+  Values(ObjectState state, SchemaTable schemas, String name, Class<V> type) {
+    this.state = state;
+    this.schemas = schemas;
+    this.name = name;
+    codec = Codec.of(type);
+  }
+
+  V decode(byte[] stored) {
+    var in = new Decoder(stored);
+    return codec.decode(read(in), in, hasUnknown());
+  }
+
+  /** Reads the old value first only if it may have something to keep, which is seldom. */
+  void put(Key key, V value) {
+    state.requireWritable();
+    state.write(key, codec.encode(value, this, hasUnknown() ? state.get(key) : null));
+  }
+
+  /** Returns whether a decoded value may be given to the author more than once. */
+  boolean canShareDecoded() {
+    return codec.decodesImmutable();
+  }
+
+  @Override
+  public void write(Schema schema, Encoder out) {
+    if (!schema.equals(codec.schema())) {
+      hasUnknown = true;
+      out.number(schemas.numberOf(name, schema));
+      return;
+    }
+    if (ownNumber == NO_NUMBER) {
+      ownNumber = schemas.numberOf(name, schema);
+    }
+    out.number(ownNumber);
+  }
+
+  @Override
+  public Schema read(Decoder in) {
+    return schemas.get(in.count());
+  }
+
+  private boolean hasUnknown() {
+    if (hasUnknown == null) {
+      hasUnknown =
+          !Schema.BUILT_IN.contains(codec.schema())
+              && schemas.usedBy(name).stream().anyMatch(codec::lacksPartOf);
+    }
+    return hasUnknown;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.holdfast.runtime.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Owners that run different jars take turns at one object. No check at start protects them. */
+class UpgradeTest {
+  private record Account(long balance, long limit) {}
+
+  private record Swapped(long limit, long balance) {}
+
+  private record Noted(String note, long balance, long limit) {}
+
+  private record Renamed(long cents, long limit) {}
+
+  private record Charge(String order) {}
+
+  private record ChargeWithFee(String order, long fee) {}
+
+  private record RenamedCharge(String purchase) {}
+
+  private record Verdict(String status) {}
+
+  private record VerdictWithCode(String status, long code) {}
+
+  private record RenamedVerdict(String outcome) {}
+
+  private final Rig rig = new Rig();
+  private final List<Object> handled = new ArrayList<>();
+
+  @Test
+  void componentsMayBeReordered() {
+    run(cell(Account.class), cell -> cell.set(new Account(100, 5_000)));
+
+    run(cell(Swapped.class), cell -> handled.add(cell.get().orElseThrow()));
+
+    assertThat(handled).containsExactly(new Swapped(5_000, 100));
+  }
+
+  @Test
+  void oldCodeKeepsWhatItDoesNotKnowInACell() {
+    run(cell(Noted.class), cell -> cell.set(new Noted("kept", 1, 2)));
+
+    run(cell(Account.class), cell -> cell.set(new Account(cell.get().get().balance() + 1, 2)));
+    run(cell(Account.class), cell -> cell.set(new Account(cell.get().get().balance() + 1, 2)));
+
+    run(cell(Noted.class), cell -> handled.add(cell.get().orElseThrow()));
+    assertThat(handled).containsExactly(new Noted("kept", 3, 2));
+  }
+
+  @Test
+  void oldCodeKeepsWhatItDoesNotKnowInAMap() {
+    run(
+        map(Noted.class),
+        map ->
+            List.of("rebuilt", "moved", "replaced")
+                .forEach(key -> map.put(key, new Noted(key, 1, 2))));
+
+    run(
+        map(Account.class),
+        map -> {
+          map.put("rebuilt", new Account(7, 8));
+          map.put("new place", map.get("moved").orElseThrow());
+          map.remove("moved");
+          map.remove("replaced");
+          map.put("replaced", new Account(3, 4));
+        });
+
+    run(map(Noted.class), map -> handled.addAll(map.first(9)));
+    assertThat(handled)
+        .containsExactly(
+            Map.entry("new place", new Noted("moved", 1, 2)),
+            Map.entry("rebuilt", new Noted("rebuilt", 7, 8)),
+            Map.entry("replaced", new Noted(null, 3, 4)));
+  }
+
+  @Test
+  void aRenamedComponentIsNeitherReadNorOverwritten() {
+    run(cell(Account.class), cell -> cell.set(new Account(100, 5_000)));
+
+    assertThat(statusOf(cell(Renamed.class), Cell::get)).isEqualTo(500);
+    assertThat(statusOf(cell(Renamed.class), cell -> cell.set(new Renamed(1, 1)))).isEqualTo(500);
+
+    run(cell(Account.class), cell -> handled.add(cell.get().orElseThrow()));
+    assertThat(handled).containsExactly(new Account(100, 5_000));
+  }
+
+  @Test
+  void aChangedTypeIsNotRead() {
+    run(cell(Long.class), cell -> cell.set(1L));
+    run(map(Long.class), map -> map.put("a", 1L));
+
+    assertThat(statusOf(cell(Double.class), Cell::get)).isEqualTo(500);
+    assertThat(statusOf(map(Boolean.class), map -> map.get("a"))).isEqualTo(500);
+    assertThat(statusOf(self -> self.map("map", Long.class, Long.class), map -> map.get(1L)))
+        .isEqualTo(500);
+  }
+
+  @Test
+  void aCallUnderWayIsAnsweredAfterItsRecordsGainAComponent() {
+    run(calls(Charge.class, Verdict.class), calls -> calls.post("/", new Charge("o1")));
+
+    run(calls(ChargeWithFee.class, VerdictWithCode.class), _ -> {});
+    answerLastCall("{\"status\":\"paid\"}");
+
+    assertThat(handled).containsExactly(new ChargeWithFee("o1", 0), new VerdictWithCode("paid", 0));
+  }
+
+  @Test
+  void anAnswerThatLacksANumberThatItsCallExpectedIsNotRead() {
+    run(calls(Charge.class, VerdictWithCode.class), calls -> calls.post("/", new Charge("o1")));
+
+    run(calls(ChargeWithFee.class, VerdictWithCode.class), _ -> {});
+    answerLastCall("{\"status\":\"paid\"}");
+
+    assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void aCallUnderWayIsNotHandledAfterARename() {
+    run(calls(Charge.class, Verdict.class), calls -> calls.post("/", new Charge("o1")));
+
+    run(calls(RenamedCharge.class, Verdict.class), _ -> {});
+    answerLastCall("{\"status\":\"paid\"}");
+    run(calls(Charge.class, RenamedVerdict.class), _ -> {});
+    answerLastCall("{\"status\":\"paid\"}");
+    assertThat(handled).isEmpty();
+
+    run(calls(Charge.class, Verdict.class), _ -> {});
+    answerLastCall("{\"status\":\"paid\"}");
+    assertThat(handled).containsExactly(new Charge("o1"), new Verdict("paid"));
+  }
+
+  @Test
+  void halfASurrogatePairIsAKeyAndAValueLikeAnyOther() {
+    String cut = "\uD83D\uDE00".substring(0, 1);
+    run(map(String.class), map -> List.of("?", cut).forEach(key -> map.put(key, key)));
+
+    run(map(String.class), map -> handled.addAll(map.first(9)));
+
+    assertThat(handled).containsExactly(Map.entry("?", "?"), Map.entry(cut, cut));
+  }
+
+  @Test
+  void aCellReadsWhatWasSetEvenIfTheAuthorChangesItAfterwards() {
+    run(
+        cell(int[].class),
+        cell -> {
+          int[] numbers = {1};
+          cell.set(numbers);
+          numbers[0] = 2;
+          cell.get().orElseThrow()[0]++;
+          handled.add(cell.get().orElseThrow()[0]);
+        });
+
+    assertThat(handled).containsExactly(1);
+  }
+
+  private static <V> Function<Context, Cell<V>> cell(Class<V> type) {
+    return self -> self.cell("cell", type);
+  }
+
+  private static <V> Function<Context, OrderedMap<String, V>> map(Class<V> type) {
+    return self -> self.map("map", String.class, type);
+  }
+
+  private <Q, A> Function<Context, Calls<Q>> calls(Class<Q> request, Class<A> answer) {
+    return self ->
+        self.calls("pay", "service", request, answer, (q, a) -> handled.addAll(List.of(q, a)));
+  }
+
+  private void answerLastCall(String json) {
+    rig.calls.getLast().done().accept(new CallTransport.Answered(200, json.getBytes(UTF_8)));
+    rig.settle();
+  }
+
+  private <D> void run(Function<Context, D> jar, Consumer<D> turn) {
+    assertThat(statusOf(jar, turn)).isEqualTo(200);
+  }
+
+  /** Has a new owner, whose jar declares something, run a turn with what it declared. */
+  private <D> int statusOf(Function<Context, D> jar, Consumer<D> turn) {
+    var declared = new HashMap<String, D>();
+    rig.declarations = self -> declared.put(self.id(), jar.apply(self));
+    rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    return rig.turn("x", _ -> turn.accept(declared.get("x"))).status;
+  }
+}
