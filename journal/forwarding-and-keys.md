@@ -10,7 +10,8 @@ Silence causes only inquiries, a few bytes to the shard's voters. An inquiry als
 frame, since it carries the next number. While in doubt a forwarder sends no requests at all, and
 then sends each of them once, to whoever says that it serves the shard.
 
-**Keys do not cover refusals.** A first attempt that changed nothing leaves no record, which keeps
+**Keys do not cover refusals.** (That is now true only of keys that a node makes up: see
+[every answer under a key is kept](kept-refusals.md).) A first attempt that changed nothing leaves no record, which keeps
 "seat taken" cheap. We found three ways in which a buyer told "taken" could then be charged:
 
 1. The first attempt is still on its way when a repeat is refused. A repeat's answer is therefore

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to a request. It reaches the client only once all that it could reveal is saved.
  *
- * <p>A refusal such as "that seat is taken" is a {@link Problem}: an ordinary answer, as cheap as
- * any other, which keeps whatever the turn changed.
+ * <p>A refusal such as "that seat is taken" is a {@link Problem}: an ordinary answer, which keeps
+ * whatever the turn changed. Like a success, it is kept under the request's idempotency key.
  */
 public sealed interface Reply {
   /** Returns the HTTP status. */
@@ -50,6 +50,9 @@ public sealed interface Reply {
     public Success {
       if (status < 200 || status > 299) {
         throw new IllegalArgumentException("a success has a 2xx status, not " + status);
+      }
+      if (body != null && (status == 204 || status == 205)) {
+        throw new IllegalArgumentException("HTTP allows no body with status " + status);
       }
     }
   }

@@ -31,7 +31,7 @@ class PlantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk"})
+  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk", "forgotten-refusal"})
   void whatOutsidersSeeIsEnoughToCatch(String plant) throws Exception {
     assertThat(with(plant, "hunt", false)).startsWith("seed ");
   }

@@ -24,7 +24,6 @@ public final class Exchange {
   private final String path;
   private final byte[] body;
   private final Map<String, String> headers;
-  private int attempts;
   private @Nullable ObjectAddress object;
   private @Nullable Answer answer;
 
@@ -63,7 +62,6 @@ public final class Exchange {
     if (answer != null) {
       return;
     }
-    headers.put("Attempt", Integer.toString(++attempts));
     switch (stage.route(method, path, body, headers)) {
       case Routed.ToObject(var request) -> {
         object = request.isListing() ? null : request.object();

@@ -52,10 +52,7 @@ final class Stage {
   }
 
   Routed route(String method, String path, byte[] body, Map<String, String> headers) {
-    Routed routed =
-        application
-            .router()
-            .route(method, path, body, headers.get("Idempotency-Key"), headers.get("Attempt"));
+    Routed routed = application.router().route(method, path, body, headers.get("Idempotency-Key"));
     return application
         .doorkeeper()
         .map(keeper -> keeper.admit(routed, method, path, headers::get))

@@ -53,8 +53,8 @@ final class RequestCheck {
 
   private void requireAsAsked(Hold hold, List<Asked> attempts) {
     for (Asked asked : attempts) {
-      if (asked.status() == 409 && asked.exchange().attempt() > 1) {
-        report("a repeat was told that the seats were taken, and yet there is " + hold, attempts);
+      if (asked.status() == 409) {
+        report("a buyer was told that the seats were taken, and yet there is " + hold, attempts);
       }
     }
     if (!attempts.isEmpty()) {
@@ -66,8 +66,8 @@ final class RequestCheck {
   }
 
   /**
-   * An answer is kept if its request changed the show, or was marked as a repeat. All kept answers
-   * must be the same, and so must any answer to an attempt that began after one of them.
+   * Every definite answer is kept under its key. So all attempts at one request must get the same
+   * answer, and another request under the key must get 422.
    */
   private void checkKey(List<Asked> attempts) {
     Exchange original = Case.earliest(attempts).orElseThrow();
@@ -76,17 +76,15 @@ final class RequestCheck {
             .map(Asked::exchange)
             .filter(it -> Answer.isDefinite(it.status()))
             .toList();
-    Optional<Exchange> kept =
-        answered.stream().filter(it -> isSame(it, original) && isKept(it)).findFirst();
+    Optional<Exchange> kept = answered.stream().filter(it -> isSame(it, original)).findFirst();
     for (Exchange other : answered) {
-      boolean bound = kept.isPresent() && (isKept(other) || kept.get().end() < other.start());
       if (isSame(other, original)) {
         if (other.status() == 422) {
           show.report(AT_MOST_ONCE, "a true repeat was taken for a reuse of its key", other);
-        } else if (bound) {
+        } else {
           show.findings.reading(other, () -> requireEqual(other, kept.orElseThrow()));
         }
-      } else if (bound && other.status() != 422) {
+      } else if (kept.isPresent() && other.status() != 422) {
         show.report(AT_MOST_ONCE, "a key was reused, and not refused", other, kept.orElseThrow());
       }
     }
@@ -98,18 +96,6 @@ final class RequestCheck {
             || !Json.parse(repeat.response()).equals(Json.parse(first.response())))) {
       show.report(AT_MOST_ONCE, "a repeat did not get the first answer", repeat, first);
     }
-  }
-
-  private boolean isKept(Exchange exchange) {
-    return exchange.status() == 201 || exchange.attempt() > 1 || isSoleRelease(exchange);
-  }
-
-  /** A release is a 200 either way, so it is known to have written only if no other could have. */
-  private boolean isSoleRelease(Exchange exchange) {
-    String id = Asked.of(exchange).detail();
-    return show.ledger.hold(id).filter(hold -> hold.state().equals("released")).isPresent()
-        && releases.getOrDefault(id, List.of()).stream()
-            .allMatch(release -> release.exchange().key().equals(exchange.key()));
   }
 
   private static boolean isSame(Exchange one, Exchange other) {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * One HTTP request.
  *
  * @param key its idempotency key, or empty
- * @param attempt sent as the {@code Attempt} header when it is 2 or more
+ * @param attempt which attempt under that key this is. Reports show it, and no node is told.
  */
 public record Call(String method, String path, String body, String key, int attempt) {
   public static Call of(String method, String path, String body) {

@@ -141,9 +141,6 @@ public final class Client implements AutoCloseable {
     if (!call.key().isEmpty()) {
       request.headers().set("Idempotency-Key", call.key());
     }
-    if (call.attempt() > 1) {
-      request.headers().set("Attempt", call.attempt());
-    }
     return request;
   }
 

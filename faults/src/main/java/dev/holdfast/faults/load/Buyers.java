@@ -59,7 +59,7 @@ final class Buyers {
     boolean repeatable =
         !grant.call().key().isEmpty() && Time.now() - grant.time() < REPEAT_AGE_MAX;
     if (repeatable && dice < 6) {
-      Call repeat = grant.call().withAttempt(1 + dice % 2);
+      Call repeat = grant.call().withAttempt(2);
       Call reuse = newHold(show).withKey(grant.call().key());
       doors.send(doors.any(), show.season(), dice == 0 ? reuse : repeat).join();
       return Optional.empty();

@@ -183,6 +183,22 @@ class AnswersTest {
   }
 
   @Test
+  void aHoldForABuyerWhoseFirstAttemptWasRefusedIsCaught() {
+    story.without(10).ask(10, FIRST_HOLD.withAttempt(2), Answer.SILENCE, "");
+    story.ask(50, FIRST_HOLD, 409, TAKEN);
+    assertThat(story.broken()).containsExactly(AT_MOST_ONCE);
+  }
+
+  @Test
+  void aRepeatedRefusalMustKeepItsFirstAnswer() {
+    Call late = Call.hold("s", "late", 2, 9).withKey("late");
+    assertThat(story.ask(50, late, 409, TAKEN).broken()).isEmpty();
+
+    story.ask(60, late, 409, TAKEN.replace("}", ",'extra':1}"));
+    assertThat(story.broken()).containsExactly(AT_MOST_ONCE);
+  }
+
+  @Test
   void aRepeatedReleaseMustKeepItsFirstAnswer() {
     story.ask(7001, RELEASE.withAttempt(2), 200, H4.replace("}", ",'extra':1}"));
     assertThat(story.broken()).containsExactly(AT_MOST_ONCE);

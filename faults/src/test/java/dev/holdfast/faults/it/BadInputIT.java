@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever is thrown at a node, it goes on, and its show stays as it was. */
 class BadInputIT {
@@ -136,6 +138,17 @@ class BadInputIT {
   }
 
   /** Runs a node's command with one more option, and returns what it said as it gave up. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "\u00e9", "k\u00a0", "k\u001f", "\u000bk", "a\tb", "a\r\nIdempotency-Key: b"})
+  void aKeyThatIsNotOneLineOfPrintableAsciiIsRefused(String key) throws IOException {
+    String request =
+        "DELETE /shows/%s/holds/%s HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: %s\r\n\r\n"
+            .formatted(show, hold, key);
+
+    assertThat(untilClosed(owner.http().address().getPort(), request)).startsWith("HTTP/1.1 400");
+  }
+
   private String refusalOf(Node node, String option) throws IOException, InterruptedException {
     var command = new ArrayList<>(node.command());
     command.add(option);

@@ -251,10 +251,10 @@ class HttpContractIT {
   }
 
   @Test
-  void aBuyerWhoseRepeatWasRefusedIsNotChargedByTheFirstAttempt() {
+  void aBuyerWhoWasRefusedIsNotChargedByAnotherAttempt() {
     String hold = SITE.buy(next(), show, 1);
     Call first = Call.hold(show, "bob", 1).withKey("key");
-    Answer refused = expect(409, ask(first.withAttempt(2)));
+    Answer refused = expect(409, ask(first));
     expect(200, ask(Call.release(show, hold)));
 
     assertThat(expect(409, ask(first)).json()).isEqualTo(refused.json());

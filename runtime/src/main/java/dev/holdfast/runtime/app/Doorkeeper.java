@@ -62,7 +62,7 @@ public record Doorkeeper(Authenticator authenticator) {
     }
     String key = request.idempotencyKey();
     ObjectRequest signed = request.withCaller(caller);
-    return key == null ? signed : signed.withKey(ownKey(caller, key), request.repeat());
+    return key == null ? signed : signed.withKey(ownKey(caller, key), request.mayHaveDuplicates());
   }
 
   /** No other caller can choose a key that comes to the same. */

@@ -29,14 +29,8 @@ public final class Router {
    *
    * @param target the path and query, not yet decoded
    * @param idempotencyKey the {@code Idempotency-Key} header
-   * @param attempt the {@code Attempt} header
    */
-  public Routed route(
-      String method,
-      String target,
-      byte[] body,
-      @Nullable String idempotencyKey,
-      @Nullable String attempt) {
+  public Routed route(String method, String target, byte[] body, @Nullable String idempotencyKey) {
     try {
       var parsed = new Target(target);
       Binding binding = find(method, parsed);
@@ -55,8 +49,10 @@ public final class Router {
         case Endpoint.Route route -> {
           ObjectAddress object = binding.path.object(route.type(), parsed);
           String key = method.equals("GET") ? null : checkKey(idempotencyKey);
-          boolean repeat = key != null && isRepeat(attempt);
-          yield new Routed.ToObject(new ObjectRequest(object, method, target, body, key, repeat));
+          // A browser or a proxy may repeat a request without its sender knowing.
+          boolean mayHaveDuplicates = key != null;
+          yield new Routed.ToObject(
+              new ObjectRequest(object, method, target, body, key, mayHaveDuplicates));
         }
       };
     } catch (BadRequest e) {
@@ -116,17 +112,21 @@ public final class Router {
   }
 
   private static @Nullable String checkKey(@Nullable String key) {
-    if (key != null && (key.isEmpty() || key.length() > KEY_LENGTH_MAX)) {
-      throw new BadRequest("Idempotency-Key must have 1 to " + KEY_LENGTH_MAX + " characters.");
+    if (key != null && !isKey(key)) {
+      throw new BadRequest(
+          "Idempotency-Key must be one header of 1 to %d printable ASCII characters."
+              .formatted(KEY_LENGTH_MAX));
     }
     return key;
   }
 
-  private static boolean isRepeat(@Nullable String attempt) {
-    try {
-      return attempt != null && Long.parseLong(attempt) >= 2;
-    } catch (NumberFormatException e) {
-      throw new BadRequest("Attempt must be a whole number.");
+  /** HTTP libraries trim outer spaces and replace other characters, so that two keys become one. */
+  private static boolean isKey(String key) {
+    for (int i = 0; i < key.length(); i++) {
+      if (key.charAt(i) < ' ' || key.charAt(i) > '~') {
+        return false;
+      }
     }
+    return !key.isEmpty() && key.length() <= KEY_LENGTH_MAX && key.equals(key.strip());
   }
 }

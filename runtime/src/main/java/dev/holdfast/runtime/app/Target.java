@@ -2,11 +2,15 @@ package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.HexFormat;
 import java.util.Optional;
 
 /** The path and query of a request. Parts are percent-decoded only when they are asked for. */
 public final class Target {
+  private static final char ASCII_MAX = 0x7f;
+
   private final String target;
   private final int pathEnd;
 
@@ -62,14 +66,41 @@ public final class Target {
     return next < 0 ? pathEnd : next;
   }
 
+  /** Strict, because a decoder that replaces what it cannot read makes one name out of several. */
   private static String decode(String text) {
-    if (text.indexOf('%') < 0 && text.indexOf('+') < 0) {
+    if (isPlain(text)) {
       return text;
     }
+    var bytes = ByteBuffer.allocate(text.length());
     try {
-      return URLDecoder.decode(text, UTF_8);
-    } catch (IllegalArgumentException e) {
-      throw new BadRequest("The path or query has a malformed percent-escape.");
+      for (int at = 0; at < text.length(); at++) {
+        char next = text.charAt(at);
+        if (next > ASCII_MAX) {
+          throw malformed();
+        } else if (next == '%') {
+          bytes.put((byte) HexFormat.fromHexDigits(text, at + 1, at + 3));
+          at += 2;
+        } else {
+          bytes.put((byte) (next == '+' ? ' ' : next));
+        }
+      }
+      return UTF_8.newDecoder().decode(bytes.flip()).toString();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | CharacterCodingException e) {
+      throw malformed();
     }
+  }
+
+  private static boolean isPlain(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next == '%' || next == '+' || next > ASCII_MAX) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static BadRequest malformed() {
+    return new BadRequest("The path and query must be percent-encoded UTF-8.");
   }
 }

@@ -78,7 +78,7 @@ public sealed interface Errand {
         out.text(key);
       }
       String caller = request.caller();
-      out.flag(request.repeat()).flag(caller != null);
+      out.flag(request.mayHaveDuplicates()).flag(caller != null);
       if (caller != null) {
         out.text(caller);
       }

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the path and query, as the client sent them
  * @param idempotencyKey the client's key, if it sent one with a request that may write
- * @param repeat whether the client marked this as a second or later attempt under that key
+ * @param mayHaveDuplicates whether other attempts under that key may exist, now or later. They
+ *     always may if the key is a client's. If a node made the key up, they do once it has resent
+ *     it.
  * @param caller whom the application's authenticator took the client for, if it has one
  */
 public record ObjectRequest(
@@ -16,7 +18,7 @@ public record ObjectRequest(
     String target,
     byte[] body,
     @Nullable String idempotencyKey,
-    boolean repeat,
+    boolean mayHaveDuplicates,
     @Nullable String caller,
     @Nullable Trace trace) {
 
@@ -36,8 +38,8 @@ public record ObjectRequest(
       String target,
       byte[] body,
       @Nullable String idempotencyKey,
-      boolean repeat) {
-    this(object, method, target, body, idempotencyKey, repeat, null, null);
+      boolean mayHaveDuplicates) {
+    this(object, method, target, body, idempotencyKey, mayHaveDuplicates, null, null);
   }
 
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
@@ -50,19 +52,21 @@ public record ObjectRequest(
     return method.equals(LIST);
   }
 
-  /** Returns this request under a key, as a first attempt or a repeat. */
-  public ObjectRequest withKey(String key, boolean repeat) {
-    return new ObjectRequest(object, method, target, body, key, repeat, caller, trace);
+  /** Returns this request under a key. */
+  public ObjectRequest withKey(String key, boolean mayHaveDuplicates) {
+    return new ObjectRequest(object, method, target, body, key, mayHaveDuplicates, caller, trace);
   }
 
   /** Returns this request as one from a known caller. */
   public ObjectRequest withCaller(String name) {
-    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, name, trace);
+    return new ObjectRequest(
+        object, method, target, body, idempotencyKey, mayHaveDuplicates, name, trace);
   }
 
   /** Returns this request as part of a trace, or of none. */
   public ObjectRequest withTrace(@Nullable Trace context) {
-    return new ObjectRequest(object, method, target, body, idempotencyKey, repeat, caller, context);
+    return new ObjectRequest(
+        object, method, target, body, idempotencyKey, mayHaveDuplicates, caller, context);
   }
 
   /** Returns roughly how much memory the request takes while it waits. */

@@ -29,12 +29,10 @@ public record RequestEvent(
   @Override
   public void run(Turn turn) {
     turn.join(request.trace());
-    String key = request.idempotencyKey();
-    Response kept = key == null ? null : keys.find(turn, request, key);
-    if (kept != null) {
-      turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
-      turn.emit(new Answer(kept, done));
-    } else if (!request.readOnly() && turn.instance().isBacklogged()) {
+    if (replay(turn)) {
+      return;
+    }
+    if (!request.readOnly() && turn.instance().isBacklogged()) {
       turn.emit(this::refused);
     } else {
       answer(turn, handle(turn));
@@ -43,12 +41,26 @@ public record RequestEvent(
 
   @Override
   public void failed(Turn turn, ApplicationException failure) {
-    answer(turn, Problems.HANDLER_FAILED);
+    // If it was a replay that failed, a 500 must not take the place of the first answer.
+    if (!replay(turn)) {
+      answer(turn, Problems.HANDLER_FAILED);
+    }
   }
 
   @Override
   public int weightBytes() {
     return request.weightBytes();
+  }
+
+  /** Gives the answer that is kept under the request's key, and returns whether there is one. */
+  private boolean replay(Turn turn) {
+    String key = request.idempotencyKey();
+    Response kept = key == null ? null : keys.find(turn, request, key);
+    if (kept != null) {
+      turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
+      turn.emit(new Answer(kept, done));
+    }
+    return kept != null;
   }
 
   private Response handle(Turn turn) {
@@ -72,9 +84,9 @@ public record RequestEvent(
       throw new IllegalStateException("a reply may have at most " + REPLY_BYTES_MAX + " bytes");
     }
     String key = request.idempotencyKey();
-    // A repeat's answer is kept even if it is a refusal or a failure. An earlier attempt may still
-    // be on its way, and must not succeed after the client has been told that it did not.
-    if (key != null && (turn.state().hasWrites() || request.repeat())) {
+    // While another attempt may be on its way, even a refusal or a failure is kept. Otherwise that
+    // attempt could succeed after the client has been told that the request did not.
+    if (key != null && (turn.state().hasWrites() || request.mayHaveDuplicates())) {
       keys.remember(turn, request, key, response);
     }
     turn.emit(new Answer(response, done));

@@ -81,7 +81,7 @@ public final class RequestKeys {
       if (stored != null) {
         var in = new Decoder(stored);
         return in.number() == fingerprint(request)
-            ? new Response(in.count(), in.bytes())
+            ? KeptReplies.read(in, state, prefix)
             : Problems.KEY_REUSED;
       }
     }
@@ -90,9 +90,10 @@ public final class RequestKeys {
 
   /** Within a turn: keeps its answer, in the same entry as its changes. */
   void remember(Turn turn, ObjectRequest request, String key, Response response) {
-    var out = new Encoder(32 + response.body().length);
-    out.number(fingerprint(request)).number(response.status()).bytes(response.body());
-    turn.state().write(livePrefixes(turn.address()).getFirst().text(key), out.toBytes());
+    Key prefix = livePrefixes(turn.address()).getFirst();
+    var out = new Encoder(32 + response.body().length).number(fingerprint(request));
+    KeptReplies.write(response, out, turn.state(), prefix);
+    turn.state().write(prefix.text(key), out.toBytes());
     written = true;
   }
 

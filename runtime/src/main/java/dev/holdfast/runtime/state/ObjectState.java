@@ -76,8 +76,8 @@ public final class ObjectState {
     byte[] stored = store.get(key);
     requireUnfenced();
     storeBytesRead += stored == null ? 0 : KEPT_VALUE_OVERHEAD_BYTES + stored.length;
-    if (isRequestKey) {
-      // Nearly every one is new, and is never asked for again, so it is not worth keeping.
+    if (isRequestKey && stored == null) {
+      // Nearly every one is new, and is about to be written, so its absence is not worth keeping.
       requestKeyReads++;
     } else {
       overlay.keep(key, stored);

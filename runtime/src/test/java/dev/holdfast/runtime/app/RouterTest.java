@@ -32,12 +32,11 @@ class RouterTest {
 
   @Test
   void aRequestIsMatchedToTheObjectThatItsFirstParameterNames() {
-    var routed =
-        (Routed.ToObject) router.route("POST", "/shows/a%2Db/orders", new byte[0], "k", "2");
+    var routed = (Routed.ToObject) router.route("POST", "/shows/a%2Db/orders", new byte[0], "k");
 
     assertThat(routed.request().object()).isEqualTo(new ObjectAddress("show", "a-b"));
     assertThat(routed.request().idempotencyKey()).isEqualTo("k");
-    assertThat(routed.request().repeat()).isTrue();
+    assertThat(routed.request().mayHaveDuplicates()).isTrue();
   }
 
   @Test
@@ -57,7 +56,7 @@ class RouterTest {
   void anUnknownPathOrMethodIsRefused() {
     assertThat(call("GET", "/nothing", "")).startsWith("404");
     assertThat(call("GET", "/shows//page", "")).startsWith("404");
-    assertThat(router.route("PUT", "/shows/s", new byte[0], null, null))
+    assertThat(router.route("PUT", "/shows/s", new byte[0], null))
         .isInstanceOf(Routed.WrongMethod.class);
   }
 
@@ -107,12 +106,37 @@ class RouterTest {
     assertThat(call("POST", "/shows/s/orders", "{\"count\":17}")).isEqualTo("400 At most 16.");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "é", "ключ", "a\tb", "a\nb", "a\u007f", " a", "a "})
+  void aKeyThatIsNotPrintableAsciiIsABadRequest(String key) {
+    assertThat(router.route("DELETE", "/shows/s", new byte[0], key))
+        .isInstanceOf(Routed.Refused.class);
+  }
+
   @Test
-  void aMalformedKeyOrAttemptIsABadRequest() {
-    assertThat(router.route("DELETE", "/shows/s", new byte[0], "k".repeat(257), null))
+  void aKeyHasAtMost256Characters() {
+    assertThat(router.route("DELETE", "/shows/s", new byte[0], "! ~k".repeat(64)))
+        .isInstanceOf(Routed.ToObject.class);
+    assertThat(router.route("DELETE", "/shows/s", new byte[0], "k".repeat(257)))
         .isInstanceOf(Routed.Refused.class);
-    assertThat(router.route("DELETE", "/shows/s", new byte[0], "k", "again"))
-        .isInstanceOf(Routed.Refused.class);
+  }
+
+  /** A lenient decoder reads each of these as some other path, which would merge the two. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%FF", "%E9", "%C3", "%ED%A0%80", "%C0%AF", "%-0", "\u00c3\u00a9"})
+  void aPartThatIsNotPercentEncodedUtf8IsABadRequest(String part) {
+    assertThat(call("GET", "/shows/s/" + part, "")).startsWith("400 ");
+  }
+
+  @Test
+  void aPartIsDecodedOnce() {
+    assertThat(call("GET", "/shows/s/%C3%a9+%2541", "")).isEqualTo("200 \"é+%41\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {204, 205})
+  void aStatusThatForbidsABodyCannotBeGivenOne(int status) {
+    assertThatThrownBy(() -> new Reply.Success(status, "body")).hasMessageContaining("no body");
   }
 
   @Test
@@ -132,7 +156,7 @@ class RouterTest {
   }
 
   private String call(String method, String target, String body) {
-    Routed routed = router.route(method, target, body.getBytes(UTF_8), null, null);
+    Routed routed = router.route(method, target, body.getBytes(UTF_8), null);
     try {
       Response response =
           routed instanceof Routed.Refused refused

@@ -7,6 +7,9 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,16 +69,50 @@ class RequestKeysTest {
   }
 
   @Test
-  void aFirstAttemptThatChangedNothingMayRunAgain() {
-    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(409);
-    assertThat(rig.log.length()).isZero();
-    rig.turn("x", thing -> thing.label.set("free"));
+  void aRefusalOfARequestWithoutAKeyIsNoWrite() {
+    assertThat(rig.outsider.send(claim).status).isEqualTo(409);
 
-    assertThat(rig.a.send(claim.withKey("k", false)).status).isEqualTo(200);
+    assertThat(rig.log.length()).isZero();
   }
 
   @Test
-  void aRepeatsRefusalBindsAnEarlierAttemptThatArrivesLater() {
+  void aKeptRefusalCostsLittleMoreThanItsKey() {
+    rig.a.send(taken(100_000).withKey("a".repeat(32), true));
+    rig.takeOver(rig.b);
+    rig.b.send(taken(234_567).withKey("b".repeat(32), true));
+
+    assertThat(rig.log.bytesOfLastEntry()).isLessThan(32 + 45);
+  }
+
+  @Test
+  void refusalsOfAnyShapeComeBackByteForByteThroughTakeoversAndGenerations() {
+    var random = new Random(1);
+    var bodies = new LinkedHashMap<ObjectRequest, String>();
+    var runs = new AtomicInteger();
+    for (int minute = 1; minute <= 180; minute++) {
+      for (int i = 0; i < 5; i++) {
+        Reply.Problem problem =
+            Reply.problem(
+                400 + random.nextInt(3),
+                "code".repeat(random.nextInt(4)),
+                "é".repeat(random.nextInt(3)) + random.nextInt(20));
+        ObjectRequest request =
+            rig.post("x", _ -> problem.with("run", runs.incrementAndGet()))
+                .withKey(minute + "/" + i, true);
+        bodies.put(request, rig.outsider.send(request).body);
+      }
+      rig.leap(Duration.ofMinutes(1));
+      if (minute % 45 == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+        bodies.forEach(
+            (request, body) -> assertThat(rig.outsider.send(request).body).isEqualTo(body));
+        bodies.clear();
+      }
+    }
+  }
+
+  @Test
+  void aRefusalBindsAnAttemptThatArrivesLater() {
     assertThat(rig.a.send(claim.withKey("k", true)).status).isEqualTo(409);
     rig.turn("x", thing -> thing.label.set("free"));
 
@@ -83,7 +120,7 @@ class RequestKeysTest {
   }
 
   @Test
-  void soDoesARepeatsFailure() {
+  void soDoesAFailure() {
     ObjectRequest fragile = rig.post("x", thing -> thing.label.get().orElseThrow());
     assertThat(rig.a.send(fragile.withKey("k", true)).status).isEqualTo(500);
     rig.turn("x", thing -> thing.label.set("there"));
@@ -121,5 +158,12 @@ class RequestKeysTest {
 
     rig.leap(Duration.ofHours(5));
     assertThat(rig.log.length()).isZero();
+  }
+
+  private ObjectRequest taken(long version) {
+    Reply taken =
+        Reply.problem(409, "seat_taken", "A seat is taken, so none was held.")
+            .with("version", version);
+    return rig.post("x", _ -> taken);
   }
 }

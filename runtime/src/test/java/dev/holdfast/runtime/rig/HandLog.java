@@ -35,6 +35,10 @@ public final class HandLog implements Tenure {
     return entries.size();
   }
 
+  public int bytesOfLastEntry() {
+    return entries.getLast().length;
+  }
+
   public void syncThrough(long position) {
     durable = position;
     tenant.advanced();

@@ -40,6 +40,17 @@ public record Answer(int status, String contentType, byte[] body, String moreHea
     return new Answer(response.status(), response.contentType(), response.body());
   }
 
+  /**
+   * Returns the answer to a request that was carried to its object. The object's own refusals are
+   * marked, because only they are kept under the request's key. A 401 or 404 from anywhere else may
+   * be the answer to the duplicate of a request that has run.
+   */
+  static Answer fromOwner(Response response) {
+    boolean refused = response.status() >= 400 && !response.retryable();
+    String mark = refused ? "holdfast-refusal: final\r\n" : "";
+    return new Answer(response.status(), response.contentType(), response.body(), mark);
+  }
+
   /** What the head says about the connection. */
   enum Persistence {
     IMPLIED(""),
@@ -63,11 +74,14 @@ public record Answer(int status, String contentType, byte[] body, String moreHea
     ByteBuf out = allocator.ioBuffer(HEAD_BYTES_EXPECTED + body.length);
     var headers =
         new StringBuilder(HEAD_BYTES_EXPECTED).append(persistence.header).append(moreHeaders);
-    if (body.length > 0) {
+    // A client reads no body after these, so any bytes would pass for its next answer.
+    boolean endsWithHead = status == 204 || status == 304;
+    int length = endsWithHead || status == 205 ? 0 : body.length;
+    if (length > 0) {
       headers.append("content-type: ").append(contentType).append("\r\n");
     }
-    if (status != HttpResponseStatus.NO_CONTENT.code()) {
-      headers.append("content-length: ").append(body.length).append("\r\n");
+    if (!endsWithHead) {
+      headers.append("content-length: ").append(length).append("\r\n");
     }
     if (status == 429 || status == 503) {
       headers.append("retry-after: 1\r\n");
@@ -76,7 +90,7 @@ public record Answer(int status, String contentType, byte[] body, String moreHea
     }
     out.writeBytes(STATUS_LINES[status]);
     out.writeBytes(headers.append("\r\n").toString().getBytes(US_ASCII));
-    return headOnly ? out : out.writeBytes(body);
+    return headOnly ? out : out.writeBytes(body, 0, length);
   }
 
   private static byte[] statusLine(int status) {

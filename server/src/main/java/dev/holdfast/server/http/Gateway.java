@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway implements Service {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
-  private static final AsciiString ATTEMPT = AsciiString.cached("attempt");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
@@ -58,12 +58,7 @@ public final class Gateway implements Service {
   @Override
   public void serve(Exchange exchange) {
     Routed routed =
-        router.route(
-            exchange.method(),
-            exchange.target(),
-            exchange.body(),
-            exchange.header(IDEMPOTENCY_KEY),
-            exchange.header(ATTEMPT));
+        router.route(exchange.method(), exchange.target(), exchange.body(), keyOf(exchange));
     if (doorkeeper != null) {
       routed = doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::header);
     }
@@ -76,6 +71,12 @@ public final class Gateway implements Service {
       case Routed.WrongMethod(var allowed) -> exchange.respond(Answer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);
     }
+  }
+
+  /** Several headers are joined into a key that the router refuses, since none is the right one. */
+  private static @Nullable String keyOf(Exchange exchange) {
+    List<String> keys = exchange.head().headers().getAll(IDEMPOTENCY_KEY);
+    return keys.isEmpty() ? null : keys.size() == 1 ? keys.getFirst() : String.join("\n", keys);
   }
 
   private static ObjectRequest traced(Exchange exchange, ObjectRequest request) {
@@ -113,7 +114,7 @@ public final class Gateway implements Service {
 
     void end() {
       trips--;
-      exchange.respond(response);
+      exchange.respond(Answer.fromOwner(response));
     }
   }
 }

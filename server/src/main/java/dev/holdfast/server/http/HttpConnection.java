@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -69,8 +68,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Answers what could not be read as a request, after those that could, and then closes. */
   void refuse(Response problem) {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, reader.method(), "/");
     readNoMore();
-    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
     var refused = new Exchange(this, head, RequestReader.NO_BODY, 0);
     line.add(refused);
     refused.respond(problem);

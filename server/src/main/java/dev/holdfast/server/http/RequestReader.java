@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -40,6 +41,7 @@ final class RequestReader extends HttpRequestDecoder {
   private final HttpConnection connection;
   private final int bodyBytesMax;
   private @Nullable HttpRequest head;
+  private HttpMethod method = HttpMethod.GET;
   private byte[] body = NO_BODY;
   private int bodyBytes;
   private int headers;
@@ -61,6 +63,13 @@ final class RequestReader extends HttpRequestDecoder {
     return midRequest;
   }
 
+  /**
+   * The latest request's method, or GET until its head has been read. A HEAD's refusal has no body.
+   */
+  HttpMethod method() {
+    return method;
+  }
+
   /** Throws away the request in progress, and all that comes later. */
   void stop() {
     stopped = true;
@@ -73,6 +82,7 @@ final class RequestReader extends HttpRequestDecoder {
     while (!stopped) {
       if (!midRequest && in.isReadable()) {
         midRequest = true;
+        method = HttpMethod.GET;
         connection.onRequestBegun();
       }
       int before = in.readerIndex();
@@ -141,6 +151,7 @@ final class RequestReader extends HttpRequestDecoder {
     }
     if (part instanceof HttpRequest request) {
       head = request;
+      method = request.method();
       if (admits(HttpUtil.getContentLength(request, 0L))
           && HttpUtil.is100ContinueExpected(request)) {
         connection.inviteBody();

@@ -59,6 +59,38 @@ class HttpServerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {204, 205, 304})
+  void aStatusThatForbidsABodyPutsNoBytesBeforeTheNextAnswer(int status) throws Exception {
+    RawClient client = start().get("/status/" + status).get("/next");
+
+    assertThat(client.readHead().status()).isEqualTo(status);
+    assertThat(new String(client.in.readNBytes(12), ISO_8859_1)).isEqualTo("HTTP/1.1 200");
+  }
+
+  /** If the node found a request's end elsewhere than a proxy did, their answers would shift. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: gzip",
+        "Transfer-Encoding: chunked, gzip",
+        "Transfer-Encoding: chunked\r\nContent-Length: 5",
+        "Content-Length: 0\r\nContent-Length: 5"
+      })
+  void aRequestWhoseEndIsInDoubtEndsItsConnection(String headers) throws Exception {
+    RawClient client = start().send(POST + headers + "\r\n\r\n0\r\n\r\n").get("/next");
+
+    assertRefused(client, 400, "bad_request");
+  }
+
+  @Test
+  void theRefusalOfAHeadHasNoBody() throws Exception {
+    RawClient client = start().send("HEAD / HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n");
+
+    assertThat(client.readHead().status()).isEqualTo(413);
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
   @Test
   void requestsBeyondThePipelinesDepthWaitTheirTurn() throws Exception {
     RawClient client = start().send("GET /later/x HTTP/1.1\r\n\r\n".repeat(50));
@@ -353,6 +385,9 @@ class HttpServerTest {
       case "/throw" -> throw new IllegalStateException("as planned");
       case "/busy" -> exchange.respond(Problems.UNAVAILABLE);
       case "/large" -> exchange.respond(new Answer(200, "text/plain", new byte[1 << 20]));
+      case String status when status.startsWith("/status/") ->
+          exchange.respond(
+              new Answer(Integer.parseInt(status.substring(8)), "text/plain", answer.body()));
       case "/upgrade" ->
           exchange.upgrade(c -> c.writeAndFlush(Unpooled.copiedBuffer("mine", ISO_8859_1)));
       case String later when later.startsWith("/later/") ->

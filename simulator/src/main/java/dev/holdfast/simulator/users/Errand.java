@@ -35,8 +35,7 @@ public final class Errand {
 
   /** Makes one more attempt. */
   public Errand sendTo(Machine machine) {
-    int attempt = ++attempts;
-    internet.send(machine, request, attempt, answer -> onAnswer(attempt, answer));
+    internet.send(machine, request, ++attempts, this::onAnswer);
     return this;
   }
 
@@ -65,7 +64,7 @@ public final class Errand {
     return kept != null ? changedTheShow.test(kept) : attemptsWithoutEffect < attempts;
   }
 
-  /** Sends other bytes under the key, which is taken once the request has changed the show. */
+  /** Sends other bytes under the key, which is taken once the show has answered the request. */
   void misuseKey() {
     if (kept != null && request.key() != null) {
       var other =
@@ -82,7 +81,7 @@ public final class Errand {
     }
   }
 
-  private void onAnswer(int attempt, Answer answer) {
+  private void onAnswer(Answer answer) {
     latest = answer;
     boolean changed = answer.isDefinite() && changedTheShow.test(answer);
     if (!changed && answer.status() != 503) {
@@ -91,7 +90,7 @@ public final class Errand {
     if (!answer.isDefinite()) {
       return;
     }
-    if (request.key() != null && (changed || attempt > 1)) {
+    if (request.key() != null) {
       Answer first = kept;
       IDEMPOTENCY.check(
           first == null || first.equals(answer),

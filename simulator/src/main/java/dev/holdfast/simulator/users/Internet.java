@@ -64,14 +64,13 @@ public final class Internet {
   }
 
   Routed.ToFeed routeToFeed(String target) {
-    return (Routed.ToFeed) router.route("GET", target, new byte[0], null, null);
+    return (Routed.ToFeed) router.route("GET", target, new byte[0], null);
   }
 
   /** If the node dies or stays paused, no answer ever comes. */
   void send(Machine to, Request request, int attempt, Consumer<Answer> answered) {
     byte[] body = request.body().getBytes(UTF_8);
-    Routed routed =
-        router.route(request.method(), request.target(), body, request.key(), "" + attempt);
+    Routed routed = router.route(request.method(), request.target(), body, request.key());
     if (!(routed instanceof Routed.ToObject(ObjectRequest forObject))) {
       throw NODES_STAY_SOUND.broken(request + " was routed to " + routed);
     }
