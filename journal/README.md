@@ -31,6 +31,7 @@ were only weighed, or tried and thrown away.
 - [Turns and their gates](turns-and-gates.md): a gate for each object, and admission by forecast.
 - [Threads for turns](turn-threads.md): a small pool that outgrows its stuck threads.
 - [Forwarding and keys](forwarding-and-keys.md): resending only on evidence, and three ways to charge a refused buyer.
+- [Every answer under a client's key is kept](kept-refusals.md): why no header can mark a repeat, and a refusal in 66 bytes.
 - [Detours](detours.md): reaching an owner through one of its voters.
 - [Outboxes and timers](outboxes-and-timers.md): one paged index for calls, messages and timers.
 - [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
@@ -38,6 +39,8 @@ were only weighed, or tried and thrown away.
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
+- [A client claims an outcome only when it is certain](certain-outcomes.md): hidden repeats, keys that merged, and framing.
+- [Heartbeats for watchers in browsers](watch-heartbeats.md): leaving a node that has fallen silent.
 
 ## Storage
 

@@ -12,6 +12,8 @@ the monotonic clock, and so do not expire in a leap.
 
 ## Three errors
 
+This rule proved wrong, because browsers and proxies repeat requests unseen. [Its replacement](certain-outcomes.md) has no `Attempt` header.
+
 What a caller may do next depends on all the attempts, and not on the last. A 429, a refused connection or a 401 says only that
 *this* attempt did not run. So a client keeps one bit, "some attempt may have run", which only the object's own answer clears.
 For the same reason a node that fails before it reaches an object says `node_error`, and not a handler's `internal_error`.

@@ -11,17 +11,19 @@ export interface Options {
     openSocket?: (url: string, headers: Record<string, string>) => WebSocket;
 }
 export interface CallOptions {
-    /** An idempotency key of your own, which you can store before you send. */
+    /**
+     * An idempotency key of your own, or that of an `OutcomeUnknown`: 1 to 256 printable ASCII
+     * characters, with no space at either end. However often a call is sent under it within an hour,
+     * the call takes effect at most once, and has one answer.
+     */
     key?: string;
-    /** Says that this call may have been sent under `key` before, as before a reload. */
-    repeat?: boolean;
     /** Gives up, as if time had run out. */
     signal?: AbortSignal;
 }
 export interface Listener {
     /** Takes each message: text of a JSON feed, or else bytes. A connection's first is a whole view. */
     onMessage(message: string | Uint8Array): void;
-    /** The connection is lost, or could not be made. Another is on its way. */
+    /** The connection is lost, has fallen silent, or could not be made. Another is on its way. */
     onDisconnect?(): void;
 }
 /** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
@@ -40,11 +42,11 @@ export declare class Refused extends Error {
         [field: string]: unknown;
     });
 }
-/** Time ran out, and the call has had no effect and never will. It is safe to send anew. */
+/** Time ran out on a read, or on a change that no node or proxy was sent. It is safe to send anew. */
 export declare class NotRun extends Error {
     readonly name = "NotRun";
 }
-/** The call may have taken effect, or may yet. To find out, send it with `{ key, repeat: true }`. */
+/** The call may have taken effect, or may yet. To find out, send it again with `{ key }`. */
 export declare class OutcomeUnknown extends Error {
     readonly key: string;
     readonly name = "OutcomeUnknown";
@@ -58,7 +60,12 @@ export declare class Holdfast {
     post<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
     put<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
     delete<A>(path: string, options?: CallOptions): Promise<A>;
-    /** Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`. */
+    /**
+     * Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`.
+     *
+     * Once a change has left this process, only its object's answer says what became of it. Any other
+     * answer, even a 429, may be to a duplicate that the browser or a proxy sent after the original had run.
+     */
     send<A>(method: string, path: string, value: unknown, options?: CallOptions): Promise<A>;
     /** Gives the ids that a listing route has, fetching a page whenever one is needed. */
     list(path: string): AsyncGenerator<string>;

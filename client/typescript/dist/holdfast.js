@@ -13,11 +13,11 @@ export class Refused extends Error {
         this.code = problem.code;
     }
 }
-/** Time ran out, and the call has had no effect and never will. It is safe to send anew. */
+/** Time ran out on a read, or on a change that no node or proxy was sent. It is safe to send anew. */
 export class NotRun extends Error {
     name = "NotRun";
 }
-/** The call may have taken effect, or may yet. To find out, send it with `{ key, repeat: true }`. */
+/** The call may have taken effect, or may yet. To find out, send it again with `{ key }`. */
 export class OutcomeUnknown extends Error {
     key;
     name = "OutcomeUnknown";
@@ -29,7 +29,15 @@ export class OutcomeUnknown extends Error {
 /** A paused node has been replaced by then. It doubles, so that a slow handler gets its time. */
 const FIRST_TIMEOUT_MILLIS = 2_000;
 const PATIENCE_MILLIS_MAX = 30 * 60_000;
-const HANDSHAKE_MILLIS = 10_000;
+/** Keys last an hour. Timers stand still while a machine sleeps, so the wall clock is asked too. */
+const WALL_MILLIS_MAX = 45 * 60_000;
+/** A node sends a heartbeat after 2.5 seconds with nothing else to send. */
+const SILENCE_MILLIS = 7_000;
+const SILENCE_MILLIS_MAX = 120_000;
+/** These statuses refuse a request's own bytes, so no duplicate of it has run either. */
+const MALFORMED = [400, 413, 414, 431];
+/** HTTP would trim outer spaces and replace other characters, so that two keys became one. */
+const KEY = /^[!-~]([ -~]{0,254}[!-~])?$/;
 /** Sends calls under idempotency keys, and repeats them through failures until it has an answer. */
 export class Holdfast {
     #options;
@@ -54,67 +62,85 @@ export class Holdfast {
     delete(path, options) {
         return this.send("DELETE", path, undefined, options);
     }
-    /** Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`. */
+    /**
+     * Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`.
+     *
+     * Once a change has left this process, only its object's answer says what became of it. Any other
+     * answer, even a 429, may be to a duplicate that the browser or a proxy sent after the original had run.
+     */
     async send(method, path, value, options = {}) {
-        const { key = newKey(), repeat = false } = options;
+        const { key = newKey() } = options;
+        checkKey(key);
+        checkPath(path);
         const patience = Math.min(this.#options.patienceMillis ?? 30_000, PATIENCE_MILLIS_MAX);
         const over = either(AbortSignal.timeout(patience), options.signal);
+        const wallDeadline = Date.now() + WALL_MILLIS_MAX;
         const [writes, body] = [method !== "GET", JSON.stringify(value)];
-        let inDoubt = repeat; // Some attempt may have run. Only the object's answer ends the doubt.
+        const isOwnKey = options.key !== undefined; // It may have been sent before this call.
+        let sent = false; // Whether some attempt has left this process.
         let timeoutMillis = FIRST_TIMEOUT_MILLIS;
         let cause;
-        for (let failures = 0; !over.aborted; failures++) {
+        for (let failures = 0; !over.aborted && Date.now() < wallDeadline; failures++) {
             const node = this.#node;
-            const doubtedBefore = inDoubt;
+            const sentBefore = sent;
             let restMillis = 0;
             try {
                 const headers = new Headers(await this.#options.credentials?.());
+                if (over.aborted)
+                    break;
                 if (writes) {
                     headers.set("Content-Type", "application/json");
                     headers.set("Idempotency-Key", key);
-                    headers.set("Attempt", inDoubt ? "2" : "1");
                 }
                 const signal = either(AbortSignal.timeout(timeoutMillis), over);
-                inDoubt = true;
-                const request = this.#options.fetch ?? fetch;
-                const response = await request(new URL(path, node), { method, headers, body, signal });
+                // A redirect that was followed would turn a change into a GET, and pass off that one's answer.
+                const init = { method, headers, body, signal, cache: "no-store", redirect: "manual" };
+                sent = true;
+                const response = await (this.#options.fetch ?? fetch)(new URL(path, node), init);
                 const [status, text] = [response.status, await response.text()];
                 if (response.ok)
                     return text ? JSON.parse(text) : undefined;
                 const refusal = new Refused(status, problemIn(text));
-                // These stop one attempt short of the object, and so say nothing of the others.
-                const turnedAway = status === 429 || status === 408 || (status === 401 && doubtedBefore && writes);
-                if (!turnedAway && (status < 500 || refusal.code === "internal_error"))
+                if (response.headers.get("Holdfast-Refusal") === "final")
                     throw refusal;
                 cause = refusal;
-                inDoubt = doubtedBefore || !turnedAway;
                 restMillis = 1000 * (Number(response.headers.get("Retry-After")) || 0);
-                if (!turnedAway)
+                if (status >= 500) {
                     this.#leave(node);
+                }
+                else if (status !== 429 && status !== 408 && !(writes && sentBefore)) {
+                    // Most likely the caller's mistake, which trying again would only hide.
+                    if (!writes || (MALFORMED.includes(status) && !isOwnKey))
+                        throw refusal;
+                    break;
+                }
             }
             catch (error) {
                 if (error instanceof Refused)
                     throw error;
                 cause = error;
-                const { name, cause: reason } = error;
+                const { name, cause: reason } = Object(error);
                 if (name === "TimeoutError")
                     timeoutMillis *= 2;
-                if (reason?.code === "ECONNREFUSED")
-                    inDoubt = doubtedBefore; // Browsers never say.
+                // Browsers never say this, and the caller's own `fetch` may have tried more than once.
+                if (reason?.code === "ECONNREFUSED" && !this.#options.fetch)
+                    sent = sentBefore;
                 this.#leave(node);
             }
             await backOff(failures, restMillis, over);
         }
-        if (inDoubt && writes)
-            throw new OutcomeUnknown(`${method} ${path} may or may not take effect`, key, { cause });
-        throw new NotRun(`${method} ${path} was not run`, { cause });
+        const why = cause instanceof Error ? `: ${cause.message}` : "";
+        if (writes && (sent || isOwnKey)) {
+            throw new OutcomeUnknown(`${method} ${path} may or may not take effect${why}`, key, { cause });
+        }
+        throw new NotRun(`${method} ${path} was not run${why}`, { cause });
     }
     /** Gives the ids that a listing route has, fetching a page whenever one is needed. */
     async *list(path) {
-        for (let query = ""; query !== null;) {
-            const page = await this.get(path + query);
+        for (let target = path; target !== null;) {
+            const page = await this.get(target);
             yield* page.ids;
-            query = page.next === null ? null : `?after=${page.next}`;
+            target = page.next === null ? null : withParameter(path, "after", page.next);
         }
     }
     /**
@@ -126,13 +152,20 @@ export class Holdfast {
         if (!this.#options.openSocket && typeof WebSocket === "undefined") {
             throw new TypeError("there is no WebSocket here: use Node 22 or newer, or give the option openSocket");
         }
+        const nextTarget = () => withParameter(checkPath(typeof path === "string" ? path : path()), "heartbeat", "true");
+        if (typeof path === "string")
+            checkPath(path);
         const stop = new AbortController();
         (async () => {
+            let firstMessageMillis = SILENCE_MILLIS;
             for (let failures = 0; !stop.signal.aborted; failures++) {
                 const node = this.#node;
-                const url = new URL(typeof path === "string" ? path : path(), node);
-                if (await this.#follow(url, listener, stop.signal))
-                    failures = 0;
+                const ending = await this.#follow(new URL(nextTarget(), node), listener, firstMessageMillis, stop.signal);
+                if (ending === "heard")
+                    [failures, firstMessageMillis] = [0, SILENCE_MILLIS];
+                // A script sees nothing of a message until all of it is there, and a large view may be slow.
+                if (ending === "slow")
+                    firstMessageMillis = Math.min(2 * firstMessageMillis, SILENCE_MILLIS_MAX);
                 if (stop.signal.aborted)
                     return;
                 this.#leave(node);
@@ -153,28 +186,46 @@ export class Holdfast {
             },
         });
     }
-    /** Reads one connection to its end, and returns whether it brought anything. */
-    async #follow(url, listener, stop) {
+    /**
+     * Reads one connection until it closes or falls silent. Returns "heard" if it brought a message,
+     * "slow" if it opened and time ran out before the first, and otherwise "failed".
+     */
+    async #follow(url, listener, firstMessageMillis, stop) {
         const headers = await (async () => (await this.#options.credentials?.()) ?? {})().catch(() => null);
         if (headers === null || stop.aborted)
-            return false;
+            return "failed";
         const address = url.href.replace(/^http/, "ws");
         const socket = this.#options.openSocket?.(address, headers) ?? new WebSocket(address);
-        const close = () => socket.close();
-        const handshake = setTimeout(close, HANDSHAKE_MILLIS);
-        let heard = false;
-        stop.addEventListener("abort", close);
         socket.binaryType = "arraybuffer";
-        socket.onopen = () => clearTimeout(handshake);
-        socket.onmessage = ({ data }) => {
-            heard = true;
-            if (!stop.aborted)
-                listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
-        };
-        await new Promise((resolve) => (socket.onclose = socket.onerror = resolve));
-        clearTimeout(handshake);
-        stop.removeEventListener("abort", close);
-        return heard;
+        return new Promise((resolve) => {
+            let heard = false;
+            let timer;
+            // It does not wait for the socket to close, which a silent node would never confirm.
+            const end = (unheard) => {
+                clearTimeout(timer);
+                stop.removeEventListener("abort", fail);
+                socket.onopen = socket.onmessage = socket.onclose = null;
+                socket.onerror = () => { };
+                socket.close();
+                resolve(heard ? "heard" : unheard);
+            };
+            const fail = () => end("failed");
+            const allow = (millis, then) => {
+                clearTimeout(timer);
+                timer = setTimeout(then, millis);
+            };
+            allow(SILENCE_MILLIS, fail);
+            stop.addEventListener("abort", fail);
+            socket.onclose = socket.onerror = fail;
+            socket.onopen = () => allow(firstMessageMillis, () => end("slow"));
+            socket.onmessage = ({ data }) => {
+                heard = true;
+                allow(SILENCE_MILLIS, fail);
+                const isHeartbeat = data === "";
+                if (!isHeartbeat)
+                    listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
+            };
+        });
     }
     #leave(node) {
         if (this.#node === node)
@@ -185,6 +236,25 @@ export class Holdfast {
 export function newKey() {
     const bytes = crypto.getRandomValues(new Uint8Array(16));
     return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+function checkKey(key) {
+    if (typeof key !== "string" || !KEY.test(key)) {
+        throw new TypeError(`A key is 1 to 256 printable ASCII characters, with no space at either end: ${key}`);
+    }
+}
+/** Refuses what `URL` would silently drop or replace, so that the call went to some other object. */
+function checkPath(path) {
+    const hasDotSegment = /\/(\.|%2e){1,2}(\/|$)/i.test(path.split("?")[0]);
+    if (hasDotSegment || !/^\/(?!\/)/.test(path) || /[\0-\x1f#\\\p{Surrogate}]| $/u.test(path)) {
+        throw new TypeError(`A path starts with one slash, has no . or .. in it, and is percent-encoded: ${path}`);
+    }
+    return path;
+}
+/** Sets one parameter of a path's query, and leaves the others exactly as they were written. */
+function withParameter(path, name, value) {
+    const [base, query = ""] = path.split(/\?(.*)/);
+    const others = query.split("&").filter((pair) => pair && !pair.startsWith(`${name}=`));
+    return `${base}?${[...others, `${name}=${encodeURIComponent(value)}`].join("&")}`;
 }
 function problemIn(text) {
     try {

@@ -1,4 +1,5 @@
-// What a healthy cluster never says is scripted here. SeatMapIT runs the client against a real one.
+// What a healthy cluster never says is scripted here. SeatMapIT and BrowserRetriesIT run the client
+// in a browser, against a real one.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -8,14 +9,15 @@ import { WebSocket, WebSocketServer } from "ws";
 import { Holdfast, NotRun, OutcomeUnknown, Refused } from "../dist/holdfast.js";
 
 const HANG_UP = [0];
+const FINAL = { "Holdfast-Refusal": "final" };
 
 /** A node that gives each of `answers` in turn, and then the last one again and again. */
 async function node(context, ...answers) {
   const seen = [];
   const server = createServer((request, response) => {
-    const [status, body] = answers[Math.min(seen.length, answers.length - 1)];
+    const [status, body, headers] = answers[Math.min(seen.length, answers.length - 1)];
     seen.push({ ...request.headers, url: request.url });
-    if (status) response.writeHead(status).end(JSON.stringify(body));
+    if (status) response.writeHead(status, headers).end(JSON.stringify(body));
     else request.socket.destroy();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -25,19 +27,19 @@ async function node(context, ...answers) {
 
 const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options });
 
-test("every attempt has the same key, and those after a doubtful one are marked as repeats", async (t) => {
+test("every attempt has the same key", async (t) => {
   const one = await node(t, [429], HANG_UP, [503], [201, { hold: "h1" }]);
   const credentials = async () => ({ Authorization: "Bearer secret" });
 
   assert.deepEqual(await clientOf(one, { credentials }).post("/a", {}), { hold: "h1" });
 
-  assert.deepEqual(one.seen.map((it) => it.attempt), ["1", "1", "2", "2"]);
+  assert.equal(one.seen.length, 4);
   assert.equal(new Set(one.seen.map((it) => it["idempotency-key"])).size, 1);
   assert.ok(one.seen.every((it) => it.authorization === "Bearer secret"));
 });
 
 test("a refusal is final, and keeps the problem's fields", async (t) => {
-  const one = await node(t, [503], [409, { code: "seat_taken", version: 7 }]);
+  const one = await node(t, [503], [409, { code: "seat_taken", version: 7 }, FINAL]);
 
   const error = await clientOf(one).post("/a", {}).catch((it) => it);
 
@@ -45,16 +47,67 @@ test("a refusal is final, and keeps the problem's fields", async (t) => {
   assert.deepEqual([error.status, error.code, error.problem.version], [409, "seat_taken", 7]);
 });
 
-test("a call that was only ever turned away was not run", async (t) => {
-  const [busy, dead] = [await node(t, [429]), await node(t)];
-  dead.server.close();
+test("an object's refusal is final whatever its status", async (t) => {
+  for (const status of [401, 404, 408, 500]) {
+    const one = await node(t, HANG_UP, [status, { code: "mine" }, FINAL]);
 
-  for (const one of [busy, dead]) {
+    await assert.rejects(clientOf(one, { patienceMillis: 5000 }).post("/a", {}), { name: "Refused", status });
+  }
+});
+
+test("no other refusal settles a change, as a proxy may have sent it twice", async (t) => {
+  for (const status of [302, 401, 403, 404, 408, 429, 500]) {
+    const one = await node(t, [status, { code: "internal_error" }, { Location: "/login" }], [200, {}]);
     const stop = new AbortController();
     // Giving up between attempts, as one that is cut short may have run.
     const fetchOnce = (url, init) => fetch(url, { ...init, signal: null }).finally(() => stop.abort());
-    await assert.rejects(clientOf(one, { fetch: fetchOnce }).post("/a", {}, { signal: stop.signal }), NotRun);
+
+    await assert.rejects(clientOf(one, { fetch: fetchOnce }).post("/a", {}, { signal: stop.signal }), OutcomeUnknown);
   }
+});
+
+test("a malformed request is refused, unless another attempt may have run", async (t) => {
+  const [first, second] = [await node(t, [413]), await node(t, HANG_UP, [413])];
+
+  await assert.rejects(clientOf(first).post("/a", {}), Refused);
+  await assert.rejects(clientOf(first).post("/a", {}, { key: "k" }), OutcomeUnknown);
+  await assert.rejects(clientOf(second, { patienceMillis: 1000 }).post("/a", {}), OutcomeUnknown);
+});
+
+test("a change that never left was not run, unless its key may have been used before", async (t) => {
+  const dead = await node(t);
+  dead.server.close();
+  const post = (options) => {
+    const stop = new AbortController();
+    let attempts = 0;
+    const credentials = () => (++attempts > 1 && stop.abort(), {});
+    return clientOf(dead, { credentials }).post("/a", {}, { ...options, signal: stop.signal });
+  };
+
+  await assert.rejects(post({}), NotRun);
+  await assert.rejects(post({ key: "k" }), OutcomeUnknown);
+});
+
+test("a change is not repeated once its key may have expired, as after a laptop's sleep", async (t) => {
+  const one = await node(t, HANG_UP, [201, {}]);
+  const start = Date.now();
+  t.mock.method(Date, "now", () => start + one.seen.length * 2 * 3_600_000);
+
+  await assert.rejects(clientOf(one).post("/a", {}), OutcomeUnknown);
+});
+
+test("a key or a path that would be changed on its way is refused before it is sent", async (t) => {
+  const one = await node(t, [200, {}]);
+  const holdfast = clientOf(one, { patienceMillis: 200 });
+
+  for (const key of ["", "é", "ключ", " k", "k ", "k\n", "a\tb", "k".repeat(257), 7]) {
+    await assert.rejects(holdfast.post("/a", {}, { key }), TypeError, `key ${key}`);
+  }
+  for (const path of ["/a/b/../c", "/a/%2E", "/a/b#c", "/a/b\tc", "/a\\b", "/a/b ", "/a/\ud800", "//host/a", "a"]) {
+    await assert.rejects(holdfast.post(path, {}), TypeError, path);
+  }
+  assert.equal(one.seen.length, 0);
+  await holdfast.post("/a/é ..b/😀?c=../d", {}, { key: "a b" });
 });
 
 test("neither 429 nor 401 clears the doubt about an earlier attempt", async (t) => {
@@ -73,6 +126,39 @@ test("a listing follows its pages", async (t) => {
   for await (const id of clientOf(one).list("/rooms")) ids.push(id);
 
   assert.deepEqual([ids, one.seen[1].url], [["a"], "/rooms?after=9_"]);
+});
+
+test("a listing keeps its query on every page", async (t) => {
+  const one = await node(t, [200, { ids: ["b"], next: "9_b" }], [200, { ids: ["c"], next: null }]);
+
+  for await (const _ of clientOf(one).list("/rooms?after=0_a&limit=1"));
+
+  assert.equal(one.seen[1].url, "/rooms?limit=1&after=9_b");
+});
+
+test("a watch leaves a node that falls silent, and stays with one that sends heartbeats", { timeout: 60_000 }, async (t) => {
+  const nodes = [await node(t), await node(t)];
+  const visits = [];
+  let resolve;
+  const stayed = new Promise((it) => (resolve = it));
+  for (const { server } of nodes) {
+    new WebSocketServer({ server }).on("connection", (socket, request) => {
+      t.after(() => socket.terminate());
+      socket.send(`view ${visits.push(request.url)}`);
+      if (visits.length === 1) return socket.pause(); // It does not even answer a close.
+      let beats = 0;
+      const timer = setInterval(() => (++beats > 8 ? resolve() : socket.send("")), 1000);
+      t.after(() => clearInterval(timer));
+    });
+  }
+  const heard = [];
+
+  const holdfast = new Holdfast({ nodes: nodes.map((it) => it.url), openSocket: (url) => new WebSocket(url) });
+  t.after(holdfast.watch("/w?token=t", { onMessage: (it) => heard.push(it), onDisconnect: () => heard.push("lost") }));
+  await stayed;
+
+  assert.deepEqual(heard, ["view 1", "lost", "view 2"]);
+  assert.deepEqual(visits, ["/w?token=t&heartbeat=true", "/w?token=t&heartbeat=true"]);
 });
 
 test("a watch goes on at another node, from its whole view", async (t) => {

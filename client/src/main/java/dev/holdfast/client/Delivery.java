@@ -10,29 +10,45 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
-/** All the attempts at one call, and what they add up to. */
+/**
+ * All the attempts at one call, and what they add up to.
+ *
+ * <p>Once a change has left this process, only its object's answer says what became of it. Any
+ * other answer, even a 429, may be to a duplicate that a proxy sent after the original had run.
+ */
 final class Delivery {
   /** A paused owner has been replaced by then. It doubles, so that a slow handler gets its time. */
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Keys last an hour. The monotonic clock stands still while a machine sleeps. */
+  private static final Duration WALL_TIME_MAX = Duration.ofMinutes(45);
+
+  /** These refuse a request's own bytes, so no duplicate of it has run either. */
+  private static final Set<Integer> MALFORMED = Set.of(400, 413, 414, 431);
 
   private final Call<?, ?> call;
   private final Wire wire;
   private final Guide guide;
   private final long deadlineNanos;
+  private final Instant wallDeadline = Instant.now().plus(WALL_TIME_MAX);
   private final String key;
   private int attempts;
   private Duration timeout = FIRST_TIMEOUT;
   private Duration rest = Duration.ZERO;
   private Throwable trouble = new IOException("the client is closed");
 
-  /** Whether some attempt may have run, or may yet. Only the object's answer ends the doubt. */
-  private boolean inDoubt;
+  /** Whether some attempt has left this process. */
+  private boolean sent;
 
   Delivery(Call<?, ?> call, Wire wire, Guide guide, Duration patience) {
     this.call = call;
@@ -40,8 +56,6 @@ final class Delivery {
     this.guide = guide;
     deadlineNanos = System.nanoTime() + patience.toNanos();
     key = Objects.requireNonNullElseGet(call.key, () -> UUID.randomUUID().toString());
-    inDoubt = call.repeat;
-    attempts = call.repeat ? 1 : 0;
   }
 
   /** Returns the body of a success. */
@@ -49,6 +63,9 @@ final class Delivery {
     try {
       while (!wire.isClosed() && rest.compareTo(timeLeft()) < 0) {
         Thread.sleep(rest);
+        if (Instant.now().isAfter(wallDeadline)) {
+          break;
+        }
         byte[] success = attempt(guide.nodeFor(call));
         if (success != null) {
           return success;
@@ -57,52 +74,59 @@ final class Delivery {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       trouble = e;
-    } catch (Refused refused) {
-      throw refused;
+    } catch (HoldfastException outcome) {
+      throw outcome;
     } catch (RuntimeException e) {
-      if (!inDoubt) {
+      if (!mayHaveChanged()) {
         throw e;
       }
       trouble = e; // As from the supplier of credentials. The caller still needs the key.
     }
-    throw inDoubt && writes() ? new OutcomeUnknown(call, key, trouble) : new NotRun(call, trouble);
+    throw mayHaveChanged() ? new OutcomeUnknown(call, key, trouble) : new NotRun(call, trouble);
   }
 
   private byte @Nullable [] attempt(URI node) throws InterruptedException {
     rest = Wire.backOff(attempts++);
     Duration left = timeLeft();
-    var sent = wire.send(request(node), left.compareTo(timeout) < 0 ? left : timeout);
-    boolean doubtedBefore = inDoubt;
-    inDoubt = true;
+    var pending = wire.send(request(node), left.compareTo(timeout) < 0 ? left : timeout);
+    boolean sentBefore = sent;
+    sent = true;
     HttpResponse<byte[]> response;
     try {
-      response = sent.get();
+      response = pending.get();
     } catch (ExecutionException e) {
       trouble = Objects.requireNonNullElse(e.getCause(), e);
-      inDoubt = doubtedBefore || !neverLeft(trouble);
+      sent = sentBefore || !neverLeft(trouble);
       timeout = trouble instanceof IOException ? timeout : timeout.multipliedBy(2);
       guide.failed(node);
       return null;
     }
-    int status = response.statusCode();
-    if (status / 100 == 2) {
+    if (response.statusCode() / 100 == 2 && isEmptyOrJson(response.body())) {
       return response.body();
     }
+    onRefusal(node, response, sentBefore);
+    return null;
+  }
+
+  /** Throws the call's outcome, or returns if another attempt may learn more. */
+  private void onRefusal(URI node, HttpResponse<byte[]> response, boolean sentBefore) {
+    int status = response.statusCode();
     var refusal = new Refused(status, response.body());
-    // These stop one attempt short of the object, and so say nothing of the others.
-    boolean turnedAway =
-        status == 429 || status == 408 || (status == 401 && doubtedBefore && writes());
-    if (!turnedAway && (status < 500 || refusal.code().equals("internal_error"))) {
+    if (response.headers().allValues("Holdfast-Refusal").contains("final")) {
       throw refusal;
     }
     trouble = new IOException(node + " answered " + refusal.getMessage());
-    inDoubt = doubtedBefore || !turnedAway;
-    if (turnedAway) {
+    if (status == 429 || status == 408) {
       rest = rest.plusSeconds(retryAfterSeconds(response));
-    } else {
+    } else if (status < 300 || status >= 500) {
       guide.failed(node);
+    } else if (!writes()) {
+      throw refusal;
+    } else if (!sentBefore) {
+      // Most likely the caller's mistake, which trying again would only hide.
+      boolean certain = MALFORMED.contains(status) && call.key == null;
+      throw certain ? refusal : new OutcomeUnknown(call, key, trouble);
     }
-    return null;
   }
 
   private HttpRequest.Builder request(URI node) {
@@ -111,10 +135,14 @@ final class Delivery {
             .method(call.route.method(), HttpRequest.BodyPublishers.ofByteArray(call.body));
     if (writes()) {
       request.header("Content-Type", "application/json");
-      // The owner must save even its refusal of a repeat, so only real doubt makes this one.
-      request.header("Idempotency-Key", key).header("Attempt", inDoubt ? "" + attempts : "1");
+      request.header("Idempotency-Key", key);
     }
     return request;
+  }
+
+  /** The caller's own key may have been sent before this delivery began. */
+  private boolean mayHaveChanged() {
+    return writes() && (sent || call.key != null);
   }
 
   private boolean writes() {
@@ -130,7 +158,21 @@ final class Delivery {
     return seconds.matches("[0-9]{1,4}") ? Long.parseLong(seconds) : 0;
   }
 
+  /** Anything else is a proxy's own page, such as one that asks for a login. */
+  private static boolean isEmptyOrJson(byte[] body) {
+    try (JsonParser parser = Holdfast.JSON.createParser(body)) {
+      parser.nextToken();
+      return true;
+    } catch (JacksonException notJson) {
+      return false;
+    }
+  }
+
   private static boolean neverLeft(Throwable failure) {
+    // With this set, the JDK itself sends a change again when its connection is dropped.
+    if (System.getProperty("jdk.httpclient.enableAllMethodRetry") != null) {
+      return false;
+    }
     return failure instanceof ConnectException
         || failure instanceof HttpConnectTimeoutException
         || failure instanceof SSLHandshakeException;

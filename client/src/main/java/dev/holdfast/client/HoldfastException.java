@@ -47,14 +47,16 @@ public abstract sealed class HoldfastException extends RuntimeException {
     }
   }
 
-  /** Time ran out, and the call has had no effect and never will. It is safe to send anew. */
+  /**
+   * Time ran out on a read, or on a change that no node or proxy was sent. It is safe to send anew.
+   */
   public static final class NotRun extends HoldfastException {
     NotRun(Call<?, ?> call, Throwable cause) {
       super(call + " was not run: " + cause, cause);
     }
   }
 
-  /** The call may have taken effect, or may yet. To find out, send it {@link Call#repeating}. */
+  /** The call may have taken effect, or may yet. To find out, send it with its {@link Call#key}. */
   public static final class OutcomeUnknown extends HoldfastException {
     private final String key;
 

@@ -44,14 +44,14 @@ public record Route<Q, A>(String method, String path, Class<Q> bodyType, Class<A
       if (!segment.startsWith("{")) {
         segments.add(segment);
       } else if (used++ < parameters.length) {
-        segments.add(encode(parameters[used - 1]));
+        segments.add(segmentOf(parameters[used - 1]));
         id = parameters[0].toString();
       }
     }
     if (used != parameters.length) {
       throw new IllegalArgumentException(path + " has " + used + " parameters");
     }
-    return new Call<>(this, id, String.join("/", segments), new byte[0], null, false);
+    return new Call<>(this, id, String.join("/", segments), new byte[0], null);
   }
 
   /** Returns the route as the cluster's map names it. */
@@ -60,6 +60,19 @@ public record Route<Q, A>(String method, String path, Class<Q> bodyType, Class<A
   }
 
   static String encode(Object value) {
-    return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
+    String text = value.toString();
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("half a surrogate pair cannot be sent in " + text);
+    }
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** A proxy that tidies paths would drop these segments, and send the call somewhere else. */
+  private static String segmentOf(Object parameter) {
+    String segment = encode(parameter);
+    if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
+      throw new IllegalArgumentException("a path's parameter cannot be '" + segment + "'");
+    }
+    return segment;
   }
 }

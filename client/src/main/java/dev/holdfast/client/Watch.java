@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watch implements AutoCloseable {
   /** After this much silence it pings, and after as much again it gives the node up. */
-  private static final Duration SILENCE = Duration.ofSeconds(5);
+  private static final Duration SILENCE = Duration.ofSeconds(4);
+
+  private static final Duration HANDSHAKE = Duration.ofSeconds(5);
 
   private final Wire wire;
   private final Guide guide;
@@ -85,7 +87,7 @@ public final class Watch implements AutoCloseable {
 
   private void follow(URI node) throws InterruptedException {
     var connection = new Connection();
-    CompletableFuture<WebSocket> opening = wire.open(node.resolve(path), SILENCE, connection);
+    CompletableFuture<WebSocket> opening = wire.open(node.resolve(path), HANDSHAKE, connection);
     try {
       read(opening.get(), connection.events);
     } catch (ExecutionException failure) {

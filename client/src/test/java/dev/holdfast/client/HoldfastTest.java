@@ -17,19 +17,29 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a healthy cluster never says is scripted here. {@link AuthorsIT} has the real one. */
 class HoldfastTest {
@@ -40,6 +50,7 @@ class HoldfastTest {
   private static final String HANG_UP = "000";
 
   private final List<Headers> seen = new CopyOnWriteArrayList<>();
+  private final List<String> targets = new CopyOnWriteArrayList<>();
   private HttpServer server;
   private Holdfast client;
 
@@ -60,13 +71,13 @@ class HoldfastTest {
   }
 
   @Test
-  void everyAttemptHasOneKeyAndThoseAfterADoubtfulOneAreRepeats() throws IOException {
+  void everyAttemptHasOneKey() throws IOException {
     client = node("429", HANG_UP, "503", "201 7").build();
 
     assertThat(client.send(CALL)).isEqualTo(7);
 
-    assertThat(seen).extracting(it -> it.getFirst("Attempt")).containsExactly("1", "1", "3", "4");
     assertThat(seen)
+        .hasSize(4)
         .extracting(it -> it.getFirst("Idempotency-Key"))
         .containsOnly(seen.getFirst().getFirst("Idempotency-Key"))
         .doesNotContainNull();
@@ -74,7 +85,7 @@ class HoldfastTest {
 
   @Test
   void aRefusalIsFinalAndKeepsItsFields() throws IOException {
-    client = node("502", "409 {\"code\":\"taken\",\"version\":3}").build();
+    client = node("502", "409!{\"code\":\"taken\",\"version\":3}").build();
 
     Refused refused = catchThrowableOfType(Refused.class, () -> client.send(CALL));
 
@@ -82,12 +93,104 @@ class HoldfastTest {
     assertThat(refused.as(Taken.class).version()).isEqualTo(3);
   }
 
-  @Test
-  void aCallThatWasTurnedAwayWasNotRunUnlessItIsARepeat() throws IOException {
-    client = node("429 {}").build();
+  @ParameterizedTest
+  @ValueSource(ints = {401, 404, 408, 500})
+  void anObjectsRefusalIsFinalWhateverItsStatus(int status) throws IOException {
+    client = node(HANG_UP, status + "!{}", "429 {}").build();
 
+    assertThat(catchThrowableOfType(Refused.class, () -> client.send(CALL)).status())
+        .isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"302", "401", "403", "404", "408", "429 {}", "500 {\"code\":\"internal_error\"}"})
+  void noOtherRefusalSettlesAChangeAsAProxyMayHaveSentItTwice(String answer) throws IOException {
+    client = node(answer, "429 {}").build();
+
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @Test
+  void aProxysOwnPageIsNoSuccess() throws IOException {
+    client = node("200 <html>Please log in</html>", "429 {}").build();
+
+    assertThatThrownBy(() -> client.send(Route.delete("/things/{id}", Void.class).at("a")))
+        .isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @Test
+  void aMalformedRequestIsRefusedUnlessAnotherAttemptMayHaveRun() throws IOException {
+    client = node("413", "413", HANG_UP, "413", "429 {}").build();
+
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(Refused.class);
+    assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @Test
+  void aChangeThatNeverLeftWasNotRunUnlessItsKeyMayHaveBeenUsedBefore() throws IOException {
+    var attempts = new AtomicInteger();
+    client =
+        node("200 7")
+            .onlyTheseNodes()
+            .credentials(() -> {
+              if (attempts.incrementAndGet() % 2 == 0) {
+                throw new IllegalStateException("give up between two attempts");
+              }
+              return Map.of();
+            })
+            .build();
+    server.stop(0);
+
+    // The supplier's own exception comes through only while nothing is in doubt.
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
+    client.close();
     assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(NotRun.class);
-    assertThatThrownBy(() -> client.send(CALL.repeating("k"))).isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "é", "ключ", " k", "k ", "k\n", "a\tb"})
+  void aKeyThatWouldBeChangedOnItsWayIsRefused(String key) {
+    assertThatThrownBy(() -> CALL.key(key)).hasMessageContaining("printable ASCII");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".", "..", "a\ud800"})
+  void soIsSuchAParameter(String id) {
+    assertThatThrownBy(() -> Route.get("/things/{id}", Void.class).at(id))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aListingKeepsItsQueryAndReplacesItsCursor() throws IOException {
+    client = node("200 {\"ids\":[\"b\"],\"next\":\"9_b\"}", "200 {\"ids\":[\"c\"]}").build();
+
+    assertThat(client.list("/things?after=0_a&limit=1")).containsExactly("b", "c");
+
+    assertThat(targets.getLast()).isEqualTo("/things?limit=1&after=9_b");
+  }
+
+  @Test
+  @Timeout(60)
+  void aWatchLeavesANodeThatFallsSilent() throws Exception {
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("http://127.0.0.1:" + node.getLocalPort()).onlyTheseNodes().build()) {
+      node.setSoTimeout(50_000);
+      var heard = new LinkedBlockingQueue<byte[]>();
+      holdfast.watch("/things/a/watch", heard::add);
+
+      try (Socket silent = node.accept()) {
+        sendOneMessage(silent, 1);
+        try (Socket next = node.accept()) {
+          sendOneMessage(next, 2);
+
+          assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
+        }
+      }
+    }
   }
 
   @Test
@@ -133,7 +236,24 @@ class HoldfastTest {
     return serve(HttpServer.create(ANY_PORT, 0), "http", answers);
   }
 
-  /** Gives each answer in turn, and then the last for good. "429 {}" asks for an hour's rest. */
+  /** Completes a WebSocket's handshake, and sends a message of one byte. */
+  private static void sendOneMessage(Socket socket, int message) throws Exception {
+    var head = new Scanner(socket.getInputStream(), UTF_8);
+    head.findWithinHorizon("Sec-WebSocket-Key: ", 0);
+    byte[] proof =
+        MessageDigest.getInstance("SHA-1")
+            .digest((head.next() + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(UTF_8));
+    String accepted =
+        "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
+            + (Base64.getEncoder().encodeToString(proof) + "\r\n\r\n");
+    socket.getOutputStream().write(accepted.getBytes(UTF_8));
+    socket.getOutputStream().write(new byte[] {(byte) 0x82, 1, (byte) message});
+  }
+
+  /**
+   * Gives each answer in turn, and then the last for good. "429 {}" asks for an hour's rest, and a
+   * "!" after the status marks a refusal as the object's own.
+   */
   private Holdfast.Builder serve(HttpServer made, String scheme, String... answers) {
     server = made;
     server.createContext(
@@ -142,12 +262,18 @@ class HoldfastTest {
           try (exchange) {
             String answer = answers[Math.min(seen.size(), answers.length - 1)];
             seen.add(exchange.getRequestHeaders());
+            targets.add(exchange.getRequestURI().toString());
+            if (answer.contains("!")) {
+              exchange.getResponseHeaders().set("Holdfast-Refusal", "final");
+            }
             if (answer.equals("429 {}")) {
               exchange.getResponseHeaders().set("Retry-After", "3600");
             }
             if (!answer.equals(HANG_UP)) {
               exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), 0);
-              exchange.getResponseBody().write(answer.substring(3).getBytes(UTF_8));
+              exchange
+                  .getResponseBody()
+                  .write(answer.substring(3).replace("!", "").getBytes(UTF_8));
             }
           }
         });

@@ -111,6 +111,18 @@ class SeatMapIT {
     browser.awaitText("#version", "2");
   }
 
+  @Test
+  void thePageSaysThatItsMapIsNotLiveWhileItsNodeIsSilent() {
+    visit("interval");
+
+    door.pause();
+    browser.awaitText("#stale", "This map is not live. Reconnecting…");
+    door.resume();
+
+    browser.awaitText("#connection", "Live");
+    assertThat(browser.element("#stale").isDisplayed()).isFalse();
+  }
+
   /** Opens the page before the show exists, as an eager buyer would. */
   private void visit(String show) {
     door = site.allBut(site.placement(show).owner()).getFirst();

@@ -17,6 +17,7 @@ const ORDER_TEXTS = {
   expired: "Hold expired",
   taken: "Someone was quicker",
   unknown: "No answer yet. Reload to ask again.",
+  unanswered: "No answer came. Your card may have been charged.",
   failed: "Something went wrong",
 };
 
@@ -129,6 +130,7 @@ function showConnection(state, text) {
   if (element("connection").dataset.state === state) return;
   element("connection").dataset.state = state;
   element("connection").textContent = text;
+  element("stale").hidden = state === "live";
 }
 
 function showOrders() {

@@ -5,6 +5,9 @@ import { OutcomeUnknown, newKey } from "./holdfast.js";
 
 const OPEN = new Set(["holding", "unknown", "held", "paid", "releasing"]);
 
+/** Keys are kept for an hour. A later repeat could be told "taken" by the buyer's own hold. */
+const KEY_LIFE_MILLIS = 55 * 60_000;
+
 export class Orders {
   onChange = () => {};
 
@@ -17,21 +20,21 @@ export class Orders {
     this.#path = showPath;
     const saved = JSON.parse(sessionStorage.getItem(showPath));
     this.#buyer = saved?.buyer ?? `guest-${newKey().slice(0, 8)}`;
-    /** Newest first: `{seat, key, state, hold, version}`. */
+    /** Newest first: `{seat, key, sentAt, state, hold, version}`. */
     this.all = saved?.all ?? [];
     this.#index();
     for (const order of this.all) {
-      if (order.state === "holding" || order.state === "unknown") this.#hold(order, true);
+      if (order.state === "holding" || order.state === "unknown") this.#hold(order);
       if (order.state === "releasing") this.release(order);
     }
   }
 
   buy(seat) {
     if (this.openBySeat.has(seat)) return;
-    const order = { seat, key: newKey(), state: "holding", version: 0 };
+    const order = { seat, key: newKey(), sentAt: Date.now(), state: "holding", version: 0 };
     this.all = [order, ...this.all.filter((old) => OPEN.has(old.state))];
     this.#changed();
-    this.#hold(order, false);
+    this.#hold(order);
   }
 
   async release(order) {
@@ -39,8 +42,9 @@ export class Orders {
     this.#changed();
     try {
       this.#learn(order, await this.#holdfast.delete(this.#holdPath(order), { key: `${order.key}-release` }));
-    } catch {
-      order.state = "failed";
+    } catch (error) {
+      // A release that may yet take effect stays open, so that a reload asks again.
+      if (!(error instanceof OutcomeUnknown)) order.state = "failed";
     }
     this.#changed();
   }
@@ -55,10 +59,16 @@ export class Orders {
     this.#changed();
   }
 
-  async #hold(order, repeat) {
+  async #hold(order) {
+    const millisLeft = order.sentAt + KEY_LIFE_MILLIS - Date.now();
+    if (millisLeft <= 0) {
+      order.state = "unanswered";
+      return this.#changed();
+    }
+    const signal = AbortSignal.timeout(millisLeft);
     const body = { buyer: this.#buyer, seats: [order.seat] };
     try {
-      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, repeat });
+      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, signal });
       Object.assign(order, { state: "held", hold, version });
       this.refresh(order); // The feed may have run ahead of this answer.
     } catch (error) {
