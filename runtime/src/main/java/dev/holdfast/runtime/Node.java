@@ -60,6 +60,7 @@ public final class Node {
     feeds =
         new Feeds(
             replicator.self().node(),
+            application.build(),
             replicator.map(),
             detours,
             runtimePorts.clock(),

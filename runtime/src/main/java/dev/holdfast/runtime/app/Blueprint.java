@@ -4,10 +4,12 @@ import dev.holdfast.api.Application;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
+import dev.holdfast.replication.wire.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +22,16 @@ public final class Blueprint {
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable Doorkeeper doorkeeper;
   private final ClassLoader classLoader;
+  private final long build;
 
-  private Blueprint(Declarations declared, ClassLoader classLoader) {
+  private Blueprint(Declarations declared, ClassLoader classLoader, long build) {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
     this.classLoader = classLoader;
+    this.build = build;
   }
 
   private Blueprint(Blueprint original, Map<String, Destination> destinations) {
@@ -37,6 +41,7 @@ public final class Blueprint {
     rehearsal = original.rehearsal;
     doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(_ -> Optional.of("rehearsal"));
     classLoader = original.classLoader;
+    build = original.build;
   }
 
   /**
@@ -45,9 +50,21 @@ public final class Blueprint {
    * @throws IllegalArgumentException if what it declares makes no sense, saying why
    */
   public static Blueprint of(Application application, Map<String, String> settings) {
+    return of(application, settings, application.getClass().getName());
+  }
+
+  /** The same, for an application whose {@code code} is named so that two builds differ. */
+  public static Blueprint of(Application application, Map<String, String> settings, String code) {
     var declared = new Declarations(application.getClass(), settings);
     application.define(declared);
-    return new Blueprint(declared, application.getClass().getClassLoader());
+    return new Blueprint(
+        declared, application.getClass().getClassLoader(), fingerprint(code, settings));
+  }
+
+  private static long fingerprint(String code, Map<String, String> settings) {
+    var all = new Encoder().text(code);
+    new TreeMap<>(settings).forEach((name, value) -> all.text(name).text(value));
+    return UUID.nameUUIDFromBytes(all.toBytes()).getMostSignificantBits() >>> 1;
   }
 
   /**
@@ -68,6 +85,11 @@ public final class Blueprint {
   /** Returns who checks the callers, unless the application is open to anybody. */
   public Optional<Doorkeeper> doorkeeper() {
     return Optional.ofNullable(doorkeeper);
+  }
+
+  /** Returns a fingerprint of the code and the settings. It is never negative. */
+  public long build() {
+    return build;
   }
 
   /** Returns the loader of the application's classes. */

@@ -28,6 +28,7 @@ public final class Feeds {
   private static final long SWEEP_NANOS = 100_000_000;
 
   private final NodeId self;
+  private final long build;
   private final ShardMap map;
   private final Network network;
   private final Clock clock;
@@ -42,12 +43,13 @@ public final class Feeds {
   private long viewBytes;
 
   /**
-   * {@code submit} carries a request to its object's owner, wherever that is. Beyond {@code
-   * viewBytesMax} in views, no further topic is taken on. No push is sent to more than {@code
-   * fanOut} nodes.
+   * {@code build} is the fingerprint of the application. {@code submit} carries a request to its
+   * object's owner, wherever that is. Beyond {@code viewBytesMax} in views, no further topic is
+   * taken on. No push is sent to more than {@code fanOut} nodes.
    */
   public Feeds(
       NodeId self,
+      long build,
       ShardMap map,
       Network network,
       Clock clock,
@@ -57,6 +59,7 @@ public final class Feeds {
     this.fanOut = fanOut;
     this.viewBytesMax = viewBytesMax;
     this.self = self;
+    this.build = build;
     this.map = map;
     this.network = network;
     this.clock = clock;
@@ -99,7 +102,8 @@ public final class Feeds {
       Subscription subscription = subscriptions.get(topic);
       if (subscription != null && subscription.shouldProbe(now)) {
         probe(topic, subscription, now);
-      } else if (subscription != null && subscription.isBehind()) {
+      } else if (subscription != null
+          && (subscription.isBehind() || !subscription.joiners().isEmpty())) {
         stirred.add(topic);
       }
     }
@@ -112,10 +116,10 @@ public final class Feeds {
         joiner.refused(Problems.OVERLOADED);
         return;
       }
-      subscription = new Subscription(new Mirror(topic, encoding), clock.nanos());
+      subscription = new Subscription(new Mirror(topic, encoding), build, clock.nanos());
       subscriptions.put(topic, subscription);
     }
-    subscription.join(joiner);
+    subscription.joiners().add(joiner);
     stirred.add(topic);
   }
 
@@ -195,6 +199,6 @@ public final class Feeds {
   private void drop(Topic topic, Subscription subscription) {
     subscriptions.remove(topic, subscription);
     Encoding encoding = subscription.mirror().encoding();
-    subscription.takeWaiting().forEach(joiner -> join(topic, encoding, joiner));
+    subscription.joiners().takeAll().forEach(joiner -> join(topic, encoding, joiner));
   }
 }

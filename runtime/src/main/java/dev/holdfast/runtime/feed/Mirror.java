@@ -6,6 +6,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,8 @@ final class Mirror {
 
   private sealed interface Update {}
 
-  private record View(long version, byte[] bytes) implements Update {}
+  private record View(long version, byte[] bytes, @Nullable Push changes, long atNanos)
+      implements Update {}
 
   private record Changes(Push push, long atNanos) implements Update {}
 
@@ -61,6 +64,7 @@ final class Mirror {
 
   // Changed only under the lock.
   private volatile long version = -1;
+  private final AtomicLong generation = new AtomicLong(); // how often the copy has been replaced
   private volatile long oldest; // where the history starts
 
   // Guarded by the lock.
@@ -76,12 +80,15 @@ final class Mirror {
     this.encoding = encoding;
   }
 
-  void offerView(long viewVersion, byte[] view) {
-    for (Update stale = queue.poll(); stale != null; stale = queue.poll()) {
-      dequeued(stale);
+  /** {@code changes} lead up to the view. No more than one view is ever queued. */
+  void offerView(long viewVersion, byte[] view, @Nullable Push changes, long nowNanos) {
+    if (queuedBytes.get() > QUEUED_BYTES_MAX || queue.stream().anyMatch(View.class::isInstance)) {
+      for (Update stale = queue.poll(); stale != null; stale = queue.poll()) {
+        dequeued(stale);
+      }
     }
     viewBytes = view.length;
-    queue.add(new View(viewVersion, view));
+    queue.add(new View(viewVersion, view, changes, nowNanos));
   }
 
   /** Returns false if too much is queued, since no watcher is reading. */
@@ -124,9 +131,9 @@ final class Mirror {
   }
 
   /** Returns whether a watcher at {@code from} can go on without a whole view. */
-  boolean hasChangesAfter(long from) {
+  boolean hasChangesAfter(Watch.Place from) {
     catchUp();
-    return from >= oldest;
+    return isInHistory(from);
   }
 
   /**
@@ -134,9 +141,14 @@ final class Mirror {
    *
    * @param atLeast the lowest version that the watcher may be shown
    */
-  Watch.@Nullable Message messageAfter(long from, long atLeast, Pass pass) {
+  Watch.@Nullable Message messageAfter(Watch.Place from, long atLeast, Pass pass) {
     catchUp();
-    return ended || version < atLeast ? null : encode(from, atLeast, pass);
+    boolean hasNews = version > from.version() || generation.get() != from.generation();
+    return ended || version < atLeast || !hasNews ? null : encode(from, atLeast, pass);
+  }
+
+  private boolean isInHistory(Watch.Place place) {
+    return place.generation() == generation.get() && place.version() >= oldest;
   }
 
   /** The lock is taken only when there is work, since another thread may be encoding at length. */
@@ -146,18 +158,19 @@ final class Mirror {
     }
   }
 
-  private synchronized Watch.@Nullable Message encode(long from, long atLeast, Pass pass) {
+  private synchronized Watch.@Nullable Message encode(Watch.Place from, long atLeast, Pass pass) {
     if (ended) {
       return null; // The copy may be half changed.
     }
     try {
-      if (from < oldest) {
-        return whole(atLeast, pass.nowNanos());
+      if (!isInHistory(from)) {
+        boolean sameCopy = from.generation() == generation.get();
+        return whole(Math.max(atLeast, from.version() + (sameCopy ? 1 : 0)), pass.nowNanos());
       }
-      Watch.Message changes = messagesByFrom.get(from);
+      Watch.Message changes = messagesByFrom.get(from.version());
       if (changes == null) {
-        changes = encodeChanges(from);
-        messagesByFrom.put(from, changes);
+        changes = encodeChanges(from.version());
+        messagesByFrom.put(from.version(), changes);
       }
       pass.remember(this, from, changes);
       return changes;
@@ -178,7 +191,8 @@ final class Mirror {
   }
 
   private Watch.Message message(Supplier<byte[]> encoder) throws ApplicationException {
-    return Guard.call(() -> new Watch.Message(version, encoder.get()));
+    return Guard.call(
+        () -> new Watch.Message(new Watch.Place(generation.get(), version), encoder.get()));
   }
 
   private Watch.@Nullable Message whole(long atLeast, long nowNanos) throws ApplicationException {
@@ -197,7 +211,7 @@ final class Mirror {
       messagesByFrom.clear();
       try {
         switch (update) {
-          case View view -> Guard.run(() -> restart(view));
+          case View view -> Guard.run(() -> take(view));
           case Changes changes -> Guard.run(() -> apply(changes.push, changes.atNanos));
         }
       } catch (ApplicationException e) {
@@ -206,8 +220,19 @@ final class Mirror {
     }
   }
 
-  private void restart(View view) {
-    copy = encoding.copyOf(view.bytes);
+  /** Watchers are sent the whole view only if it is not what they have anyway. */
+  private void take(View view) {
+    if (view.changes != null && view.changes.version() > version) {
+      apply(view.changes, view.atNanos);
+    }
+    Feed.Copy<Object> fresh = encoding.copyOf(view.bytes);
+    if (copy != null
+        && version == view.version
+        && Arrays.equals(copy.encodeWhole(version), fresh.encodeWhole(version))) {
+      return;
+    }
+    copy = fresh;
+    generation.incrementAndGet();
     oldest = view.version;
     version = view.version;
     history.clear();

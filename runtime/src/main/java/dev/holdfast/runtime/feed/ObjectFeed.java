@@ -7,48 +7,79 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.feed.Probe.Extra;
+import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.turn.Output;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A feed as its object's turns see it. It reaches the relays only by way of the gate (G1). */
 public final class ObjectFeed<V, C> implements Publisher<C> {
-  static final Response NOTHING_TO_WATCH =
+  /** The answer to a probe for a view, or a feed, that the object does not have. */
+  public static final Response NOTHING_TO_WATCH =
       Problems.of(404, "not_found", "There is nothing to watch here.");
 
   private static final int CHANGE_BYTES_MAX = 1 << 20;
   private static final int VIEW_BYTES_MAX = 8 << 20;
 
+  /**
+   * A view may be dear to make, and relays may probe thousands of times a second. So after making
+   * one only to see that it exists, the object waits this many times as long as that took.
+   */
+  private static final int CHECK_SPACING = 50;
+
+  private static final long CHECK_SPACING_NANOS_MAX = Subscription.PROBE_NANOS / 2;
+  private static final long NEVER = -1;
+
+  /**
+   * What a feed keeps in its object's state.
+   *
+   * @param revision see {@link Stamp}
+   */
+  public record Stored(
+      Counter version, Counter revision, OrderedMap<Integer, RecentChanges.Run> recent) {}
+
   private final Topic topic;
+  private final Lineage lineage;
   private final Codec<V> viewCodec;
   private final Codec<C> changeCodec;
   private final Supplier<Optional<V>> view;
   private final Counter version;
+  private final Counter revision;
   private final RecentChanges recent;
   private final Consumer<Output> gate;
   private final Subscribers subscribers;
+  private final Clock clock;
+  private boolean publishedInTurn;
+  private long existedAt = NEVER;
+  private long checkAtNanos;
 
   /** {@code gate} takes an output of the present turn. */
   public ObjectFeed(
       ObjectAddress object,
       Feed<V, C> feed,
       Supplier<Optional<V>> view,
-      Counter version,
-      OrderedMap<Integer, RecentChanges.Run> recent,
+      Lineage lineage,
+      Stored stored,
       Consumer<Output> gate,
-      Subscribers subscribers) {
+      Subscribers subscribers,
+      Clock clock) {
     this.topic = new Topic(object, feed.name());
     this.viewCodec = Codec.of(feed.viewType());
     this.changeCodec = Codec.of(feed.changeType());
     this.view = view;
-    this.version = version;
-    this.recent = new RecentChanges(recent);
+    this.lineage = lineage;
+    this.version = stored.version;
+    this.revision = stored.revision;
+    this.recent = new RecentChanges(stored.recent);
     this.gate = gate;
     this.subscribers = subscribers;
+    this.clock = clock;
   }
 
   @Override
@@ -62,37 +93,64 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     var published = new Published(version.next(), bytes);
     recent.add(published.made, bytes);
     gate.accept(published);
+    publishedInTurn = true;
     return published.made;
+  }
+
+  /** Ends a turn that wrote. If it changed state and published nothing, the view may differ. */
+  public void endTurn(BooleanSupplier changedState) {
+    if (!publishedInTurn && changedState.getAsBoolean()) {
+      revision.next();
+    }
+    publishedInTurn = false;
   }
 
   /** Runs a relay's probe, within a turn that only reads. */
   public Response answer(ObjectRequest request) {
     Probe probe = Probe.read(request);
-    Optional<Probe.Answer> answer =
-        switch (probe.wanted()) {
-          case NOTHING -> Optional.of(new Probe.Answer(version(), Extra.NOTHING, new byte[0]));
-          case CHANGES -> changesAfter(probe.have()).or(this::wholeView);
-          case VIEW -> wholeView();
-        };
-    if (answer.isEmpty()) {
-      return NOTHING_TO_WATCH;
+    var stamp = new Stamp(lineage, revision.get());
+    boolean isValid = stamp.equals(probe.stamp());
+    // The changes let a relay compare its copy with the view, and spare its watchers if they match.
+    boolean wantsChanges =
+        probe.wanted() == Extra.CHANGES || (probe.wanted() == Extra.NOTHING && !isValid);
+    Push changes = wantsChanges ? changesAfter(probe.have()) : null;
+    boolean needsView = !isValid || (probe.wanted() != Extra.NOTHING && changes == null);
+    byte[] whole = null;
+    if (needsView || isCheckDue()) {
+      Optional<V> found = lookForView();
+      if (found.isEmpty()) {
+        return NOTHING_TO_WATCH;
+      }
+      whole = needsView ? within(VIEW_BYTES_MAX, "the view", viewCodec.encode(found.get())) : null;
     }
-    recent.watched(version(), answer.get().extra() == Extra.VIEW ? answer.get().bytes().length : 0);
+    if (whole != null && whole.length > VIEW_BYTES_MAX / 2) {
+      changes = null; // One reply may not have room for both.
+    }
+    recent.watched(version(), whole == null ? 0 : whole.length);
     // The gate keeps the order of turns, so the relay will be pushed all the later changes.
     gate.accept(() -> subscribers.probed(topic, probe));
-    return answer.get().toResponse();
+    return new Probe.Answer(stamp, version(), existedAt, changes, whole).toResponse();
   }
 
-  private Optional<Probe.Answer> changesAfter(long have) {
-    return recent
-        .after(topic, Math.min(have, version()), version())
-        .map(push -> new Probe.Answer(version(), Extra.CHANGES, push.toBytes()));
+  private @Nullable Push changesAfter(long have) {
+    return recent.after(topic, lineage, Math.min(have, version()), version()).orElse(null);
   }
 
-  private Optional<Probe.Answer> wholeView() {
-    return view.get()
-        .map(whole -> within(VIEW_BYTES_MAX, "the view", viewCodec.encode(whole)))
-        .map(bytes -> new Probe.Answer(version(), Extra.VIEW, bytes));
+  /** No change can tell a relay that the view is withdrawn, so the owner has to look. */
+  private boolean isCheckDue() {
+    return existedAt == NEVER || (existedAt != version() && clock.nanos() - checkAtNanos >= 0);
+  }
+
+  private Optional<V> lookForView() {
+    long startNanos = clock.nanos();
+    existedAt = NEVER; // It stays so if the view is missing or throws, so the next probe looks too.
+    Optional<V> found = view.get();
+    if (found.isPresent()) {
+      long now = clock.nanos();
+      existedAt = version();
+      checkAtNanos = now + Math.min((now - startNanos) * CHECK_SPACING, CHECK_SPACING_NANOS_MAX);
+    }
+    return found;
   }
 
   private byte[] within(int bytesMax, String what, byte[] bytes) {
@@ -114,7 +172,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
 
     @Override
     public void release() {
-      subscribers.released(topic, made, change);
+      subscribers.released(topic, lineage, made, change);
     }
 
     @Override

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * them at different versions, each of which costs the next pass an encoding, and so slows it more.
  */
 public final class Pass {
-  private record Place(Mirror mirror, long version) {}
+  private record Start(Mirror mirror, Watch.Place place) {}
 
-  private final Map<Place, Watch.Message> changes = new HashMap<>();
+  private final Map<Start, Watch.Message> changes = new HashMap<>();
   private final long nowNanos;
 
   /** Begins a pass. */
@@ -25,11 +25,11 @@ public final class Pass {
     return nowNanos;
   }
 
-  Watch.@Nullable Message changesAfter(Mirror mirror, long version) {
-    return changes.get(new Place(mirror, version));
+  Watch.@Nullable Message changesAfter(Mirror mirror, Watch.Place place) {
+    return changes.get(new Start(mirror, place));
   }
 
-  void remember(Mirror mirror, long version, Watch.Message message) {
-    changes.put(new Place(mirror, version), message);
+  void remember(Mirror mirror, Watch.Place place, Watch.Message message) {
+    changes.put(new Start(mirror, place), message);
   }
 }

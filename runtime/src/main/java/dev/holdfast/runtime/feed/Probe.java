@@ -6,16 +6,18 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relay asks for a feed's version, and subscribes or stays subscribed. It travels as an ordinary
  * read of the object, so it is gated by G2 and G3, and finds the owner through a takeover.
  *
  * @param wanted what the relay lacks that no push will bring
- * @param have the relay's version, if it wants the changes after it
+ * @param have the relay's version
+ * @param stamp that of the relay's copy, or null if the relay cannot vouch for its copy
  */
-record Probe(NodeId relay, Extra wanted, long have) {
-  /** What an answer carries besides the version. */
+record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
+  /** What a relay asks for besides the version. */
   enum Extra {
     NOTHING,
     /** A {@link Push}. An owner that no longer has the changes gives the view. */
@@ -25,29 +27,52 @@ record Probe(NodeId relay, Extra wanted, long have) {
 
   static Probe read(ObjectRequest request) {
     var in = new Decoder(request.body());
-    return new Probe(NodeId.read(in), in.choice(Extra.values()), in.number());
+    return new Probe(
+        NodeId.read(in), in.choice(Extra.values()), in.number(), in.flag() ? Stamp.read(in) : null);
   }
 
   ObjectRequest toRequest(Topic topic) {
     var body = new Encoder();
     relay.write(body);
-    body.choice(wanted).number(have);
+    body.choice(wanted).number(have).flag(stamp != null);
+    if (stamp != null) {
+      stamp.write(body);
+    }
     ObjectAddress object = topic.object();
     return new ObjectRequest(
         object, ObjectRequest.PROBE, topic.feed(), body.toBytes(), null, false);
   }
 
-  /** The feed's version, and the encoded extra that brings the relay to it. */
-  record Answer(long version, Extra extra, byte[] bytes) {
+  /**
+   * The feed's stamp and version, and what brings the relay to them.
+   *
+   * @param existedAt the last version at which the owner looked for the view and found one
+   * @param changes those after the relay's version
+   * @param view the whole view, encoded
+   */
+  record Answer(
+      Stamp stamp, long version, long existedAt, @Nullable Push changes, byte @Nullable [] view) {
     static final int STATUS = 200;
 
     static Answer read(Response response) {
       var in = new Decoder(response.body());
-      return new Answer(in.number(), in.choice(Extra.values()), in.bytes());
+      return new Answer(
+          Stamp.read(in),
+          in.number(),
+          in.number(),
+          in.flag() ? Push.read(in.bytes()) : null,
+          in.flag() ? in.bytes() : null);
     }
 
     Response toResponse() {
-      var out = new Encoder().number(version).choice(extra).bytes(bytes);
+      var out = stamp.write(new Encoder()).number(version).number(existedAt).flag(changes != null);
+      if (changes != null) {
+        out.bytes(changes.toBytes());
+      }
+      out.flag(view != null);
+      if (view != null) {
+        out.bytes(view);
+      }
       return new Response(STATUS, out.toBytes());
     }
   }

@@ -8,12 +8,13 @@ import dev.holdfast.replication.wire.Encoder;
  *
  * @param changes the {@code version - from} changes that follow {@code from}, each with its length
  */
-record Push(Topic topic, long from, long version, byte[] changes) {
+record Push(Topic topic, Lineage lineage, long from, long version, byte[] changes) {
   static Push read(byte[] bytes) {
     var in = new Decoder(bytes);
     Topic topic = Topic.read(in);
+    Lineage lineage = Lineage.read(in);
     long from = in.number();
-    return new Push(topic, from, from + in.count(), in.raw(in.remaining()));
+    return new Push(topic, lineage, from, from + in.count(), in.raw(in.remaining()));
   }
 
   byte[] toBytes() {
@@ -22,6 +23,6 @@ record Push(Topic topic, long from, long version, byte[] changes) {
 
   Encoder write(Encoder out) {
     topic.write(out);
-    return out.number(from).number(version - from).raw(changes);
+    return lineage.write(out).number(from).number(version - from).raw(changes);
   }
 }

@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's side: which relays watch each topic, and the released changes that they have not been
@@ -46,10 +48,10 @@ public final class Subscribers {
   }
 
   /** The gate has released the change that made {@code version}. */
-  void released(Topic topic, long version, byte[] change) {
+  void released(Topic topic, Lineage lineage, long version, byte[] change) {
     Outlet outlet = outlets.get(topic);
     if (outlet != null) {
-      outlet.add(version, change);
+      outlet.add(lineage, version, change);
     }
   }
 
@@ -71,6 +73,7 @@ public final class Subscribers {
     final Map<NodeId, Long> probedAtNanos = new TreeMap<>();
     final Tree tree = new Tree(fanOut); // of all relays but this node
     Encoder changes = new Encoder();
+    @Nullable Lineage lineage;
     long from;
     long version;
 
@@ -95,15 +98,16 @@ public final class Subscribers {
       tree.retain(probedAtNanos.keySet());
     }
 
-    void add(long next, byte[] change) {
+    void add(Lineage madeIn, long next, byte[] change) {
       // Versions jump when the object has had another owner in between.
-      if (next != version + 1 || changes.size() >= PUSH_BYTES) {
+      if (next != version + 1 || !madeIn.equals(lineage) || changes.size() >= PUSH_BYTES) {
         send();
       }
       if (from == version) {
         from = next - 1;
         unsent.add(this);
       }
+      lineage = madeIn;
       version = next;
       changes.bytes(change);
     }
@@ -132,7 +136,7 @@ public final class Subscribers {
     }
 
     private Push unsentChanges() {
-      return new Push(topic, from, version, changes.toBytes());
+      return new Push(topic, Objects.requireNonNull(lineage), from, version, changes.toBytes());
     }
 
     private void pushTo(List<NodeId> branch, Push push) {

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.feed.Probe.Extra;
 import dev.holdfast.runtime.port.Response;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * A relay's side of one topic. It keeps a {@link Mirror} supplied with an unbroken run of changes,
  * asks the owner for what is missing when that run breaks, and decides when to probe. It runs on
  * the loop, and so never calls the application.
+ *
+ * <p>The copy is current only if it has the version and the {@link Stamp} of the owner's last
+ * answer. Nobody is admitted to any other copy, and the owner's view replaces it.
  *
  * <p>Pushes that come by way of another relay can be overtaken, by an answer or by a push that took
  * another way. So such a relay is a little patient before it asks for what it lacks, and the owner
@@ -34,16 +36,23 @@ final class Subscription {
   private static final int EARLY_BYTES_MAX = 1 << 20;
   private static final long NO_VERSION = -1;
 
-  /** A probe that is under way, and all who had joined before it began. */
-  private record Flight(List<Joiner> joiners, long newestBefore) {}
+  /**
+   * A view that was fetched only to check the copy is not fetched again for this long for each of
+   * its bytes, however many join: a second for a megabyte.
+   */
+  private static final long REFETCH_NANOS_PER_BYTE = 1_000;
 
   private final Mirror mirror;
+  private final long build;
+  private final Joiners joiners = new Joiners();
 
   /** Pushes from beyond a gap. */
   private final Queue<Push> early = new PriorityQueue<>(Comparator.comparingLong(Push::from));
 
-  private List<Joiner> waiting = new ArrayList<>();
-  private @Nullable Flight flight;
+  private @Nullable Probe underWay;
+  private @Nullable Lineage lineage; // of the copy, once there is one
+  private @Nullable Stamp stamp; // of the copy, unless it is in doubt
+  private long fetchedVersion; // of the last view that the owner sent
   private long version = NO_VERSION; // what the mirror has been given
   private long newest; // the highest version known to be saved
   private boolean needsView = true;
@@ -55,10 +64,14 @@ final class Subscription {
   private int earlyBytes;
   private long probeAtNanos;
   private long retryAtNanos;
+  private long refetchAtNanos;
   private long wantedAtNanos;
 
-  Subscription(Mirror mirror, long nowNanos) {
+  /** {@code build} is the fingerprint of this node's code. */
+  Subscription(Mirror mirror, long build, long nowNanos) {
     this.mirror = mirror;
+    this.build = build;
+    refetchAtNanos = nowNanos;
     probeAtNanos = nowNanos;
     retryAtNanos = nowNanos;
     wantedAtNanos = nowNanos;
@@ -70,9 +83,8 @@ final class Subscription {
     return mirror;
   }
 
-  /** G3: a probe that is already under way proves nothing to a joiner, who waits for the next. */
-  void join(Joiner joiner) {
-    waiting.add(joiner);
+  Joiners joiners() {
+    return joiners;
   }
 
   void probeSoon(long nowNanos) {
@@ -85,52 +97,56 @@ final class Subscription {
 
   boolean shouldProbe(long nowNanos) {
     boolean due = isStarved(nowNanos) || hasFallenSilent(nowNanos) || nowNanos - probeAtNanos >= 0;
-    return flight == null && (!waiting.isEmpty() || (due && nowNanos - retryAtNanos >= 0));
+    boolean joining = !joiners.isEmpty() && nowNanos - refetchAtNanos >= 0;
+    return underWay == null && (joining || (due && nowNanos - retryAtNanos >= 0));
   }
 
   Probe beginProbe(NodeId self, long nowNanos) {
-    flight = new Flight(waiting, newest);
-    waiting = new ArrayList<>();
+    joiners.onProbe();
     probeAtNanos = nowNanos + PROBE_NANOS;
     if (hasFallenSilent(nowNanos)) {
       silenceProbedAtNanos = nowNanos;
     }
     Extra wanted = !isStarved(nowNanos) ? Extra.NOTHING : needsView ? Extra.VIEW : Extra.CHANGES;
-    return new Probe(self, wanted, Math.max(version, 0));
+    underWay = new Probe(self, wanted, Math.max(version, 0), stamp);
+    return underWay;
   }
 
   void onAnswer(Response response, long nowNanos) {
-    Flight landed = Objects.requireNonNull(flight);
-    flight = null;
+    Probe probe = Objects.requireNonNull(underWay);
+    underWay = null;
     if (response.status() != Probe.Answer.STATUS) {
-      landed.joiners.forEach(joiner -> joiner.refused(response));
-      probeAtNanos = nowNanos;
-      retryAtNanos = nowNanos + RETRY_NANOS;
-      if (response.status() == ObjectFeed.NOTHING_TO_WATCH.status()) {
-        mirror.end();
-      }
+      onRefusal(response, nowNanos);
       return;
     }
     var answer = Probe.Answer.read(response);
-    if (answer.version() < landed.newestBefore) {
-      // Only an operator who accepts a loss (D4) can cause this. The watchers have seen what is no
-      // more, and a connection's versions never go back, so they must connect again.
-      mirror.end();
+    if (answer.view() != null) {
+      takeView(answer, answer.view(), nowNanos);
+      if (probe.wanted() == Extra.NOTHING) {
+        refetchAtNanos =
+            nowNanos + Math.min(answer.view().length * REFETCH_NANOS_PER_BYTE, PROBE_NANOS);
+      }
+    } else if (answer.changes() != null) {
+      keep(answer.changes());
     }
     newest = Math.max(newest, answer.version());
-    if (answer.extra() != Extra.NOTHING && answer.version() > version) {
-      catchUp(answer, nowNanos);
-    }
+    advance(nowNanos);
     awaitNewest(nowNanos);
-    // G3: a watch shows nothing older than the answer, so it may wait for a push under way.
-    if ((version >= answer.version() || isPatient()) && !mirror.hasEnded()) {
-      landed.joiners.forEach(joiner -> joiner.admitted(new Watch(mirror, answer.version())));
-    } else {
-      waiting.addAll(landed.joiners);
+    if (!isVouchedFor(answer)) {
+      stamp = null;
+      probeAtNanos = refetchAtNanos;
     }
+    // G3: a watch shows nothing older than the answer, so it may wait for a push under way.
+    boolean reachesAnswer = version >= answer.version() || isPatient();
+    joiners.onAnswer(answer, mirror, stamp != null && reachesAnswer && !mirror.hasEnded());
   }
 
+  /** A push of another lineage is late, or else news of a change that a probe will bring. */
   void onPush(Push push, boolean fromOwner, long nowNanos) {
+    if (lineage != null && !lineage.equals(push.lineage())) {
+      probeSoon(nowNanos);
+      return;
+    }
     direct = fromOwner;
     pushedAtNanos = nowNanos;
     keep(push);
@@ -138,15 +154,50 @@ final class Subscription {
     awaitNewest(nowNanos);
   }
 
-  private void catchUp(Probe.Answer answer, long nowNanos) {
-    if (answer.extra() == Extra.VIEW) {
-      version = answer.version();
-      needsView = false;
-      mirror.offerView(version, answer.bytes());
-    } else {
-      keep(Push.read(answer.bytes()));
+  /** Watchers sit out an owner that is away or busy, but not one that has no view to give. */
+  private void onRefusal(Response response, long nowNanos) {
+    joiners.onRefusal(response);
+    probeAtNanos = nowNanos;
+    retryAtNanos = nowNanos + RETRY_NANOS;
+    if (!response.retryable()) {
+      mirror.end();
     }
-    advance(nowNanos);
+  }
+
+  /** An older view of the copy's own lineage has only been overtaken by pushes, and is no use. */
+  private void takeView(Probe.Answer answer, byte[] view, long nowNanos) {
+    Lineage answered = answer.stamp().lineage();
+    if (answer.version() >= version) {
+      if (!answered.equals(lineage)) {
+        enter(answered);
+      }
+      stamp = answer.stamp();
+      version = answer.version();
+      fetchedVersion = version;
+      needsView = false;
+      mirror.offerView(version, view, answer.changes(), nowNanos);
+    } else if (!answered.equals(lineage)) {
+      // The watchers have seen versions that were lost (D4), and a connection's versions never go
+      // back, so they must connect again.
+      mirror.end();
+    }
+  }
+
+  /** Forgets all that was known of other lineages. */
+  private void enter(Lineage entered) {
+    List<Push> kept = early.stream().filter(push -> push.lineage().equals(entered)).toList();
+    lineage = entered;
+    early.clear();
+    earlyBytes = 0;
+    newest = 0;
+    awaited = 0;
+    kept.forEach(this::keep);
+  }
+
+  /** If the owner runs other code, this node's may not make the same view of the same changes. */
+  private boolean isVouchedFor(Probe.Answer answer) {
+    return answer.stamp().equals(stamp)
+        && (answer.stamp().lineage().build() == build || fetchedVersion == answer.version());
   }
 
   private void keep(Push push) {
@@ -199,17 +250,9 @@ final class Subscription {
 
   /** Returns whether nobody has wanted this topic for a while. */
   boolean isAbandoned(long nowNanos) {
-    boolean joining = !waiting.isEmpty() || (flight != null && !flight.joiners.isEmpty());
-    if (joining || mirror.hasWatchers()) {
+    if (!joiners.isEmpty() || mirror.hasWatchers()) {
       wantedAtNanos = nowNanos;
     }
     return nowNanos - wantedAtNanos > LINGER_NANOS;
-  }
-
-  /** Gives up the joiners that no probe has taken along. */
-  List<Joiner> takeWaiting() {
-    List<Joiner> taken = waiting;
-    waiting = new ArrayList<>();
-    return taken;
   }
 }

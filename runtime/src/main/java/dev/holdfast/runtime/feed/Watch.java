@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watch implements AutoCloseable {
   /** An encoded message. Watchers in the same place get the same instance: do not change it. */
-  public record Message(long version, byte[] bytes) {
+  public record Message(Place place, byte[] bytes) {
     private static final int BYTES_MAX = 32 << 20;
 
     public Message {
@@ -19,13 +19,26 @@ public final class Watch implements AutoCloseable {
         throw new IllegalArgumentException("a feed's message may have " + BYTES_MAX + " bytes");
       }
     }
+
+    /** Returns the version to which it brings a watcher. */
+    public long version() {
+      return place.version;
+    }
   }
 
-  private static final long NOTHING_SEEN = -1;
+  /**
+   * What a watcher has been shown. The version alone does not say, since a relay may replace its
+   * copy with a different view of the same version.
+   *
+   * @param generation which of the relay's successive copies it was
+   */
+  public record Place(long generation, long version) {}
+
+  private static final Place NOTHING_SEEN = new Place(-1, -1);
 
   private final Mirror mirror;
   private final long freshVersion;
-  private long version = NOTHING_SEEN;
+  private Place place = NOTHING_SEEN;
   private boolean closed;
 
   /** {@code freshVersion} is what a read begun after the watcher connected has found. */
@@ -37,12 +50,12 @@ public final class Watch implements AutoCloseable {
 
   /** Returns the message that the watcher must now be sent, or null if there is none yet. */
   public @Nullable Message next(Pass pass) {
-    Message message = pass.changesAfter(mirror, version);
+    Message message = pass.changesAfter(mirror, place);
     if (message == null) {
-      message = mirror.messageAfter(version, Math.max(freshVersion, version + 1), pass);
+      message = mirror.messageAfter(place, freshVersion, pass);
     }
     if (message != null) {
-      version = message.version();
+      place = message.place();
     }
     return message;
   }
@@ -54,12 +67,12 @@ public final class Watch implements AutoCloseable {
 
   /** Returns whether the next message has already been encoded, for another watcher. */
   public boolean canShare(Pass pass) {
-    return pass.changesAfter(mirror, version) != null;
+    return pass.changesAfter(mirror, place) != null;
   }
 
   /** Returns whether the next message is a whole view, which may be large. */
   public boolean needsWholeView() {
-    return !mirror.hasChangesAfter(version);
+    return !mirror.hasChangesAfter(place);
   }
 
   /** Returns whether messages are text, and not binary. */

@@ -12,10 +12,14 @@
  *
  * <p>With many relays, the owner pushes only to a few, which pass each push on: see {@code Tree}.
  *
- * <p>Everything that reaches a relay has passed the gate (G1), so it is saved, and true whoever
- * sent it and however late: pushes need no epoch. They need no acknowledgment either. Versions are
- * consecutive, so a relay sees a gap for itself, and its probes, which are reads (G3), tell it of a
- * change that was saved but never pushed.
+ * <p>Everything that reaches a relay has passed the gate (G1), so it is saved, and true of its
+ * {@code Lineage} whoever sent it and however late: pushes need no epoch. They need no
+ * acknowledgment either. Versions are consecutive, so a relay sees a gap for itself, and its
+ * probes, which are reads (G3), tell it of a change that was saved but never pushed.
+ *
+ * <p>A version does not identify a view, since code is upgraded, writes are given up and authors
+ * change state without publishing. A version and a {@code Stamp} together do, and each probe
+ * compares both.
  */
 @NullMarked
 package dev.holdfast.runtime.feed;

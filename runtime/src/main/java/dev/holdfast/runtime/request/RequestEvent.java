@@ -69,7 +69,9 @@ public record RequestEvent(
       turn.state().banWrites("the handler of a GET");
     }
     if (request.method().equals(ObjectRequest.PROBE)) {
-      return turn.instance().handler(ObjectFeed.class, request.target()).answer(request);
+      return turn.instance().declares(ObjectFeed.class, request.target())
+          ? turn.instance().handler(ObjectFeed.class, request.target()).answer(request)
+          : ObjectFeed.NOTHING_TO_WATCH;
     }
     try {
       return router.invoke(object, request);

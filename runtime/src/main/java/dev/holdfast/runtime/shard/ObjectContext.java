@@ -119,11 +119,19 @@ final class ObjectContext implements Context {
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
     Counter version = new StoredCounter(cell(feed.name(), Long.class), turn.life().feedFloor());
-    instance.publishes(version::get);
+    Counter revision = counter(feed.name() + ".revision");
     var recent = map(feed.name() + ".recent", Integer.class, RecentChanges.Run.class);
     var publisher =
         new ObjectFeed<>(
-            turn.address(), feed, view, version, recent, turn::emit, shard.subscribers());
+            turn.address(),
+            feed,
+            view,
+            shard.lineageOf(turn.life()),
+            new ObjectFeed.Stored(version, revision, recent),
+            turn::emit,
+            shard.subscribers(),
+            shard.objects().ports().clock());
+    instance.publishes(publisher);
     return instance.register(ObjectFeed.class, feed.name(), publisher);
   }
 

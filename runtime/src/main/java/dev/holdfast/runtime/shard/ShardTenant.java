@@ -4,6 +4,7 @@ import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
 import dev.holdfast.runtime.call.Dispatcher;
+import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Outcome;
@@ -14,6 +15,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.request.RequestEvent;
 import dev.holdfast.runtime.request.RequestKeys;
 import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Life;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.timer.ShardTimers;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 public final class ShardTenant {
   private final Blueprint application;
   private final Subscribers subscribers;
+  private final long lossEpoch;
   private final Origin origin;
   private final ObjectHost objects;
   private final RequestKeys keys;
@@ -40,6 +43,7 @@ public final class ShardTenant {
   ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
+    lossEpoch = node.lossEpochOf(tenure.shard());
     origin = Origin.of(head);
     objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
     keys = new RequestKeys(objects, head);
@@ -112,6 +116,10 @@ public final class ShardTenant {
 
   Subscribers subscribers() {
     return subscribers;
+  }
+
+  Lineage lineageOf(Life life) {
+    return new Lineage(application.build(), lossEpoch, life.number());
   }
 
   ShardTimers timers() {

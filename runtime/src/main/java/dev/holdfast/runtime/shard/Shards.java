@@ -206,6 +206,11 @@ public final class Shards implements Tenant.Factory, Reception {
     served.remove(shard);
   }
 
+  /** A tenure begins only on a record that this node has, and a later loss would fence it. */
+  long lossEpochOf(int shard) {
+    return Objects.requireNonNull(map.record(shard)).lossEpoch();
+  }
+
   Blueprint application() {
     return application;
   }

@@ -46,6 +46,11 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return number == 0 ? signed.indexOf('#') < 0 : signed.endsWith("#" + number);
   }
 
+  /** Returns whether the present turn has written to this life's cells or maps. */
+  public boolean isChangedIn(ObjectState state) {
+    return state.hasWritesUnder(prefixOf(Part.CELL)) || state.hasWritesUnder(prefixOf(Part.MAP));
+  }
+
   /** Within a turn: records the next life, whose feeds start above {@code feedVersion}. */
   public void writeNext(ObjectState state, long feedVersion) {
     var next = new Encoder().number(number + 1).number(Math.max(feedFloor, feedVersion) + 1);

@@ -177,6 +177,10 @@ public final class ObjectState {
     return !written.isEmpty();
   }
 
+  boolean hasWritesUnder(Key prefix) {
+    return written.hasAnyIn(prefix, prefix.end());
+  }
+
   /** Forgets this turn's writes, and any ban on them. */
   public void rollBack() {
     written.clear();

@@ -27,6 +27,10 @@ final class Writes {
     return count == 0 && abandoned.isEmpty();
   }
 
+  boolean hasAnyIn(Key from, Key to) {
+    return Arrays.stream(keys, 0, count).anyMatch(key -> key.isIn(from, to));
+  }
+
   @Nullable Version get(Key key) {
     int at = indexOf(key);
     return at == ABSENT ? null : new Version(key, values[at]);

@@ -1,18 +1,18 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.feed.ObjectFeed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An instance of an author's class, and what its constructor declared. */
 public final class Instance {
   private final Map<Name, Object> declared = new HashMap<>();
   private final List<BooleanSupplier> backlogs = new ArrayList<>();
-  private final List<LongSupplier> feedVersions = new ArrayList<>();
+  private final List<ObjectFeed<?, ?>> feeds = new ArrayList<>();
   private @Nullable Object object;
 
   private record Name(Class<?> kind, String name) {}
@@ -33,14 +33,21 @@ public final class Instance {
     backlogs.add(backlogged);
   }
 
-  /** Records that the object publishes a feed, and how to tell its version. */
-  public void publishes(LongSupplier version) {
-    feedVersions.add(version);
+  /** Records that the object publishes a feed. */
+  public void publishes(ObjectFeed<?, ?> feed) {
+    feeds.add(feed);
+  }
+
+  /** Tells the feeds that a turn which wrote is ending. */
+  void endTurn(BooleanSupplier changedState) {
+    for (ObjectFeed<?, ?> feed : feeds) {
+      feed.endTurn(changedState);
+    }
   }
 
   /** Returns the highest version of any of the object's feeds, or 0. */
   long feedVersion() {
-    return feedVersions.stream().mapToLong(LongSupplier::getAsLong).max().orElse(0);
+    return feeds.stream().mapToLong(ObjectFeed::version).max().orElse(0);
   }
 
   /** Ends the declarations. */
@@ -54,6 +61,11 @@ public final class Instance {
       throw new IllegalStateException("the object is not constructed");
     }
     return object;
+  }
+
+  /** Returns whether this version of the class declares something. */
+  public boolean declares(Class<?> kind, String name) {
+    return declared.containsKey(new Name(kind, name));
   }
 
   /** Returns what was registered, or throws if this version of the class does not declare it. */

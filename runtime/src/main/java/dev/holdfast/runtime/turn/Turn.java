@@ -132,6 +132,8 @@ public final class Turn {
       life = null;
       deleting = false;
       discardInstance();
+    } else if (instance != null && state.hasWrites()) {
+      instance.endTurn(() -> life().isChangedIn(state));
     }
   }
 

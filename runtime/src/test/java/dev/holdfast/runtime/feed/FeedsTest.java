@@ -41,7 +41,7 @@ class FeedsTest {
     assertThat(readers.subList(0, 4)).allMatch(reader -> reader.watch != null);
     assertThat(readers.subList(4, 20))
         .allMatch(reader -> Problems.OVERLOADED.equals(reader.refusal));
-    assertThat(room.viewsRead).isEqualTo(20);
+    assertThat(room.viewsSent).isEqualTo(20);
   }
 
   @Test
@@ -135,7 +135,7 @@ class FeedsTest {
       room.run(10);
     }
 
-    assertThat(room.viewsRead).isEqualTo(1);
+    assertThat(room.viewsSent).isEqualTo(1);
   }
 
   @Test
@@ -159,7 +159,7 @@ class FeedsTest {
     write("a");
 
     assertThat(reader.read()).isEqualTo("{'from':0,'version':1,'changes':['a']}");
-    assertThat(room.viewsRead).isEqualTo(1);
+    assertThat(room.viewsSent).isEqualTo(1);
   }
 
   @Test
@@ -174,7 +174,7 @@ class FeedsTest {
     room.run(1_200);
 
     assertThat(reader.read()).isEqualTo("{'from':1,'version':4,'changes':['b','c','d']}");
-    assertThat(room.viewsRead).isEqualTo(1);
+    assertThat(room.viewsSent).isEqualTo(1);
   }
 
   @Test
@@ -212,7 +212,7 @@ class FeedsTest {
     reply.release();
 
     assertThat(reader.read()).isEqualTo("{'version':1,'view':'a'}");
-    assertThat(room.viewsRead).isEqualTo(1);
+    assertThat(room.viewsSent).isEqualTo(1);
   }
 
   @Test
@@ -225,7 +225,7 @@ class FeedsTest {
     }
 
     assertThat(slow.read()).startsWith("{'version':8,");
-    assertThat(room.viewsRead).isEqualTo(1);
+    assertThat(room.viewsSent).isEqualTo(1);
   }
 
   @Test
@@ -236,7 +236,7 @@ class FeedsTest {
     }
     room.run(30);
 
-    assertThat(room.viewsRead).isEqualTo(2);
+    assertThat(room.viewsSent).isEqualTo(2);
     assertThat(reader.read()).startsWith("{'version':6,");
   }
 

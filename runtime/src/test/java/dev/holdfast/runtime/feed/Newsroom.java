@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** An owner and a relay, with a gate and a network that the test works by hand. */
 final class Newsroom implements Clock, Network {
@@ -25,6 +26,7 @@ final class Newsroom implements Clock, Network {
 
   static final int VIEW_BYTES_MAX = 4000;
   static final int FAN_OUT = 3;
+  static final long FIRST_BUILD = 1;
 
   /** The view is all the words so far. */
   static final Feed<String, String> WORDS =
@@ -39,14 +41,19 @@ final class Newsroom implements Clock, Network {
   final Feeds relay = node("relay", this);
   boolean exists = true;
   int viewsRead;
+  int viewsSent;
   int probesRun;
 
-  private final StoredRuns runs = new StoredRuns();
+  /** How long it takes to make the view. */
+  long viewNanos;
+
   private final Network ownersNetwork;
   private Feeds owner;
   private ObjectFeed<String, String> feed;
   private String words = "";
-  private long version;
+  private UnaryOperator<String> layout = words -> words;
+  private Lineage lineage = new Lineage(FIRST_BUILD, 0, 0);
+  private ObjectFeed.Stored stored = nothingStored();
   private long nanos;
 
   Newsroom() {
@@ -61,38 +68,50 @@ final class Newsroom implements Clock, Network {
   }
 
   long version() {
-    return version;
+    return stored.version().get();
   }
 
   /** The new owner has every write, and no memory of the relay or of what was behind the gate. */
   void takeOver() {
     gate.clear();
     owner = node("owner", ownersNetwork);
-    var counter =
-        new Counter() {
-          @Override
-          public long get() {
-            return version;
-          }
-
-          @Override
-          public long add(long amount) {
-            return version += amount;
-          }
-        };
     feed =
-        new ObjectFeed<>(OBJECT, WORDS, this::view, counter, runs, gate::add, owner.subscribers());
+        new ObjectFeed<>(
+            OBJECT, WORDS, this::view, lineage, stored, gate::add, owner.subscribers(), this);
   }
 
   void loseEverything() {
     words = "";
-    version = 0;
+    stored = nothingStored();
+    lineage = new Lineage(lineage.build(), lineage.lossEpoch() + 1, 0);
     takeOver();
+  }
+
+  /** The owner's node restarts with other code, which lays the words out in its own way. */
+  void upgrade(long build, UnaryOperator<String> newLayout) {
+    layout = newLayout;
+    lineage = new Lineage(build, lineage.lossEpoch(), 0);
+    takeOver();
+  }
+
+  /** Another relay asks for the view, and is never heard of again. */
+  void watchElsewhere() {
+    Feeds other = node("other", this);
+    other.watch(OBJECT, WORDS, new Reader());
+    other.tick();
+    feed.answer(probes.remove().probe);
+    gate.clear();
+  }
+
+  void writeUnpublished(String word) {
+    words += word;
+    feed.endTurn(() -> true);
   }
 
   void write(String word) {
     words += word;
     feed.publish(word);
+    feed.endTurn(() -> true);
   }
 
   Reader join() {
@@ -116,6 +135,9 @@ final class Newsroom implements Clock, Network {
     for (Asked asked = probes.poll(); asked != null; asked = probes.poll()) {
       probesRun++;
       Response response = feed.answer(asked.probe);
+      if (response.status() == Probe.Answer.STATUS && Probe.Answer.read(response).view() != null) {
+        viewsSent++;
+      }
       Consumer<Response> reply = asked.reply;
       gate.add(() -> {
         deliver();
@@ -168,6 +190,7 @@ final class Newsroom implements Clock, Network {
   Feeds node(String name, Network network) {
     return new Feeds(
         new NodeId(name),
+        FIRST_BUILD,
         map,
         network,
         this,
@@ -178,7 +201,8 @@ final class Newsroom implements Clock, Network {
 
   private Optional<String> view() {
     viewsRead++;
-    return exists ? Optional.of(words) : Optional.empty();
+    nanos += viewNanos;
+    return exists ? Optional.of(layout.apply(words)) : Optional.empty();
   }
 
   private static String append(String words, String word) {
@@ -189,6 +213,24 @@ final class Newsroom implements Clock, Network {
       throw new StackOverflowError();
     }
     return words + word;
+  }
+
+  private static ObjectFeed.Stored nothingStored() {
+    return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns());
+  }
+
+  private static final class Tally implements Counter {
+    private long count;
+
+    @Override
+    public long get() {
+      return count;
+    }
+
+    @Override
+    public long add(long amount) {
+      return count += amount;
+    }
   }
 
   final class Reader implements Joiner {

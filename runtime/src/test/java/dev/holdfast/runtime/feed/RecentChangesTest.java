@@ -81,7 +81,7 @@ class RecentChangesTest {
   }
 
   private Optional<Push> after(long have) {
-    return recent.after(TOPIC, have, version);
+    return recent.after(TOPIC, new Lineage(0, 0, 0), have, version);
   }
 
   private void assertBringsUpFrom(long have) {

@@ -25,7 +25,7 @@ class SubscribersTest {
 
     long version = 0;
     for (NodeId relay : relays) {
-      subscribers.released(TOPIC, ++version, new byte[1]);
+      subscribers.released(TOPIC, new Lineage(0, 0, 0), ++version, new byte[1]);
       probe(relay);
       assertThat(versions.get(relay))
           .as("the answer does not overtake a change")
@@ -38,7 +38,7 @@ class SubscribersTest {
   }
 
   private void probe(NodeId relay) {
-    subscribers.probed(TOPIC, new Probe(relay, Probe.Extra.NOTHING, 0));
+    subscribers.probed(TOPIC, new Probe(relay, Probe.Extra.NOTHING, 0, null));
   }
 
   private void receive(NodeId relay, Hop hop) {

@@ -41,7 +41,7 @@ class TreeTest {
     }
     stream(100);
     room.probesRun = 0;
-    room.viewsRead = 0;
+    room.viewsSent = 0;
     framesSent.clear();
   }
 
@@ -96,7 +96,7 @@ class TreeTest {
     step();
 
     assertThat(joiner.read()).endsWith("!'}");
-    assertThat(room.viewsRead).isZero();
+    assertThat(room.viewsSent).isZero();
   }
 
   @Test
@@ -119,7 +119,7 @@ class TreeTest {
     }
 
     assertThat(room.probesRun).isBetween(4 * RELAYS, 6 * RELAYS);
-    assertThat(room.viewsRead).isZero();
+    assertThat(room.viewsSent).isZero();
   }
 
   /** The relays whose readers, having read all they can, lack the last change. */

@@ -302,6 +302,7 @@ public final class Rig implements Clock {
       var feeds =
           new Feeds(
               self.node(),
+              application.build(),
               map,
               this,
               Rig.this,

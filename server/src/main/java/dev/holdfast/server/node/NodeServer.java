@@ -60,7 +60,11 @@ public final class NodeServer implements AutoCloseable {
 
   private NodeServer(NodeConfig config) throws IOException {
     this.config = config;
-    blueprint = Blueprint.of(ApplicationJar.load(config.application()), config.settings());
+    blueprint =
+        Blueprint.of(
+            ApplicationJar.load(config.application()),
+            config.settings(),
+            ApplicationJar.digest(config.application()));
     assembly = new Assembly(config, blueprint, metrics);
     loop = assembly.loop();
     director = new Director(config);

@@ -13,6 +13,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Feeds;
+import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges.Run;
 import dev.holdfast.runtime.port.Clock;
@@ -193,6 +194,7 @@ class WatchersTest {
     var feeds =
         new Feeds(
             new NodeId("only"),
+            0,
             new ShardMap(1),
             null, // A node's pushes to itself need no network.
             new RealClock(),
@@ -204,10 +206,11 @@ class WatchersTest {
             OBJECT,
             SIGN,
             () -> Optional.ofNullable(shown),
-            new Tally(),
-            new Forgetful(),
+            new Lineage(0, 0, 0),
+            new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful()),
             Output::release,
-            feeds.subscribers());
+            feeds.subscribers(),
+            new RealClock());
     loop.every(Settings.TICK_NANOS, feeds::tick);
     watchers =
         new Watchers(

@@ -1,0 +1,35 @@
+package dev.holdfast.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ApplicationJarTest {
+  private @TempDir Path folder;
+
+  @Test
+  void aDigestDependsOnTheCodeAndNotOnWhenItWasPacked() throws IOException {
+    String digest = digestOf("code", 1_000_000_000_000L);
+
+    assertThat(digestOf("code", 2_000_000_000_000L)).isEqualTo(digest);
+    assertThat(digestOf("edoc", 1_000_000_000_000L)).isNotEqualTo(digest);
+  }
+
+  private String digestOf(String code, long packedAtMillis) throws IOException {
+    Path jar = folder.resolve("app.jar");
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      var entry = new ZipEntry("com/example/App.class");
+      entry.setTime(packedAtMillis);
+      out.putNextEntry(entry);
+      out.write(code.getBytes(UTF_8));
+    }
+    return ApplicationJar.digest(jar);
+  }
+}
