@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.app;
 
 import dev.holdfast.api.Application;
+import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
@@ -34,12 +35,13 @@ public final class Blueprint {
     this.build = build;
   }
 
-  private Blueprint(Blueprint original, Map<String, Destination> destinations) {
+  private Blueprint(
+      Blueprint original, Map<String, Destination> destinations, Authenticator authenticator) {
     constructors = original.constructors;
     this.destinations = destinations;
     router = original.router;
     rehearsal = original.rehearsal;
-    doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(_ -> Optional.of("rehearsal"));
+    doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(authenticator);
     classLoader = original.classLoader;
     build = original.build;
   }
@@ -69,12 +71,13 @@ public final class Blueprint {
 
   /**
    * Returns the same application for a rehearsal: each outside service is replaced by another of
-   * its name, and callers need no credentials.
+   * its name, and its authenticator, if it has one, by {@code authenticator}.
    */
-  public Blueprint forRehearsal(UnaryOperator<Destination> replacement) {
+  public Blueprint forRehearsal(
+      UnaryOperator<Destination> replacement, Authenticator authenticator) {
     var replaced = new TreeMap<>(destinations);
     replaced.replaceAll((_, destination) -> replacement.apply(destination));
-    return new Blueprint(this, replaced);
+    return new Blueprint(this, replaced, authenticator);
   }
 
   /** Returns the application's sample traffic, if it has any. */

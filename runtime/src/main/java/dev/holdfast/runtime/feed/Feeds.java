@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,8 +45,8 @@ public final class Feeds {
 
   /**
    * {@code build} is the fingerprint of the application. {@code submit} carries a request to its
-   * object's owner, wherever that is. Beyond {@code viewBytesMax} in views, no further topic is
-   * taken on. No push is sent to more than {@code fanOut} nodes.
+   * object's owner, wherever that is. Beyond {@code viewBytesMax} in views, only small topics are
+   * taken on, and at twice as much the largest are ended. No push is sent to more than {@code fanOut} nodes.
    */
   public Feeds(
       NodeId self,
@@ -118,6 +119,7 @@ public final class Feeds {
       }
       subscription = new Subscription(new Mirror(topic, encoding), build, clock.nanos());
       subscriptions.put(topic, subscription);
+      viewBytes += subscription.weightBytes();
     }
     subscription.joiners().add(joiner);
     stirred.add(topic);
@@ -138,13 +140,13 @@ public final class Feeds {
   /** A view's size is known only now, and any number of topics may have been taken on meanwhile. */
   private void takeAnswer(Subscription subscription, Response response) {
     Mirror mirror = subscription.mirror();
-    int bytesBefore = mirror.viewBytes();
-    if (bytesBefore == 0 && viewBytes > viewBytesMax) {
+    long bytesBefore = subscription.weightBytes();
+    if (mirror.viewBytes() == 0 && viewBytes > viewBytesMax) {
       subscription.onAnswer(Problems.OVERLOADED, clock.nanos());
       mirror.end();
     } else {
       subscription.onAnswer(response, clock.nanos());
-      viewBytes += mirror.viewBytes() - bytesBefore;
+      viewBytes += subscription.weightBytes() - bytesBefore;
     }
   }
 
@@ -184,7 +186,7 @@ public final class Feeds {
         drop(topic, subscription);
         continue;
       }
-      viewBytes += subscription.mirror().viewBytes();
+      viewBytes += subscription.weightBytes();
       if (!movedShards.isEmpty() && movedShards.get(topic.object().shard(map))) {
         subscription.probeSoon(now);
       }
@@ -193,6 +195,27 @@ public final class Feeds {
       }
     }
     movedShards.clear();
+    if (viewBytes > 2 * viewBytesMax) {
+      endLargest();
+    }
+  }
+
+  /**
+   * Topics grow after they have been taken on, by their recent changes. The very largest is spared,
+   * since one view may be larger than the whole bound, and it would only be fetched again.
+   */
+  private void endLargest() {
+    record Weighed(Mirror mirror, long bytes) {}
+    List<Weighed> largestFirst =
+        subscriptions.values().stream()
+            .map(it -> new Weighed(it.mirror(), it.weightBytes()))
+            .sorted(Comparator.comparingLong(Weighed::bytes).reversed())
+            .toList();
+    long excess = viewBytes - largestFirst.getFirst().bytes - viewBytesMax;
+    for (int i = 1; i < largestFirst.size() && excess > 0; i++) {
+      largestFirst.get(i).mirror.end();
+      excess -= largestFirst.get(i).bytes;
+    }
   }
 
   /** Those who were waiting start afresh. */

@@ -45,6 +45,14 @@ final class Mirror {
    */
   private static final long WHOLE_NANOS_PER_BYTE = 250;
 
+  /** The subscription, the mirror and their empty collections. */
+  private static final int EMPTY_BYTES = 2 << 10;
+
+  /** A view is kept decoded, which is seldom smaller, and again as the message that shows it. */
+  private static final int HELD_BYTES_PER_VIEW_BYTE = 3;
+
+  private static final int DECODED_CHANGE_BYTES = 64;
+
   private sealed interface Update {}
 
   private record View(long version, byte[] bytes, @Nullable Push changes, long atNanos)
@@ -66,6 +74,7 @@ final class Mirror {
   private volatile long version = -1;
   private final AtomicLong generation = new AtomicLong(); // how often the copy has been replaced
   private volatile long oldest; // where the history starts
+  private volatile long historyWeightBytes;
 
   // Guarded by the lock.
   private final ArrayDeque<Batch> history = new ArrayDeque<>();
@@ -120,6 +129,14 @@ final class Mirror {
 
   int viewBytes() {
     return viewBytes;
+  }
+
+  /** Returns roughly how much memory it takes. */
+  long weightBytes() {
+    return EMPTY_BYTES
+        + (long) HELD_BYTES_PER_VIEW_BYTE * viewBytes
+        + queuedBytes.get()
+        + historyWeightBytes;
   }
 
   Topic topic() {
@@ -237,6 +254,7 @@ final class Mirror {
     version = view.version;
     history.clear();
     historyBytes = 0;
+    historyWeightBytes = 0;
     whole = null;
   }
 
@@ -263,6 +281,7 @@ final class Mirror {
       historyBytes -= history.removeFirst().bytes;
     }
     oldest = history.getFirst().from;
+    historyWeightBytes = 2L * historyBytes + DECODED_CHANGE_BYTES * (version - oldest);
   }
 
   private void dequeued(Update update) {

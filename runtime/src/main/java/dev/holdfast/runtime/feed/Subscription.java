@@ -83,6 +83,11 @@ final class Subscription {
     return mirror;
   }
 
+  /** Returns roughly how much memory it takes, with its mirror. */
+  long weightBytes() {
+    return mirror.weightBytes() + earlyBytes;
+  }
+
   Joiners joiners() {
     return joiners;
   }

@@ -75,6 +75,11 @@ public final class Watch implements AutoCloseable {
     return !mirror.hasChangesAfter(place);
   }
 
+  /** Returns roughly how large a whole view is. */
+  public int viewBytes() {
+    return mirror.viewBytes();
+  }
+
   /** Returns whether messages are text, and not binary. */
   public boolean isText() {
     return mirror.encoding().isText();

@@ -22,6 +22,8 @@ public final class ObjectHost {
   private final RuntimePorts ports;
   private final Function<Turn, Instance> loader;
   private final long beganAtNanos;
+  private final Quota gates;
+  private final Quota busyObjects;
 
   private final ArrayDeque<Resident> waitingAtGates = new ArrayDeque<>();
   private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
@@ -43,6 +45,8 @@ public final class ObjectHost {
     this.residents = residents;
     this.ports = ports;
     this.loader = loader;
+    gates = residents.gates().part();
+    busyObjects = residents.busyObjects().part();
     beganAtNanos = ports.clock().nanos();
     hash = new KeyHash(ports.random().nextLong());
   }
@@ -52,7 +56,7 @@ public final class ObjectHost {
     long now = ports.clock().nanos();
     Resident resident = residents.get(object);
     refreshRoom();
-    if (resident != null ? resident.admits(now) : logHasRoom && residents.hasRoomBeside(0)) {
+    if (gates.hasRoom(0) && (resident != null ? resident.admits(now) : mayLoad())) {
       (resident != null ? resident : load(object)).post(arrival, now);
     } else {
       arrival.refused();
@@ -147,6 +151,14 @@ public final class ObjectHost {
     return logHasRoom;
   }
 
+  Quota gates() {
+    return gates;
+  }
+
+  Quota busyObjects() {
+    return busyObjects;
+  }
+
   /** Notes that an object's gate has taken a turn. */
   void held(Resident resident, boolean wasWaiting, boolean wrote) {
     if (!wasWaiting) {
@@ -156,6 +168,13 @@ public final class ObjectHost {
       unfolded.add(new Unfolded(resident.lastWrite(), resident));
       refreshRoom();
     }
+  }
+
+  /** An object's size is known only once it is loaded, so those admitted have a margin to grow. */
+  private boolean mayLoad() {
+    return logHasRoom
+        && residents.hasRoomBeside(0)
+        && busyObjects.hasRoom(limits().nodeWaitingBytes());
   }
 
   private Resident load(ObjectAddress object) {

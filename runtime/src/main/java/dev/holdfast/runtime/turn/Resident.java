@@ -8,7 +8,7 @@ import java.util.ArrayList;
 
 /**
  * The loop's side of an object in memory: it admits events, takes back the results of their turns,
- * and accounts for both. A worker calls only the three methods that say so.
+ * and accounts for both. A worker calls only the methods that say so.
  */
 final class Resident {
   /** The runtime's parts of an object, and ten or so declarations, as a heap histogram shows. */
@@ -27,6 +27,7 @@ final class Resident {
   private long mailboxBytes;
   private long gateBytes;
   private long objectBytes;
+  private long busyBytes;
   private long usedAtNanos;
   private long events;
   private volatile long foldedEntries;
@@ -39,13 +40,18 @@ final class Resident {
     ports = host.ports();
     backlog = new Backlog(node.limits(), host.beganAtNanos());
     gate = new OutputGate(host.tenure());
-    runner = new TurnRunner(this, mailbox, turn, ports);
+    runner = new TurnRunner(this, node, mailbox, turn, ports);
     resize(0);
   }
 
   /** For workers: whether another turn may add to the log and to the gate. */
   boolean hasRoom() {
-    return !gateFull && host.logHasRoom();
+    return !gateFull && host.logHasRoom() && !host.gates().isSpent();
+  }
+
+  /** For workers: whether the object's first turn may run, which loads it. */
+  boolean mayLoad() {
+    return !host.busyObjects().isSpent();
   }
 
   /** For workers: how many of the object's entries the store has. */
@@ -107,8 +113,8 @@ final class Resident {
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);
     host.held(this, wasWaiting, turn.entry() != null);
-    account(-turn.eventBytes(), turn.eventBytes() + turn.outputBytes());
     resize(turn.objectBytes());
+    account(-turn.eventBytes(), turn.eventBytes() + turn.outputBytes());
     ports.metrics().queueWait(turn.queuedNanos());
     ports.metrics().count(turn.entry() != null ? Count.WRITE_TURNS : Count.READ_TURNS);
     if (turn.failed()) {
@@ -137,6 +143,7 @@ final class Resident {
   void fence() {
     var events = new ArrayList<>(gate.fence());
     events.addAll(mailbox.clear());
+    unfinishedEvents = 0;
     account(-mailboxBytes, -gateBytes);
     events.forEach(Resident::abandon);
   }
@@ -178,6 +185,13 @@ final class Resident {
     mailboxBytes += mailboxChange;
     gateBytes += gateChange;
     node.addWaitingBytes(mailboxChange + gateChange);
+    host.gates().add(gateChange);
+    // One huge object that is always busy must not keep all others from being loaded.
+    long busy = unfinishedEvents == 0 ? 0 : Math.min(objectBytes, node.limits().nodeWaitingBytes());
+    if (busy != busyBytes) {
+      host.busyObjects().add(busy - busyBytes);
+      busyBytes = busy;
+    }
     boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
     // The worker reads it in every turn, and a write would cost it a cache miss.
     if (full != gateFull) {

@@ -8,12 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All of a node's objects that are in memory, and the bounds on what they hold together. An object
- * that is not here costs nothing. For the loop only.
+ * that is not here costs nothing. For the loop only, but for the methods that say otherwise.
  */
 public final class Residents {
   private static final int EVICTION_VISITS_MAX = 4096;
@@ -27,6 +28,9 @@ public final class Residents {
   private final Limits limits;
   private final SequencedMap<ObjectAddress, Resident> leastUsedFirst =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final Quota gates;
+  private final Quota busyObjects;
+  private final AtomicLong uncommittedBytes = new AtomicLong();
   private long waitingBytes;
   private long cachedBytes;
   private long windowBytes;
@@ -36,6 +40,8 @@ public final class Residents {
   /** Makes an empty set. */
   public Residents(Limits limits) {
     this.limits = limits;
+    gates = new Quota(limits.nodeWaitingBytes());
+    busyObjects = new Quota(limits.nodeCacheBytes() + 2 * limits.nodeWaitingBytes());
     objectCacheBytesMax = limits.objectCacheBytes();
   }
 
@@ -106,6 +112,28 @@ public final class Residents {
     boolean modest = objectBytes <= limits.objectWaitingBytes() / MODEST_SHARE;
     return objectBytes < limits.objectWaitingBytes()
         && waitingBytes < limits.nodeWaitingBytes() / (modest ? 1 : 2);
+  }
+
+  /** The bound on outputs behind gates. A reply's size is known only once its turn has run. */
+  Quota gates() {
+    return gates;
+  }
+
+  /** The bound on objects that have events to finish, and so cannot be evicted. */
+  Quota busyObjects() {
+    return busyObjects;
+  }
+
+  /** Counts large results on their way from workers to the loop. Any thread may call it. */
+  void addUncommittedBytes(long change) {
+    if (change != 0) {
+      uncommittedBytes.addAndGet(change);
+    }
+  }
+
+  /** Whether workers should let the loop weigh their results before they make more. Any thread. */
+  boolean isLoopBehind() {
+    return uncommittedBytes.get() > limits.nodeWaitingBytes() / 4;
   }
 
   @Nullable Resident get(ObjectAddress address) {

@@ -33,7 +33,7 @@ class FeedsTest {
 
   @Test
   void aBurstOfJoinersToDifferentFeedsCannotOverrunTheRoomForViews() {
-    room.write("x".repeat(Newsroom.VIEW_BYTES_MAX / 4));
+    room.write("x".repeat(Newsroom.VIEW_BYTES_MAX / 4 / 3)); // A relay holds a view three times.
     var readers = IntStream.range(0, 20).mapToObj(n -> room.join("page" + n)).toList();
 
     room.run(500);
@@ -42,6 +42,14 @@ class FeedsTest {
     assertThat(readers.subList(4, 20))
         .allMatch(reader -> Problems.OVERLOADED.equals(reader.refusal));
     assertThat(room.viewsSent).isEqualTo(20);
+  }
+
+  @Test
+  void feedsThatAwaitTheirViewsTakeRoomToo() {
+    var readers = IntStream.range(0, 1000).mapToObj(n -> room.join("page" + n)).toList();
+
+    assertThat(readers.getFirst().refusal).isNull();
+    assertThat(readers.getLast().refusal).isEqualTo(Problems.OVERLOADED);
   }
 
   @Test

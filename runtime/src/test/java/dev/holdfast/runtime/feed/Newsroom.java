@@ -24,7 +24,7 @@ import java.util.function.UnaryOperator;
 final class Newsroom implements Clock, Network {
   static final ObjectAddress OBJECT = new ObjectAddress("page", "front");
 
-  static final int VIEW_BYTES_MAX = 4000;
+  static final int VIEW_BYTES_MAX = 1 << 20;
   static final int FAN_OUT = 3;
   static final long FIRST_BUILD = 1;
 

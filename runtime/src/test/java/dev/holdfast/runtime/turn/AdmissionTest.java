@@ -74,6 +74,36 @@ class AdmissionTest {
   }
 
   @Test
+  void largeRepliesOfManyObjectsThatWereAdmittedTogetherStayWithinTheNodesBound() {
+    rig.log.confirms = false;
+    String large = "x".repeat(100_000);
+
+    var answers =
+        IntStream.range(0, 500).mapToObj(n -> rig.a.submit(rig.get("o" + n, _ -> large))).toList();
+    rig.settle();
+
+    assertThat(rig.a.shards.stats().waitingBytes()).isLessThan(5 << 20);
+    rig.log.confirmRoundsSoFar();
+    rig.settle();
+    assertThat(answers).extracting(answer -> answer.status).containsOnly(200, 429);
+    assertThat(rig.turn("quiet", thing -> thing.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void objectsThatWaitBehindShutGatesAreBoundedThoughNoneCanBeEvicted() {
+    var small = new Rig(Rig.limits(16 << 10, 1 << 20), Rig.SERVICE);
+    small.log.confirms = false;
+
+    for (int n = 0; n < 5000; n++) {
+      small.a.send(small.get("o" + n, _ -> ""));
+    }
+
+    assertThat(small.constructed).isBetween(500, 1500);
+    small.log.confirmRoundsSoFar();
+    assertThat(small.turn("new", thing -> thing.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
   void aShardWithNoOwnerHoldsABoundedNumberOfRequests() {
     rig.log.fence();
     ObjectRequest request = rig.get("x", _ -> "");

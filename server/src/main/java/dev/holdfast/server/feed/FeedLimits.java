@@ -1,5 +1,6 @@
 package dev.holdfast.server.feed;
 
+import dev.holdfast.server.process.HeapBudget;
 import java.time.Duration;
 
 /**
@@ -8,7 +9,8 @@ import java.time.Duration;
  * @param threads how many threads write to their sockets
  * @param tickMax the longest that changes are merged, which is reached with a few thousand watchers
  * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above it, no
- *     whole view is sent, and {@code stallUnderPressure} replaces {@code stall}.
+ *     whole view is sent, and {@code stallUnderPressure} replaces {@code stall}. At twice as much,
+ *     no watcher may stall at all.
  * @param stall how long a watcher may take over one message
  * @param quiet how long a connection may go without a message before it is pinged
  */
@@ -22,12 +24,12 @@ public record FeedLimits(
     Duration quiet) {
 
   /** For a port that takes {@code connectionsMax}, of which some are kept for requests. */
-  public static FeedLimits within(int connectionsMax) {
+  public static FeedLimits within(int connectionsMax, HeapBudget heap) {
     return new FeedLimits(
         connectionsMax - Math.min(connectionsMax / 2, 1000),
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
         Duration.ofMillis(220),
-        32 << 20,
+        Math.clamp(heap.bytes(HeapBudget.Share.VIEWS) / 4, 8 << 20, 32 << 20),
         Duration.ofMinutes(5),
         Duration.ofSeconds(2),
         Duration.ofSeconds(20));

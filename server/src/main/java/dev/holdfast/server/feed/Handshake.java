@@ -8,7 +8,6 @@ import dev.holdfast.server.http.Answer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -23,9 +22,10 @@ import java.util.regex.Pattern;
 /**
  * A client's request to speak WebSocket, and the two ways to answer it (RFC 6455, section 4.2).
  *
+ * @param proof the digest of the client's key. The key is not kept, as it may be of any length.
  * @param wantsHeartbeats whether its query has {@code heartbeat=true}
  */
-record Handshake(String key, boolean wantsHeartbeats) {
+record Handshake(String proof, boolean wantsHeartbeats) {
   static final Response REQUIRED =
       Problems.badRequest("This path is watched over a WebSocket, version 13.");
 
@@ -40,24 +40,24 @@ record Handshake(String key, boolean wantsHeartbeats) {
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false);
     return Optional.ofNullable(upgrades ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null)
-        .map(key -> new Handshake(key, HEARTBEAT.matcher(request.uri()).find()));
+        .map(key -> new Handshake(proofOf(key), HEARTBEAT.matcher(request.uri()).find()));
   }
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */
   ChannelFuture accept(Channel channel) {
     String head =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            + ("Sec-WebSocket-Accept: " + proof() + "\r\n\r\n");
+            + ("Sec-WebSocket-Accept: " + proof + "\r\n\r\n");
     return channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
   }
 
+  /** It does not wait for room to write, or a client that never reads would keep its socket. */
   static void refuse(Channel channel, Response problem) {
-    channel
-        .writeAndFlush(Answer.of(problem).encodeAsLast(channel.alloc()))
-        .addListener(ChannelFutureListener.CLOSE);
+    channel.writeAndFlush(Answer.of(problem).encodeAsLast(channel.alloc()));
+    channel.close();
   }
 
-  private String proof() {
+  private static String proofOf(String key) {
     try {
       byte[] digest = MessageDigest.getInstance("SHA-1").digest((key + GUID).getBytes(US_ASCII));
       return Base64.getEncoder().encodeToString(digest);

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +38,7 @@ final class Pusher implements AutoCloseable {
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
+  private final Semaphore places;
   private final Frames frames = new Frames();
   private final Spool spool = new Spool();
   private final Queue<Watcher> ring = new ArrayDeque<>();
@@ -47,7 +49,9 @@ final class Pusher implements AutoCloseable {
   private boolean running;
   private long lastSliceNanos;
 
-  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters) {
+  /** It releases one of {@code places} for each channel that it has adopted and is done with. */
+  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, Semaphore places) {
+    this.places = places;
     this.loop = loop;
     this.limits = limits;
     this.counters = counters;
@@ -65,7 +69,7 @@ final class Pusher implements AutoCloseable {
 
           @Override
           public void refused(Response response) {
-            loop.execute(() -> Handshake.refuse(channel, response));
+            loop.execute(() -> refuse(channel, response));
           }
         };
     loop.eventLoop().register(channel).addListener(_ -> relay.accept(joiner));
@@ -76,11 +80,17 @@ final class Pusher implements AutoCloseable {
     loop.close();
   }
 
+  private void refuse(Channel channel, Response response) {
+    Handshake.refuse(channel, response);
+    places.release();
+  }
+
   private void admit(Channel channel, Handshake handshake, Watch watch) {
     long now = System.nanoTime();
     var watcher = new Watcher(handshake.accept(channel), watch, handshake.wantsHeartbeats(), now);
     if (!channel.isOpen()) {
       watch.close();
+      places.release();
       return;
     }
     watcher.open();
@@ -106,9 +116,7 @@ final class Pusher implements AutoCloseable {
     forChanges.earn(elapsedNanos);
     forWholeViews.earn(elapsedNanos);
     serve(needChanges, forChanges, pass);
-    if (!isUnderPressure()) {
-      serve(needWholeView, forWholeViews, pass);
-    }
+    serve(needWholeView, forWholeViews, pass);
     spool.clear();
     frames.sweep();
     running = !ring.isEmpty() || !needChanges.isEmpty() || !needWholeView.isEmpty();
@@ -143,7 +151,7 @@ final class Pusher implements AutoCloseable {
   private void serve(Queue<Watcher> queue, Allowance allowance, Pass pass) {
     for (int left = queue.size(); left > 0; left--) {
       Watcher watcher = queue.remove();
-      if (allowance.isSpent() && !watcher.watch.canShare(pass)) {
+      if (watcher.isOpen() && mustWait(watcher, allowance, pass)) {
         queue.add(watcher);
       } else if (!dismisses(watcher, pass.nowNanos())) {
         long start = System.nanoTime();
@@ -155,6 +163,12 @@ final class Pusher implements AutoCloseable {
         (whole && sent == 0 ? needWholeView : ring).add(watcher);
       }
     }
+  }
+
+  /** A small view pins nothing, since the kernel takes it whole, so it need not wait for room. */
+  private boolean mustWait(Watcher watcher, Allowance allowance, Pass pass) {
+    boolean noRoom = isUnderPressure() && watcher.watch.viewBytes() > Watcher.SEND_BUFFER_BYTES / 2;
+    return (noRoom || allowance.isSpent()) && !watcher.watch.canShare(pass);
   }
 
   /** Sends the watcher its next message, if there is one, and returns how many bytes that took. */
@@ -182,10 +196,14 @@ final class Pusher implements AutoCloseable {
       return false;
     }
     watcher.watch.close();
+    places.release();
     return true;
   }
 
   private long stallNanosMax() {
+    if (frames.pinnedBytes() > 2 * limits.pinnedBytesMax()) {
+      return 0;
+    }
     return (isUnderPressure() ? limits.stallUnderPressure() : limits.stall()).toNanos();
   }
 

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -15,12 +16,16 @@ import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.ssl.SslHandler;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket. At most one frame is ever waiting to be written to it. */
 final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Left alone, the kernel would keep megabytes of stale messages for each slow reader. */
-  private static final int SEND_BUFFER_BYTES = 128 << 10;
+  static final int SEND_BUFFER_BYTES = 128 << 10;
+
+  /** One TLS record. Encrypting makes a copy, and a slow reader keeps no more of it than this. */
+  private static final int ENCRYPTED_BYTES_MAX = 16 << 10;
 
   /** Clients count on this: they leave a node from which they have heard nothing for 7 seconds. */
   private static final long HEARTBEAT_NANOS = 2_500_000_000L;
@@ -40,6 +45,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Channel channel;
   private final int socket;
   private final boolean wantsHeartbeats;
+  private final boolean encrypted;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
   private byte @Nullable [] unansweredPing;
@@ -47,6 +53,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
     channel = accepted.channel();
     socket = Spool.socketOf(channel);
+    encrypted = channel.pipeline().get(SslHandler.class) != null;
     this.watch = watch;
     this.wantsHeartbeats = wantsHeartbeats;
     lastWrite = accepted;
@@ -84,7 +91,26 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void write(ByteBuf frame, long nowNanos) {
     lastWriteNanos = nowNanos;
-    lastWrite = channel.writeAndFlush(frame);
+    if (encrypted && frame.readableBytes() > ENCRYPTED_BYTES_MAX) {
+      ChannelPromise written = channel.newPromise();
+      lastWrite = written;
+      writeInSlices(frame, written);
+    } else {
+      lastWrite = channel.writeAndFlush(frame);
+    }
+  }
+
+  private void writeInSlices(ByteBuf rest, ChannelPromise written) {
+    channel
+        .writeAndFlush(rest.readRetainedSlice(Math.min(rest.readableBytes(), ENCRYPTED_BYTES_MAX)))
+        .addListener(slice -> {
+          if (slice.isSuccess() && rest.isReadable()) {
+            writeInSlices(rest, written);
+          } else {
+            rest.release();
+            written.setSuccess();
+          }
+        });
   }
 
   /**

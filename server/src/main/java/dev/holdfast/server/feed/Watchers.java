@@ -7,6 +7,7 @@ import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -32,18 +33,22 @@ public final class Watchers implements AutoCloseable {
   }
 
   private final Counters counters = new Counters();
-  private final AtomicInteger connected = new AtomicInteger();
+
+  /** One whose client has gone keeps its place, and its memory, until its pusher lets go of it. */
+  private final Semaphore places;
+
+  private final int watchersMax;
   private final AtomicInteger dealt = new AtomicInteger();
-  private final FeedLimits limits;
   private final BiConsumer<Routed.ToFeed, Joiner> relay;
   private final List<Pusher> pushers;
 
   /** {@code relay} takes a joiner from any thread. */
   public Watchers(FeedLimits limits, BiConsumer<Routed.ToFeed, Joiner> relay) {
-    this.limits = limits;
+    watchersMax = limits.watchersMax();
+    places = new Semaphore(watchersMax);
     this.relay = relay;
     pushers =
-        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters))
+        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, places))
             .limit(limits.threads())
             .toList();
   }
@@ -57,7 +62,7 @@ public final class Watchers implements AutoCloseable {
   }
 
   public int connected() {
-    return connected.get();
+    return watchersMax - places.availablePermits();
   }
 
   public Counters counters() {
@@ -70,12 +75,10 @@ public final class Watchers implements AutoCloseable {
   }
 
   private void take(Channel channel, Handshake handshake, Routed.ToFeed feed) {
-    if (connected.incrementAndGet() > limits.watchersMax()) {
-      connected.decrementAndGet();
+    if (!places.tryAcquire()) {
       Handshake.refuse(channel, Problems.OVERLOADED);
       return;
     }
-    channel.closeFuture().addListener(_ -> connected.decrementAndGet());
     Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));
     channel
         .deregister()

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import java.util.function.Consumer;
 
@@ -19,8 +20,8 @@ final class ClientSocket {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
 
   private final SocketChannel channel;
-  private final ChannelHandler reader;
   private final ChannelHandler connection;
+  private ChannelHandler reader;
 
   ClientSocket(SocketChannel channel, ChannelHandler reader, ChannelHandler connection) {
     this.channel = channel;
@@ -31,6 +32,11 @@ final class ClientSocket {
   void open() {
     channel.config().setAllowHalfClosure(true);
     channel.pipeline().addLast(reader, connection);
+  }
+
+  void replaceReader(ChannelHandler successor) {
+    channel.pipeline().replace(reader, null, successor);
+    reader = successor;
   }
 
   boolean isOpen() {
@@ -114,5 +120,13 @@ final class ClientSocket {
 
   void close() {
     channel.close();
+  }
+
+  /** Closes with a reset, so that the kernel does not keep what the client has not read. */
+  void abort() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
   }
 }

@@ -2,20 +2,31 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.port.Response;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One whole request, and its place in its connection's line of answers. Answer it once, on the
- * thread that served it. If the client has gone by then, the answer is dropped.
+ * thread that served it. If the client has gone by then, the answer is dropped, and so is the
+ * request: read it while it is being served.
  */
 public final class Exchange {
-  private final HttpConnection connection;
-  private final HttpRequest head;
-  private final byte[] body;
+  /** Stands in for a head that is no longer needed. */
+  private static final HttpRequest NO_HEAD =
+      new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/", EmptyHttpHeaders.INSTANCE);
+
+  /** The one behind it in its {@link Line}. */
+  @Nullable Exchange next;
+
   private final int weightBytes;
+  private @Nullable HttpConnection connection;
+  private HttpRequest head;
+  private byte[] body;
   private @Nullable Answer answer;
   private @Nullable Consumer<Channel> successor;
 
@@ -59,7 +70,9 @@ public final class Exchange {
   }
 
   public void respond(Answer given) {
-    answer = connection.onAnswered(given);
+    if (connection != null) {
+      answer = connection.onAnswered(given);
+    }
   }
 
   /**
@@ -70,7 +83,17 @@ public final class Exchange {
    */
   public void upgrade(Consumer<Channel> taker) {
     successor = taker;
-    connection.flushLater();
+    if (connection != null) {
+      connection.flushLater();
+    }
+  }
+
+  /** The service may keep this for seconds after its client has gone and its charge has ended. */
+  void abandon() {
+    connection = null;
+    head = NO_HEAD;
+    body = RequestReader.NO_BODY;
+    answer = null;
   }
 
   /** Roughly how much memory the request takes. */

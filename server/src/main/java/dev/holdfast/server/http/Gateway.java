@@ -25,20 +25,18 @@ public final class Gateway implements Service {
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
-  /** The node refuses sooner, by finer measures. This bounds the queue to a loop that is stuck. */
-  private static final int TRIPS_MAX = 65_536;
-
   private final Router router;
   private final @Nullable Doorkeeper doorkeeper;
   private final Atlas atlas;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
-  private int trips;
+  private final TripBudget budget;
 
   /**
    * @param node takes a request on {@code nodeLoop}, and answers it there, once
    * @param watchers answers or upgrades a request to watch a feed
+   * @param tripBytesMax for the requests that are with the node, and again for their answers
    */
   public Gateway(
       Loop httpLoop,
@@ -46,7 +44,9 @@ public final class Gateway implements Service {
       Blueprint application,
       Atlas atlas,
       BiConsumer<ObjectRequest, Consumer<Response>> node,
-      BiConsumer<Exchange, Routed.ToFeed> watchers) {
+      BiConsumer<Exchange, Routed.ToFeed> watchers,
+      long tripBytesMax) {
+    budget = new TripBudget(tripBytesMax);
     router = application.router();
     doorkeeper = application.doorkeeper().orElse(null);
     this.atlas = atlas;
@@ -87,11 +87,10 @@ public final class Gateway implements Service {
   }
 
   private void submit(Exchange exchange, ObjectRequest request) {
-    if (trips >= TRIPS_MAX) {
-      exchange.respond(Problems.OVERLOADED);
-    } else {
-      trips++;
+    if (budget.takeRequest(request)) {
       outward.send(new Trip(exchange, request));
+    } else {
+      exchange.respond(Problems.OVERLOADED);
     }
   }
 
@@ -108,12 +107,12 @@ public final class Gateway implements Service {
 
     @Override
     public void accept(Response given) {
-      response = given;
+      response = budget.takeResponse(given) ? given : Problems.UNAVAILABLE;
       homeward.send(this);
     }
 
     void end() {
-      trips--;
+      budget.giveBack(request, response);
       exchange.respond(Answer.fromOwner(response));
     }
   }

@@ -8,10 +8,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ClientSocket socket;
   private final HttpLimits limits;
   private final int serial;
-  private final RequestReader reader;
   private final Line line;
+  private RequestReader reader;
   private HttpThread thread;
   private boolean detached;
   private long heldBytes;
@@ -37,6 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean finished;
 
   private boolean gone;
+  private boolean answered;
   private long waitedNanos;
 
   HttpConnection(HttpThread thread, SocketChannel channel, int serial, HttpLimits limits) {
@@ -75,6 +77,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     refused.respond(problem);
   }
 
+  /** The reader has finished with the bytes of one read. */
+  void onRead() {
+    renewReader();
+    thread.keepWithinBudget();
+  }
+
   /** Behind other requests there is no place for it, and the client will send its body anyway. */
   void inviteBody() {
     if (line.isEmpty()) {
@@ -99,6 +107,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void flush() {
     awaitingFlush = false;
+    if (gone) {
+      return;
+    }
     serveWaiting();
     while (!finished && line.isServing() && socket.isWritable()) {
       Exchange next = line.first();
@@ -116,6 +127,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       serveWaiting();
     }
     socket.flush();
+    thread.touch(this);
     if (lastRequestRead && line.isEmpty() && !finished) {
       hangUp();
     } else if (isAtRest()) {
@@ -139,7 +151,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether it is open, and its thread holds nothing of it: no request, no answer, no flush. */
   boolean isUnused() {
     return line.isEmpty()
-        && heldBytes == 0
+        && chargedBytes() == 0
         && !reader.isMidRequest()
         && !lastRequestRead
         && !finished
@@ -166,18 +178,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     socket.joinThread(home.loop());
   }
 
+  /** What it holds of its thread's budget. */
+  long chargedBytes() {
+    return heldBytes + reader.chargedBytes();
+  }
+
+  /** Whether the client owes the rest of a request, the reading of an answer, or its goodbye. */
+  boolean isStalled() {
+    return finished || !socket.isWritable() || (line.isEmpty() && chargedBytes() > 0);
+  }
+
+  /** Whether it may be closed for a newcomer. A client between two requests gets a moment. */
+  boolean isIdle() {
+    return !detached
+        && (line.isEmpty() || isStalled())
+        && (!answered || waitedNanos > HttpThread.TICK_NANOS);
+  }
+
+  /** Closes it, and frees what it holds at once, which Netty would do only after this burst. */
+  void evict() {
+    reader.stop();
+    renewReader();
+    end();
+    socket.abort();
+  }
+
   /** Only time spent waiting for the client counts against it. */
-  void tick(long elapsedNanos) {
-    boolean owesUs = finished || !socket.isWritable() || (line.isEmpty() && reader.isMidRequest());
+  void tick(long elapsedNanos, Duration patience) {
+    boolean owesUs = isStalled() || (line.isEmpty() && reader.isMidRequest());
     if (!owesUs && !line.isEmpty()) {
       return;
     }
     waitedNanos += elapsedNanos;
-    if (owesUs && waitedNanos > limits.patience().toNanos()) {
-      if (finished || !socket.isWritable()) {
-        socket.close();
+    if (owesUs && waitedNanos > patience.toNanos()) {
+      if (finished || heldBytes > 0) {
+        evict();
       } else {
         refuse(TOO_SLOW);
+        renewReader();
       }
     } else if (!owesUs
         && waitedNanos > (thread.isDraining() ? elapsedNanos : limits.idle().toNanos())) {
@@ -187,7 +225,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** The first byte of a request starts the clock on it. */
   void onRequestBegun() {
-    if (line.isEmpty() && socket.isWritable()) {
+    if (line.isEmpty() && heldBytes == 0) {
       waitedNanos = 0;
     }
   }
@@ -219,16 +257,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The channel has closed, or has been given away. */
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    finished = true;
-    gone = true;
-    reader.stop();
-    budget().giveBack(heldBytes);
-    thread.forget(this);
+    end();
   }
 
   /** Whether all that will ever be written has been handed to the kernel. */
   boolean isDone() {
     return finished && heldBytes == 0;
+  }
+
+  private void end() {
+    if (!gone) {
+      finished = true;
+      gone = true;
+      reader.retire();
+      line.abandon();
+      budget().giveBack(heldBytes);
+      thread.forget(this);
+    }
+  }
+
+  private void renewReader() {
+    if (reader.isWornOut() && !gone) {
+      reader = reader.successor(limits);
+      socket.replaceReader(reader);
+    }
   }
 
   private void serveWaiting() {
@@ -245,6 +297,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void write(Exchange exchange, Answer answer) {
     waitedNanos = 0;
+    answered = true;
     long bytes = (long) exchange.weightBytes() + answer.body().length;
     socket
         .write(exchange, answer, lastRequestRead && line.isEmpty())

@@ -1,6 +1,7 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.replication.Tenure;
+import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
 import java.time.Duration;
 
@@ -11,7 +12,7 @@ import java.time.Duration;
  * @param headBytesMax for the request line, and again for the headers
  * @param pipelineDepthMax requests of one connection that are served at once; the rest wait unread
  * @param heldBytesMax of requests and answers. Above it, large ones are refused and pipelining
- *     stops.
+ *     stops. At half as much again, connections are closed.
  * @param patience how long a request may take to arrive, and an answer to be taken
  * @param idle how long a connection may go without a request
  */
@@ -24,25 +25,26 @@ public record HttpLimits(
     Duration patience,
     Duration idle) {
 
-  /** For the port that the public reaches. */
-  public static HttpLimits forClients(SocketBudget sockets, long heldBytesMax) {
+  /** For the port that the public reaches, whose requests and answers get {@code shareBytes}. */
+  public static HttpLimits forClients(SocketBudget sockets, long shareBytes) {
     return new HttpLimits(
         sockets,
         16 << 10,
         1 << 20,
         1024,
-        heldBytesMax,
+        MemoryBudget.within(shareBytes),
         Duration.ofSeconds(15),
         Duration.ofMinutes(5));
   }
 
-  public static HttpLimits forOperators() {
+  public static HttpLimits forOperators(HeapBudget heap) {
     return new HttpLimits(
-        new SocketBudget(256),
+        new SocketBudget(SocketBudget.privatePortMax()),
         16 << 10,
         Tenure.ENTRY_BYTES_MAX, // A restore sends whole entries.
         8,
-        32 << 20,
+        Math.clamp(
+            heap.bytes(HeapBudget.Share.HTTP) / 2, Tenure.ENTRY_BYTES_MAX + (1 << 20), 32 << 20),
         Duration.ofSeconds(15),
         Duration.ofMinutes(2));
   }

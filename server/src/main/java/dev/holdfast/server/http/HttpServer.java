@@ -5,7 +5,9 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +21,10 @@ import java.util.function.Function;
 public final class HttpServer implements AutoCloseable {
   /** So many connections beyond the limit are told why; any more are just closed. */
   private static final int TURNED_AWAY_MAX = 64;
+
+  /** Half a request or half a TLS record keeps the whole buffer that it was read into. */
+  private static final RecvByteBufAllocator READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(64, 2 << 10, 16 << 10).maxMessagesPerRead(16);
 
   private static final Duration DRAIN_POLL = Duration.ofMillis(10);
 
@@ -95,14 +101,40 @@ public final class HttpServer implements AutoCloseable {
 
   /** Deals new connections out to the threads in turn. It runs on the first of them. */
   private void accept(SocketChannel channel) {
-    int serial = accepted++;
-    HttpThread thread = homeOf(serial);
-    connections.incrementAndGet();
     int excess = sockets.take();
-    thread.loop().execute(() -> open(channel, serial, thread, excess));
+    if (excess > TURNED_AWAY_MAX) {
+      // Here and now, or descriptors would run out while the channel waited for a busy thread.
+      channel.unsafe().closeForcibly();
+      sockets.giveBack();
+      return;
+    }
+    int serial = accepted++;
+    HttpThread home = homeOf(serial);
+    connections.incrementAndGet();
+    if (excess > 0) {
+      findRoom(channel, serial, threads.indexOf(home), threads.size());
+    } else {
+      home.loop().execute(() -> open(channel, serial, home, true));
+    }
   }
 
-  private void open(SocketChannel channel, int serial, HttpThread thread, int excess) {
+  /** Asks one thread after another to close an idle connection in favour of a new one. */
+  private void findRoom(SocketChannel channel, int serial, int index, int threadsLeft) {
+    HttpThread thread = threads.get(index % threads.size());
+    thread
+        .loop()
+        .execute(() -> {
+          boolean hasRoom = thread.makeRoom() || sockets.excess() <= 0;
+          if (hasRoom || threadsLeft == 1) {
+            open(channel, serial, thread, hasRoom);
+          } else {
+            findRoom(channel, serial, index + 1, threadsLeft - 1);
+          }
+        });
+  }
+
+  private void open(SocketChannel channel, int serial, HttpThread thread, boolean hasRoom) {
+    channel.config().setRecvByteBufAllocator(READ_BUFFERS);
     thread.loop().eventLoop().register(channel);
     channel
         .closeFuture()
@@ -110,13 +142,13 @@ public final class HttpServer implements AutoCloseable {
           connections.decrementAndGet();
           sockets.giveBack();
         });
-    if (excess > TURNED_AWAY_MAX || !channel.isActive()) {
+    if (!channel.isActive()) {
       channel.close();
       return;
     }
     tls.protect(channel);
     HttpConnection connection = thread.adopt(channel, serial);
-    if (excess > 0) {
+    if (!hasRoom) {
       connection.refuse(Problems.OVERLOADED);
     }
   }

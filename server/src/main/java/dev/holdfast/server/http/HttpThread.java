@@ -7,10 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -19,7 +16,10 @@ import org.slf4j.LoggerFactory;
 /** One thread's share of a server's connections. */
 final class HttpThread {
   private static final Logger log = LoggerFactory.getLogger(HttpThread.class);
-  private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+  static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** How long a stalled client may keep memory for want of which others are being refused. */
+  private static final Duration PATIENCE_UNDER_PRESSURE = Duration.ofSeconds(1);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -27,7 +27,7 @@ final class HttpThread {
   private final HttpLimits limits;
   private final MemoryBudget budget;
   private final Service service;
-  private final Set<HttpConnection> connections = new HashSet<>();
+  private final Connections connections = new Connections();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
   private final Crew crew;
   private final IntFunction<HttpThread> homes;
@@ -59,7 +59,7 @@ final class HttpThread {
 
   HttpConnection adopt(SocketChannel channel, int serial) {
     var connection = new HttpConnection(this, channel, serial, limits);
-    connections.add(connection);
+    connections.touch(connection);
     connection.open();
     return connection;
   }
@@ -91,8 +91,30 @@ final class HttpThread {
   }
 
   private void take(HttpConnection connection) {
-    connections.add(connection);
+    connections.touch(connection);
     connection.attach(this);
+  }
+
+  void touch(HttpConnection connection) {
+    if (connections.contains(connection)) {
+      connections.touch(connection);
+    }
+  }
+
+  /** Closes idle connections while there are too many, and returns whether it closed any. */
+  boolean makeRoom() {
+    boolean evicted = false;
+    while (limits.sockets().excess() > 0 && connections.evictIdlest()) {
+      evicted = true;
+    }
+    return evicted;
+  }
+
+  /** Call it between reads, since it may close any connection. */
+  void keepWithinBudget() {
+    if (budget.isExhausted()) {
+      connections.evictHolders(budget);
+    }
   }
 
   void forget(HttpConnection connection) {
@@ -120,13 +142,14 @@ final class HttpThread {
   /** Makes each connection's next request its last. Returns whether all have been seen off. */
   boolean drain() {
     draining = true;
-    return connections.stream().allMatch(HttpConnection::isDone);
+    return connections.all().stream().allMatch(HttpConnection::isDone);
   }
 
   private void flush() {
     for (HttpConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();
     }
+    keepWithinBudget();
     report();
   }
 
@@ -144,8 +167,11 @@ final class HttpThread {
   }
 
   private void tick() {
-    for (HttpConnection connection : List.copyOf(connections)) {
-      connection.tick(TICK_NANOS);
+    boolean pressed = budget.takeRefusals();
+    for (HttpConnection connection : connections.all()) {
+      boolean hoards = pressed && connection.chargedBytes() > 0;
+      connection.tick(TICK_NANOS, hoards ? PATIENCE_UNDER_PRESSURE : limits.patience());
     }
+    makeRoom();
   }
 }

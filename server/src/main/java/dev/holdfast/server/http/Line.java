@@ -1,61 +1,96 @@
 package dev.holdfast.server.http;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One connection's requests, in the order in which their answers must leave. */
+/**
+ * One connection's requests, in the order in which their answers must leave. It is a linked list,
+ * because an array that one deep pipeline had grown would stay with the idle connection.
+ */
 final class Line {
   private static final int WAITING_MAX_WHEN_SPENT = 4;
 
   private final int depthMax;
-  private final Deque<Exchange> serving = new ArrayDeque<>(4);
+  private @Nullable Exchange first;
+  private @Nullable Exchange last;
 
   /** Read, but beyond the pipeline's depth. Nothing more is read while there are any. */
-  private final Deque<Exchange> waiting = new ArrayDeque<>(1);
+  private @Nullable Exchange firstWaiting;
+
+  private int serving;
+  private int waiting;
 
   Line(int depthMax) {
     this.depthMax = depthMax;
   }
 
-  /** Reading has been turned off by then, but one read can bring thousands of small requests. */
+  /** Reading has been turned off by then, but one read can bring hundreds of small requests. */
   boolean isFull(MemoryBudget budget) {
-    return budget.isSpent() && waiting.size() >= WAITING_MAX_WHEN_SPENT;
+    return budget.isSpent() && waiting >= WAITING_MAX_WHEN_SPENT;
   }
 
   void add(Exchange exchange) {
-    waiting.add(exchange);
+    if (last == null) {
+      first = exchange;
+    } else {
+      last.next = exchange;
+    }
+    last = exchange;
+    if (waiting++ == 0) {
+      firstWaiting = exchange;
+    }
   }
 
   /** Whether a request waits, and there is room to serve it beside those that are under way. */
   boolean canAdmit(MemoryBudget budget) {
-    return !waiting.isEmpty() && serving.size() < (budget.isSpent() ? 1 : depthMax);
+    return waiting > 0 && serving < (budget.isSpent() ? 1 : depthMax);
   }
 
   /** Returns the request that has waited longest, which now counts as under way. */
   Exchange admit() {
-    Exchange next = waiting.removeFirst();
-    serving.add(next);
-    return next;
+    Exchange admitted = Objects.requireNonNull(firstWaiting);
+    firstWaiting = admitted.next;
+    waiting--;
+    serving++;
+    return admitted;
   }
 
   /** Returns the request under way whose answer is the next to leave. */
   Exchange first() {
-    return serving.getFirst();
+    return Objects.requireNonNull(first);
   }
 
   void removeFirst() {
-    serving.removeFirst();
+    Exchange removed = first();
+    first = removed.next;
+    removed.next = null;
+    serving--;
+    if (first == null) {
+      last = null;
+    }
+  }
+
+  /** Empties the line, since its client has gone. */
+  void abandon() {
+    while (first != null) {
+      Exchange abandoned = first;
+      removeFirst();
+      abandoned.abandon();
+    }
+    firstWaiting = null;
+    serving = 0;
+    waiting = 0;
   }
 
   boolean isServing() {
-    return !serving.isEmpty();
+    return serving > 0;
   }
 
   boolean hasWaiting() {
-    return !waiting.isEmpty();
+    return waiting > 0;
   }
 
   boolean isEmpty() {
-    return serving.isEmpty() && waiting.isEmpty();
+    return first == null;
   }
 }

@@ -21,7 +21,13 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one connection's bytes into whole requests, within the limits. */
+/**
+ * Turns one connection's bytes into whole requests, within the limits, and charges all that it
+ * keeps of them to the thread's budget.
+ *
+ * <p>Netty's decoder copies each line into a buffer that grows and never shrinks. So a reader that
+ * has seen a long line is {@linkplain #isWornOut replaced} once its request is over.
+ */
 final class RequestReader extends HttpRequestDecoder {
   static final byte[] NO_BODY = {};
 
@@ -31,6 +37,9 @@ final class RequestReader extends HttpRequestDecoder {
   private static final int REQUEST_OVERHEAD_BYTES = 400;
 
   private static final int HEADER_OVERHEAD_BYTES = 100;
+
+  /** A buffer for lines of up to this length is part of what every connection takes. */
+  private static final int SHORT_LINE_BYTES = 512;
 
   private static final Response MALFORMED = Problems.badRequest("This is not valid HTTP/1.1.");
   private static final Response LINE_TOO_LONG =
@@ -46,6 +55,8 @@ final class RequestReader extends HttpRequestDecoder {
   private int bodyBytes;
   private int headers;
   private int headWeight;
+  private int lineBufferBytes;
+  private long chargedBytes;
   private boolean midRequest;
   private boolean stopped;
 
@@ -70,10 +81,44 @@ final class RequestReader extends HttpRequestDecoder {
     return method;
   }
 
+  long chargedBytes() {
+    return chargedBytes;
+  }
+
+  /** Whether it keeps memory that a new reader in its place would not need. */
+  boolean isWornOut() {
+    return chargedBytes > 0 && !midRequest;
+  }
+
   /** Throws away the request in progress, and all that comes later. */
   void stop() {
     stopped = true;
+    bodyBytes = 0;
     takeBody();
+  }
+
+  /** Ends its charge, since it is leaving the pipeline. */
+  void retire() {
+    stop();
+    charge(0);
+  }
+
+  /** Retires it, and returns the reader to put in its place. */
+  RequestReader successor(HttpLimits limits) {
+    var successor = new RequestReader(connection, limits);
+    successor.stopped = stopped;
+    retire();
+    return successor;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    super.channelRead(context, bytes);
+    if (!context.isRemoved()) {
+      // Half a line keeps the whole buffer that it came in.
+      charge(weightBytes() + internalBuffer().capacity());
+      connection.onRead();
+    }
   }
 
   @Override
@@ -87,9 +132,7 @@ final class RequestReader extends HttpRequestDecoder {
       }
       int before = in.readerIndex();
       super.decode(context, in, out);
-      if (head == null) {
-        weighHead(in.readerIndex() - before);
-      }
+      weighLines(in.readerIndex() - before - contentBytes(out));
       if (out.isEmpty() && in.readerIndex() == before) {
         return;
       }
@@ -127,15 +170,36 @@ final class RequestReader extends HttpRequestDecoder {
       throw new TooLongHttpHeaderException();
     }
     headWeight += HEADER_OVERHEAD_BYTES;
-    connection.budget().take(HEADER_OVERHEAD_BYTES);
     return super.splitHeaderName(line, start, length);
   }
 
-  private void weighHead(int bytes) {
+  private static int contentBytes(List<Object> parts) {
+    int bytes = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      bytes += parts.get(i) instanceof HttpContent part ? part.content().readableBytes() : 0;
+    }
+    return bytes;
+  }
+
+  /** Counts all but the body: the request line, the headers, and a chunked body's own lines. */
+  private void weighLines(int bytes) {
+    if (bytes > SHORT_LINE_BYTES) {
+      lineBufferBytes = Math.max(lineBufferBytes, 2 * bytes); // It grows by doubling.
+    }
     headWeight += bytes;
-    connection.budget().take(bytes);
-    if (!connection.budget().allows(headWeight)) {
+    if (bytes > 0 && !connection.budget().allows(headWeight)) {
       connection.refuse(Problems.OVERLOADED);
+    }
+  }
+
+  private long weightBytes() {
+    return (long) headWeight + lineBufferBytes + body.length;
+  }
+
+  private void charge(long bytes) {
+    if (bytes != chargedBytes) {
+      connection.budget().take(bytes - chargedBytes);
+      chargedBytes = bytes;
     }
   }
 
@@ -162,7 +226,10 @@ final class RequestReader extends HttpRequestDecoder {
     }
     if (part instanceof LastHttpContent && !stopped) {
       int weight = REQUEST_OVERHEAD_BYTES + headWeight + bodyBytes;
-      connection.onRequest(Objects.requireNonNull(head), takeBody(), weight);
+      HttpRequest whole = Objects.requireNonNull(head);
+      byte[] wholeBody = takeBody();
+      charge(weightBytes()); // The connection takes the request's charge over.
+      connection.onRequest(whole, wholeBody, weight);
     }
   }
 
@@ -171,9 +238,8 @@ final class RequestReader extends HttpRequestDecoder {
     int length = chunk.readableBytes();
     if (length > 0 && admits((long) bodyBytes + length)) {
       if (bodyBytes + length > body.length) {
-        int capacity = Math.max(bodyBytes + length, body.length * 2);
-        connection.budget().take(capacity - body.length);
-        body = Arrays.copyOf(body, capacity);
+        body = Arrays.copyOf(body, Math.clamp(2L * body.length, bodyBytes + length, bodyBytesMax));
+        charge(weightBytes());
       }
       chunk.readBytes(body, bodyBytes, length);
       bodyBytes += length;
@@ -192,7 +258,6 @@ final class RequestReader extends HttpRequestDecoder {
 
   private byte[] takeBody() {
     byte[] whole = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
-    connection.budget().giveBack((long) body.length + headWeight);
     headers = 0;
     headWeight = 0;
     head = null;

@@ -182,6 +182,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Hello hello = Hello.decode(frames.getFirst());
     link = links.admit(hello, link);
     peer = hello.from();
+    links.onGreeted(this);
     if (link.lane() == Lane.LIVE) {
       Tripwire.set(channel);
     }

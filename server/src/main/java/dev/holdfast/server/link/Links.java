@@ -7,6 +7,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -57,6 +59,11 @@ public final class Links implements Network {
   private final Map<NodeId, Link> live = new HashMap<>();
   private final Map<NodeId, Link> repair = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** Accepted, and yet to say who they are. The oldest first. */
+  private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+
+  private final int strangersMax = SocketBudget.privatePortMax();
   private final Queue<Connection> unflushed = new ArrayDeque<>();
   private final LongAdder framesDropped = new LongAdder();
   private final LongAdder connectionsRejected = new LongAdder();
@@ -149,6 +156,10 @@ public final class Links implements Network {
     return link;
   }
 
+  void onGreeted(Connection connection) {
+    strangers.remove(connection);
+  }
+
   void rejected(@Nullable SocketAddress remote, String reason) {
     connectionsRejected.increment();
     if (!warnedThisTick) {
@@ -209,6 +220,9 @@ public final class Links implements Network {
     loop.eventLoop().register(channel);
     if (connections.size() > CONNECTIONS_MAX) {
       channel.close();
+    } else if (strangers.size() > strangersMax) {
+      // A peer says who it is at once, so the oldest is the least likely to be one.
+      strangers.removeFirst().drop();
     }
   }
 
@@ -218,6 +232,9 @@ public final class Links implements Network {
       protected void initChannel(Channel channel) {
         var connection = new Connection(Links.this, channel, dialledFor);
         connections.add(connection);
+        if (dialledFor == null) {
+          strangers.add(connection);
+        }
         security.peers(dialledFor != null).protect(channel);
         channel.pipeline().addLast(new PacketDecoder(), connection);
         // Posted, because a write can close the channel, and no port calls back from inside a call.
@@ -228,6 +245,7 @@ public final class Links implements Network {
 
   private void forget(Connection connection) {
     connections.remove(connection);
+    strangers.remove(connection);
     connection.onClosed();
   }
 

@@ -12,6 +12,7 @@ import dev.holdfast.server.coordinator.Addresses;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.coordinator.Membership;
 import dev.holdfast.server.disk.DataFolder;
+import dev.holdfast.server.disk.DiskFailure;
 import dev.holdfast.server.disk.MappedMarkFile;
 import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.FeedLimits;
@@ -69,7 +70,7 @@ final class Assembly {
   private final Blueprint blueprint;
   private final Metrics metrics;
   private final Instruments instruments;
-  private final SocketBudget sockets = SocketBudget.ofThisProcess();
+  private final SocketBudget sockets;
   private final Loop loop = new Loop("loop");
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
   private final Workers workers;
@@ -78,7 +79,8 @@ final class Assembly {
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  Assembly(NodeConfig config, Blueprint blueprint, Metrics metrics) {
+  Assembly(NodeConfig config, Blueprint blueprint, Metrics metrics, SocketBudget sockets) {
+    this.sockets = sockets;
     this.config = config;
     this.blueprint = blueprint;
     this.metrics = metrics;
@@ -143,17 +145,20 @@ final class Assembly {
     Node node = engine.node();
     var atlas =
         new Atlas(node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
-    var limits =
-        HttpLimits.forClients(sockets, HeapBudget.ofThisProcess().bytes(HeapBudget.Share.HTTP));
+    var heap = HeapBudget.ofThisProcess();
+    SocketBudget clients = sockets.part(heap.connectionsMax());
+    var limits = HttpLimits.forClients(clients, heap.bytes(HeapBudget.Share.HTTP));
+    long tripBytesMax = heap.bytes(HeapBudget.Share.FORWARDED_REQUESTS);
     var watchers =
         keep(
             new Watchers(
-                FeedLimits.within(sockets.max()),
+                FeedLimits.within(clients.max(), heap),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
         thread -> {
           thread.keepPace(new Pace(LOOP_BEAT_NANOS));
-          return new Gateway(thread, loop, blueprint, atlas, node::submit, watchers::accept);
+          return new Gateway(
+              thread, loop, blueprint, atlas, node::submit, watchers::accept, tripBytesMax);
         };
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);
@@ -214,6 +219,6 @@ final class Assembly {
   }
 
   static void diskFailed(Throwable cause) {
-    Halt.because("its disk has failed", cause);
+    Halt.because(DiskFailure.reason(cause), cause);
   }
 }

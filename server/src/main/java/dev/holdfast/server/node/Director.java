@@ -7,6 +7,7 @@ import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.rehearsal.Crowd;
+import dev.holdfast.server.rehearsal.Password;
 import dev.holdfast.server.rehearsal.Understudy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ final class Director {
   private final Path folder;
   private final CountDownLatch curtain = new CountDownLatch(1);
   private final AtomicBoolean failed = new AtomicBoolean();
+  private final Password password = new Password();
   private long answered;
 
   Director(NodeConfig config) {
@@ -87,8 +89,8 @@ final class Director {
     long length = config.rehearsal().toNanos();
     long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
-    try (var understudy = new Understudy(script)) {
-      Blueprint sealed = application.forRehearsal(understudy::replace);
+    try (var understudy = new Understudy(script, password)) {
+      Blueprint sealed = application.forRehearsal(understudy::replace, password);
       for (long act = 1; act <= acts && curtain.getCount() > 0; act++) {
         long end = start + length / acts * act;
         // On a slow machine, one act may use up the next one's time.
@@ -108,7 +110,7 @@ final class Director {
     var cluster = new ScratchCluster(config, folder);
     try {
       List<InetSocketAddress> nodes = cluster.start(sealed);
-      try (var crowd = new Crowd(script, nodes, config.security().sockets())) {
+      try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
           sleepPart(endNanos, 2);
           cluster.handOverFirst();

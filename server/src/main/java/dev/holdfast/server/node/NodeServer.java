@@ -19,7 +19,9 @@ import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Precedence;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,7 +67,7 @@ public final class NodeServer implements AutoCloseable {
             ApplicationJar.load(config.application()),
             config.settings(),
             ApplicationJar.digest(config.application()));
-    assembly = new Assembly(config, blueprint, metrics);
+    assembly = new Assembly(config, blueprint, metrics, SocketBudget.ofThisProcess());
     loop = assembly.loop();
     director = new Director(config);
     if (blueprint.doorkeeper().isEmpty() && !config.http().getAddress().isLoopbackAddress()) {
@@ -138,7 +140,7 @@ public final class NodeServer implements AutoCloseable {
             config.admin(),
             config.security().operators(),
             1,
-            HttpLimits.forOperators(),
+            HttpLimits.forOperators(HeapBudget.ofThisProcess()),
             this::guardedAdminService));
 
     var coordinator =

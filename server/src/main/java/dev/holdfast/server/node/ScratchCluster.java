@@ -5,6 +5,8 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
+import dev.holdfast.server.process.HeapBudget;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.rehearsal.ScratchCoordinator;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,6 +32,7 @@ final class ScratchCluster {
   private final NodeConfig real;
   private final Path folder;
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
+  private final SocketBudget sockets = sharedSockets();
   private final List<Assembly> nodes = new ArrayList<>();
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
@@ -45,7 +48,7 @@ final class ScratchCluster {
     for (int i = 1; i <= NODES; i++) {
       var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
-      var node = new Assembly(configOf(name), blueprint, metrics);
+      var node = new Assembly(configOf(name), blueprint, metrics, sockets);
       nodes.add(node);
       starts.add(CompletableFuture.supplyAsync(() -> start(name, node, metrics), THREAD_EACH));
     }
@@ -87,6 +90,12 @@ final class ScratchCluster {
       coordinator.abandon(failure);
       throw new CompletionException(failure);
     }
+  }
+
+  /** The other ends of the nodes' sockets are in this process too, and so is the real node. */
+  private static SocketBudget sharedSockets() {
+    int spare = SocketBudget.ofThisProcess().max() / 3;
+    return new SocketBudget(Math.min(spare, HeapBudget.ofThisProcess().connectionsMax()));
   }
 
   private NodeConfig configOf(NodeId name) {

@@ -11,6 +11,9 @@ import dev.holdfast.runtime.port.Limits;
 public record HeapBudget(long heapBytes) {
   private static final int PARTS = 32;
 
+  /** What an idle connection takes, as a heap histogram shows. The rest is charged as it comes. */
+  private static final int CONNECTION_BYTES = 3 << 10;
+
   /** What the heap is for, in parts of it. */
   public enum Share {
     /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
@@ -25,6 +28,8 @@ public record HeapBudget(long heapBytes) {
     WAITING_REQUESTS(1),
     /** Requests on their way to an owner. */
     FORWARDED_REQUESTS(1),
+    /** Clients' connections, watchers included, while they hold no request and no answer. */
+    CONNECTIONS(1),
     /** Requests being read, and answers that clients have yet to take. */
     HTTP(2),
     /** The views of feeds that are being watched. */
@@ -45,6 +50,11 @@ public record HeapBudget(long heapBytes) {
 
   public long bytes(Share share) {
     return heapBytes / PARTS * share.parts;
+  }
+
+  /** How many clients may be connected, if the limit on files allows. */
+  public int connectionsMax() {
+    return Math.toIntExact(bytes(Share.CONNECTIONS) / CONNECTION_BYTES);
   }
 
   public Settings fit(Settings settings) {

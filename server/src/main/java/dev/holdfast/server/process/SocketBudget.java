@@ -3,28 +3,43 @@ package dev.holdfast.server.process;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the sockets whose number is decided outside the node: clients' and outside calls'. They
- * share one count, because a node that cannot open a file must stop. Any thread may use it.
+ * Divides the limit on open files among the sockets whose number is decided outside the node,
+ * because a node that cannot open a file must stop. Clients and outside calls share one count. The
+ * admin and peer ports have small counts of their own, so that clients cannot use them up. Any
+ * thread may use it.
  */
 public final class SocketBudget {
   /** For the log, the store, links, operators, and the few calls that go ahead regardless. */
   private static final int DESCRIPTORS_RESERVED = 2000;
 
   private static final int SOCKETS_MAX = 200_000;
+  private static final int PRIVATE_PORT_SOCKETS_MAX = 256;
 
   private final int max;
+  private final @Nullable SocketBudget whole;
   private final AtomicInteger taken = new AtomicInteger();
 
   public SocketBudget(int max) {
+    this(max, null);
+  }
+
+  private SocketBudget(int max, @Nullable SocketBudget whole) {
     this.max = max;
+    this.whole = whole;
   }
 
   /** All the descriptors that this process can spare. */
   public static SocketBudget ofThisProcess() {
     long allowed = descriptorsAllowed();
     return new SocketBudget(Math.clamp(allowed - reserved(allowed), 1, SOCKETS_MAX));
+  }
+
+  /** How many sockets strangers may hold on the admin port, and again on the peer port. */
+  public static int privatePortMax() {
+    return Math.clamp(descriptorsAllowed() / 16, 1, PRIVATE_PORT_SOCKETS_MAX);
   }
 
   /**
@@ -35,21 +50,36 @@ public final class SocketBudget {
     return ofThisProcess().max + reserved(descriptorsAllowed()) / 2;
   }
 
+  /** Returns a budget of at most {@code partMax}, whose sockets count against this one too. */
+  public SocketBudget part(int partMax) {
+    return new SocketBudget(Math.min(max, partMax), this);
+  }
+
   public int max() {
     return max;
   }
 
   public boolean isSpent() {
-    return taken.get() >= max;
+    return excess() >= 0;
   }
 
-  /** Counts one more socket, and returns how many too many there now are: 0 or less if none. */
+  /** Returns how many sockets too many there are: 0 or less if none. */
+  public int excess() {
+    int own = taken.get() - max;
+    return whole == null ? own : Math.max(own, whole.excess());
+  }
+
+  /** Counts one more socket, and returns the {@link #excess} that this makes. */
   public int take() {
-    return taken.incrementAndGet() - max;
+    int own = taken.incrementAndGet() - max;
+    return whole == null ? own : Math.max(own, whole.take());
   }
 
   public void giveBack() {
     taken.decrementAndGet();
+    if (whole != null) {
+      whole.giveBack();
+    }
   }
 
   private static long descriptorsAllowed() {

@@ -26,13 +26,16 @@ public final class Crowd implements AutoCloseable {
 
   private final Rehearsal script;
   private final SocketFactory sockets;
+  private final Password password;
   private final AtomicLong answered = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile List<InetSocketAddress> nodes;
   private volatile boolean closed;
 
   /** The clients start at once. */
-  public Crowd(Rehearsal script, List<InetSocketAddress> nodes, SocketFactory sockets) {
+  public Crowd(
+      Rehearsal script, List<InetSocketAddress> nodes, SocketFactory sockets, Password password) {
+    this.password = password;
     this.script = script;
     this.sockets = sockets;
     this.nodes = nodes;
@@ -55,6 +58,10 @@ public final class Crowd implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+  }
+
+  Password password() {
+    return password;
   }
 
   String busyId() {

@@ -9,6 +9,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -24,18 +26,20 @@ final class Http2Understudy extends Http2FrameAdapter {
       new DefaultHttp2Headers().status("200").add("content-type", "application/json");
 
   private final Understudy.Role role;
+  private final Password password;
   private final Map<Integer, Call> arriving = new HashMap<>();
 
   private record Call(String path, ByteArrayOutputStream body) {}
 
-  private Http2Understudy(Understudy.Role role) {
+  private Http2Understudy(Understudy.Role role, Password password) {
+    this.password = password;
     this.role = role;
   }
 
-  static ChannelHandler handler(Understudy.Role role) {
+  static ChannelHandler handler(Understudy.Role role, Password password) {
     return new Http2ConnectionHandlerBuilder()
         .server(true)
-        .frameListener(new Http2Understudy(role))
+        .frameListener(new Http2Understudy(role, password))
         .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(STREAMS_MAX))
         .gracefulShutdownTimeoutMillis(0)
         .build();
@@ -50,8 +54,14 @@ final class Http2Understudy extends Http2FrameAdapter {
       short weight,
       boolean exclusive,
       int padding,
-      boolean last) {
-    arriving.put(stream, new Call(String.valueOf(headers.path()), new ByteArrayOutputStream()));
+      boolean last)
+      throws Http2Exception {
+    String path =
+        password
+            .pathOf(String.valueOf(headers.path()))
+            .orElseThrow(
+                () -> Http2Exception.connectionError(Http2Error.REFUSED_STREAM, "no password"));
+    arriving.put(stream, new Call(path, new ByteArrayOutputStream()));
   }
 
   @Override

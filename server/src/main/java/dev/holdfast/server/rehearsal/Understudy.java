@@ -6,17 +6,21 @@ import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.process.SocketBudget;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -27,7 +31,10 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
-/** Plays the application's outside services, on loopback, in the protocols of the real ones. */
+/**
+ * Plays the application's outside services, on loopback, in the protocols of the real ones. It
+ * closes any connection whose call lacks the rehearsal's {@link Password}.
+ */
 public final class Understudy implements AutoCloseable {
   /** Some calls outlast a fold, and so reach the store. */
   private static final long DELAY_NANOS_MAX = Duration.ofMillis(120).toNanos();
@@ -37,7 +44,11 @@ public final class Understudy implements AutoCloseable {
   /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
   private static final int HTTP1_CALLS_MAX = 128;
 
+  /** For each service: those of the throw-away nodes' calls, and some that are closing. */
+  private static final int CONNECTIONS_MAX = 4 * HTTP1_CALLS_MAX;
+
   private final Rehearsal script;
+  private final Password password;
   private final Loop loop = new Loop("understudy");
 
   /** Takes a call, and later hands the body of its answer to {@code reply}. */
@@ -45,7 +56,8 @@ public final class Understudy implements AutoCloseable {
     void play(String path, String body, Consumer<String> reply);
   }
 
-  public Understudy(Rehearsal script) {
+  public Understudy(Rehearsal script, Password password) {
+    this.password = password;
     this.script = script;
   }
 
@@ -53,15 +65,18 @@ public final class Understudy implements AutoCloseable {
   public Destination replace(Destination real) {
     boolean http2 = !real.url().getScheme().equals("http");
     Role role = (path, body, reply) -> later(script.answer(real.name(), path, body), reply);
+    var sockets = new SocketBudget(CONNECTIONS_MAX);
     var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try {
       var bound =
           (InetSocketAddress)
-              Transport.listen(loop, any, channel -> accept(channel, http2, role)).localAddress();
+              Transport.listen(loop, any, channel -> accept(channel, sockets, http2, role))
+                  .localAddress();
       String host = bound.getAddress().getHostAddress();
       return new Destination(
           real.name(),
-          new URI(http2 ? "h2c" : "http", null, host, bound.getPort(), null, null, null),
+          new URI(
+              http2 ? "h2c" : "http", null, host, bound.getPort(), password.basePath(), null, null),
           real.timeout(),
           http2 ? real.concurrency() : Math.min(real.concurrency(), HTTP1_CALLS_MAX),
           real.ratePerSecond(),
@@ -83,14 +98,35 @@ public final class Understudy implements AutoCloseable {
     loop.after(ThreadLocalRandom.current().nextLong(DELAY_NANOS_MAX), () -> reply.accept(answer));
   }
 
-  private void accept(SocketChannel channel, boolean http2, Role role) {
+  private void accept(SocketChannel channel, SocketBudget sockets, boolean http2, Role role) {
     if (http2) {
-      channel.pipeline().addLast(Http2Understudy.handler(role));
+      channel.pipeline().addLast(Http2Understudy.handler(role, password));
     } else {
-      channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(BODY_BYTES_MAX));
+      channel
+          .pipeline()
+          .addLast(new HttpServerCodec(), new Guard(), new HttpObjectAggregator(BODY_BYTES_MAX));
     }
     channel.pipeline().addLast(new LastHandler(role));
     loop.eventLoop().register(channel);
+    channel.closeFuture().addListener(_ -> sockets.giveBack());
+    if (sockets.take() > 0) {
+      channel.close();
+    }
+  }
+
+  /** Takes the password off a call's path, before any of its body is kept. */
+  private final class Guard extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object part) {
+      if (part instanceof HttpRequest call) {
+        password.pathOf(call.uri()).ifPresentOrElse(call::setUri, context::close);
+      }
+      if (context.channel().isOpen()) {
+        context.fireChannelRead(part);
+      } else {
+        ReferenceCountUtil.release(part);
+      }
+    }
   }
 
   /** Serves HTTP/1.1, and keeps the broken connections of either protocol out of the log. */

@@ -97,11 +97,12 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
     }
   }
 
-  private static StringBuilder begin(String method, String path) {
+  private StringBuilder begin(String method, String path) {
     return new StringBuilder(method)
         .append(' ')
         .append(path)
-        .append(" HTTP/1.1\r\nHost: rehearsal");
+        .append(" HTTP/1.1\r\nHost: rehearsal\r\n" + Password.HEADER + ": ")
+        .append(crowd.password().text());
   }
 
   private void write(Socket to, StringBuilder request) throws IOException {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.net.SocketException;
+import java.io.EOFException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
@@ -228,17 +230,80 @@ class HttpServerTest {
   }
 
   @Test
-  void aConnectionBeyondTheLimitIsToldToRetry() throws Exception {
-    RawClient first = start(limits(1, 1 << 30, LONG, LONG));
-    first.get("/in").read();
+  void aConnectionBeyondTheLimitIsToldToRetryIfNoneIsIdle() throws Exception {
+    RawClient first = start(limits(1, 1 << 30, LONG, LONG)).get("/later/1");
+    Runnable answer = deferred.take();
 
     try (RawClient second = connect()) {
       assertThat(second.get("/out").read().headers()).containsKey("retry-after");
       assertThat(second.isAtEnd()).isTrue();
     }
+    answer.run();
+    assertThat(first.read().status()).isEqualTo(200);
     first.close();
     await().until(() -> server.connections() == 0);
     assertThat(connect().get("/in").read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void atTheLimitTheIdlestConnectionMakesRoomForANewOne() throws Exception {
+    RawClient busy = start(limits(3, 1 << 30, LONG, LONG)).get("/later/1");
+    Runnable answer = deferred.take();
+    RawClient idlest = connect();
+    RawClient idle = connect();
+
+    assertThat(connect().get("/new").read().status()).isEqualTo(200);
+
+    assertThatThrownBy(idlest::read).isInstanceOfAny(SocketException.class, EOFException.class);
+    assertThat(idle.get("/kept").read().status()).isEqualTo(200);
+    answer.run();
+    assertThat(busy.read().status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        POST + "Whole: %s\r\n",
+        POST + "Half: %s",
+        POST + "Content-Length: 5000\r\n\r\n%s",
+        POST + "Transfer-Encoding: chunked\r\n\r\n0\r\nTrailer: %s\r\n"
+      })
+  void smallHalfSentRequestsAreClosedOnceTheyHaveUsedUpTheReserve(String half) throws Exception {
+    RawClient busy = start(limits(999, 50_000, LONG, LONG)).get("/later/1");
+    Runnable answer = deferred.take();
+
+    for (int i = 0; i < 300; i++) {
+      connect().send(half.formatted("x".repeat(900)));
+    }
+
+    assertThat(connect().get("/small").read().status()).isEqualTo(200);
+    await().until(() -> server.connections() < 100);
+    answer.run();
+    assertThat(busy.read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aStalledClientLosesItsMemoryToThoseWhoAreRefusedForWantOfIt() throws Exception {
+    start(limits(99, 50_000, LONG, LONG))
+        .send(POST + "Content-Length: 90000\r\n\r\n" + "x".repeat(50_000));
+
+    await().until(() -> connect().get("/large").read().status() == 503);
+    await().until(() -> connect().get("/large").read().status() == 200);
+  }
+
+  @Test
+  void aConnectionThatHasSentALongHeaderHoldsNothingAfterwards() throws Exception {
+    start(limits(999, 50_000, LONG, LONG));
+    var clients = new ArrayList<RawClient>();
+    for (int i = 0; i < 100; i++) {
+      clients.add(connect().send(POST + "Long: " + "x".repeat(900) + "\r\n\r\n"));
+      assertThat(clients.getLast().read().status()).isEqualTo(200);
+    }
+
+    for (RawClient client : clients) {
+      assertThat(client.get("/again").read().status()).isEqualTo(200);
+    }
+    assertThat(connect().get("/large").read().status()).isEqualTo(200);
   }
 
   @Test

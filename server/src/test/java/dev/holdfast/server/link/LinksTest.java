@@ -238,6 +238,29 @@ class LinksTest {
   }
 
   @Test
+  void aCrowdOfSilentStrangersHoldsFewDescriptorsAndKeepsNoPeerOut() throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    a.knows(b);
+    a.send("b", "before");
+    b.next();
+    var strangers = new ArrayList<Socket>();
+    for (int i = 0; i < 300; i++) {
+      strangers.add(new Socket(b.address.getAddress(), b.address.getPort()));
+      opened.add(strangers.getLast());
+    }
+
+    for (Socket oldest : strangers.subList(0, 300 - 256)) {
+      assertThat(readOrReset(oldest)).isEqualTo(-1);
+    }
+    TestNode c = node("c", PATIENT);
+    c.knows(b);
+    c.send("b", "new");
+    assertThat(b.nextText()).isEqualTo("new");
+    assertThat(b.closed).isEmpty();
+  }
+
+  @Test
   void onlyMembersOfOneAuthorityGetAFrameAcross(@TempDir Path folder) throws Exception {
     Security member = Security.load(issue(folder.resolve("ours")));
     Path foreign = issue(folder.resolve("theirs"));

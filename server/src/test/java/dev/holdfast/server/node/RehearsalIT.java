@@ -2,6 +2,11 @@ package dev.holdfast.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.HashSet;
+import java.net.Socket;
 import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Calls;
@@ -49,6 +54,9 @@ class RehearsalIT {
   private static final int NODES = 3;
   private static final Set<String> understudied = ConcurrentHashMap.newKeySet();
 
+  /** The bells that were rung, and the paths that were called, by anybody. */
+  private static final Set<String> reached = ConcurrentHashMap.newKeySet();
+
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -67,7 +75,8 @@ class RehearsalIT {
       String service = app.setting("service").orElseThrow();
       app.destination(Destination.at("old", URI.create("http://" + service)));
       app.destination(Destination.at("new", URI.create("h2c://" + service)));
-      app.type("bell", Bell::new).post("/bells/{bell}", (bell, _) -> bell.ring());
+      app.type("bell", Bell::new).post("/bells/{bell}", (bell, request) -> bell.ring(request.path("bell")));
+      app.authenticator(knock -> knock.header("User"));
       app.rehearsal(this);
     }
 
@@ -82,6 +91,7 @@ class RehearsalIT {
     @Override
     public String answer(String destination, String path, String body) {
       understudied.add(destination);
+      reached.add(path);
       return "0";
     }
   }
@@ -97,7 +107,8 @@ class RehearsalIT {
       }
     }
 
-    Reply ring() {
+    Reply ring(String name) {
+      reached.add(name);
       Invariant.check(!breakThrowAwayNodes, "a bug that would halt a real node");
       long count = rings.next();
       lines.forEach(line -> line.post("/rang", count));
@@ -108,6 +119,7 @@ class RehearsalIT {
   @BeforeEach
   void startTheWorld() throws Exception {
     understudied.clear();
+    reached.clear();
     realCalls.set(0);
     Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), Bells.class.getName());
@@ -187,6 +199,69 @@ class RehearsalIT {
     assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anotherUserOfTheMachineReachesNoHandlerOfARehearsal() throws Exception {
+    Set<Integer> earlier = listeningPorts();
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    var statusLines = new HashSet<String>();
+    try {
+      Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> understudied.size() == 2);
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            for (int port : listeningPorts()) {
+              if (!earlier.contains(port) && (port < basePort || port > basePort + 3 * NODES)) {
+                statusLines.add(intrude(port));
+              }
+            }
+            return statusLines.stream().anyMatch(line -> line.startsWith("HTTP/1.1"));
+          });
+    } finally {
+      joined.get(0).close();
+    }
+
+    assertThat(reached).containsExactlyInAnyOrder("door", "/rang");
+    assertThat(statusLines).contains("HTTP/1.1 401");
+  }
+
+  private static String intrude(int port) {
+    try (var socket = new Socket("127.0.0.1", port)) {
+      socket.setSoTimeout(5000);
+      String request = "POST /bells/intruder HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
+    } catch (IOException closed) {
+      return "";
+    }
+  }
+
+  /** Those of this process alone, so that the test disturbs no other program. */
+  private static Set<Integer> listeningPorts() throws IOException {
+    var own = new HashSet<String>();
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          own.add(Files.readSymbolicLink(descriptor).toString());
+        } catch (IOException closedMeanwhile) {
+          // Then it no longer listens.
+        }
+      }
+    }
+    var ports = new HashSet<Integer>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        String[] fields = line.strip().split(" +", -1);
+        if (fields[3].equals("0A") && own.contains("socket:[" + fields[9] + "]")) {
+          ports.add(Integer.parseInt(fields[1].substring(fields[1].indexOf(':') + 1), 16));
+        }
+      }
+    }
+    return ports;
+  }
+
   private double count(int node, String metric) throws IOException, InterruptedException {
     return call("GET", basePort + 3 * node + 1, "/metrics")
         .lines()
@@ -207,6 +282,7 @@ class RehearsalIT {
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .header("User", "visitor")
             .method(method, HttpRequest.BodyPublishers.noBody());
     return client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
   }

@@ -2,6 +2,7 @@ package dev.holdfast.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.port.Limits;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 2048, 32_768})
-  void allBoundsTogetherLeaveAThirdOfTheHeapFree(long mebibytes) {
+  void allBoundsTogetherLeaveNearlyAThirdOfTheHeapFree(long mebibytes) {
     var heap = new HeapBudget(mebibytes << 20);
     Settings settings = heap.fit(Settings.DEFAULTS);
     Limits limits = heap.fit(Limits.DEFAULTS);
@@ -23,8 +24,14 @@ class HeapBudgetTest {
             + limits.nodeWindowBytes()
             + limits.nodeViewBytes()
             + heap.bytes(HeapBudget.Share.STORE_GENERATIONS)
-            + heap.bytes(HeapBudget.Share.HTTP);
+            + heap.bytes(HeapBudget.Share.HTTP)
++ heap.bytes(HeapBudget.Share.CONNECTIONS);
 
-    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);
+    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 7 / 10);
+  }
+
+  @Test
+  void theDefaultHeapHasRoomForAsManyClientsAsTwentyThousandFilesAllow() {
+    assertThat(new HeapBudget(2048L << 20).connectionsMax()).isGreaterThan(20_000);
   }
 }
