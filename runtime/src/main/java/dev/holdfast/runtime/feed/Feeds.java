@@ -27,6 +27,7 @@ public final class Feeds {
   public static final int PROTOCOL = 2;
 
   private static final long SWEEP_NANOS = 100_000_000;
+  private static final int SMALL_VIEW_BYTES = 32 << 10;
 
   private final NodeId self;
   private final long build;
@@ -113,7 +114,7 @@ public final class Feeds {
   private void join(Topic topic, Encoding encoding, Joiner joiner) {
     Subscription subscription = subscriptions.get(topic);
     if (subscription == null) {
-      if (viewBytes > viewBytesMax) {
+      if (!hasRoomFor(0)) {
         joiner.refused(Problems.OVERLOADED);
         return;
       }
@@ -141,13 +142,18 @@ public final class Feeds {
   private void takeAnswer(Subscription subscription, Response response) {
     Mirror mirror = subscription.mirror();
     long bytesBefore = subscription.weightBytes();
-    if (mirror.viewBytes() == 0 && viewBytes > viewBytesMax) {
+    if (mirror.viewBytes() == 0 && !hasRoomFor(response.body().length)) {
       subscription.onAnswer(Problems.OVERLOADED, clock.nanos());
       mirror.end();
     } else {
       subscription.onAnswer(response, clock.nanos());
       viewBytes += subscription.weightBytes() - bytesBefore;
     }
+  }
+
+  /** Small views have a reserve, so that a few watchers of large ones cannot shut out the rest. */
+  private boolean hasRoomFor(int bytes) {
+    return viewBytes <= viewBytesMax + (bytes <= SMALL_VIEW_BYTES ? viewBytesMax / 2 : 0);
   }
 
   private void send(NodeId relay, Hop hop) {

@@ -6,6 +6,9 @@ import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,7 +77,19 @@ public final class Watchers implements AutoCloseable {
     pushers.forEach(Pusher::close);
   }
 
+  /** Or Netty would log a warning for each client that hangs up while it waits to be admitted. */
+  @ChannelHandler.Sharable
+  private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+    static final CloseOnError INSTANCE = new CloseOnError();
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
   private void take(Channel channel, Handshake handshake, Routed.ToFeed feed) {
+    channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!places.tryAcquire()) {
       Handshake.refuse(channel, Problems.OVERLOADED);
       return;

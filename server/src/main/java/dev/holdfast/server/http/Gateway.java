@@ -36,7 +36,7 @@ public final class Gateway implements Service {
   /**
    * @param node takes a request on {@code nodeLoop}, and answers it there, once
    * @param watchers answers or upgrades a request to watch a feed
-   * @param tripBytesMax for the requests that are with the node, and again for their answers
+   * @param tripBytesMax for the requests that are with the node, and half as much for their answers
    */
   public Gateway(
       Loop httpLoop,

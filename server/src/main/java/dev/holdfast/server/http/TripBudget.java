@@ -39,7 +39,8 @@ final class TripBudget {
   boolean takeResponse(Response response) {
     int bytes = response.body().length;
     if (bytes > SMALL_BYTES) {
-      if (responseBytes.get() >= bytesMax) {
+      long held = responseBytes.get();
+      if (held > 0 && held + bytes > bytesMax / 2) {
         return false;
       }
       responseBytes.addAndGet(bytes);

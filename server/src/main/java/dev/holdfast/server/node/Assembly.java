@@ -53,7 +53,8 @@ import org.jspecify.annotations.Nullable;
 final class Assembly {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
-  private static final int TURN_THREADS = Math.clamp(CORES / 2, 2, 8);
+  private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
+  private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
 
   /** Under load, turns start this often, and so do appends, syncs and answers. */
   private static final long TURN_BEAT_NANOS = Duration.ofMillis(1).toNanos() / 2;
@@ -85,7 +86,9 @@ final class Assembly {
     this.blueprint = blueprint;
     this.metrics = metrics;
     instruments = new Instruments(metrics);
-    workers = new Workers(TURN_THREADS, blueprint.classLoader(), loop, new Pace(TURN_BEAT_NANOS));
+    workers =
+        new Workers(
+            TURN_THREADS, TURNS_MAX, blueprint.classLoader(), loop, new Pace(TURN_BEAT_NANOS));
     loop.keepPace(new Pace(LOOP_BEAT_NANOS));
   }
 

@@ -14,6 +14,9 @@ public record HeapBudget(long heapBytes) {
   /** What an idle connection takes, as a heap histogram shows. The rest is charged as it comes. */
   private static final int CONNECTION_BYTES = 3 << 10;
 
+  /** A turn may answer with 8 MiB, which it holds several times over, and others need room too. */
+  private static final int TURN_BYTES = 64 << 20;
+
   /** What the heap is for, in parts of it. */
   public enum Share {
     /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
@@ -55,6 +58,11 @@ public record HeapBudget(long heapBytes) {
   /** How many clients may be connected, if the limit on files allows. */
   public int connectionsMax() {
     return Math.toIntExact(bytes(Share.CONNECTIONS) / CONNECTION_BYTES);
+  }
+
+  /** How many turns may compute at once. What a turn holds is not known until it has ended. */
+  public int turnsMax() {
+    return Math.clamp(heapBytes / TURN_BYTES, 2, Integer.MAX_VALUE);
   }
 
   public Settings fit(Settings settings) {

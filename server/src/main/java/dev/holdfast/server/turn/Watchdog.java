@@ -62,6 +62,11 @@ final class Watchdog {
       return demoted;
     }
 
+    /** Whether its task may only be slow: it waits for nothing but a core or the collector. */
+    boolean isComputing() {
+      return inspectionsStuck < RUNAWAY_INSPECTIONS && thread.getState() == Thread.State.RUNNABLE;
+    }
+
     /** Whether the worker is in the same task as at the last inspection. Ask once in each. */
     boolean isStuck() {
       int now = progress.get();

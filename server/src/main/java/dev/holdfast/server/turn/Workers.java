@@ -21,7 +21,9 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A few threads do the work. One that is still in the same task at the next {@link #inspect} is
  * <em>stuck</em>, and two more may run in its place, so a crowd of stuck handlers is outgrown in a
  * number of inspections that is logarithmic in its size. They are platform threads because only the
- * kernel can take a core away from an endless loop.
+ * kernel can take a core away from an endless loop. For its first second, a stuck thread that is
+ * computing is replaced only as far as the heap allows: turns that wait for the collector look
+ * stuck too, and more of them would exhaust the heap.
  *
  * <p>At a brisk {@link Pace}, nobody is woken for a task. One worker gets up once a beat, runs all
  * that has gathered, and hands the results to the loop together. Others join it only for tasks that
@@ -34,6 +36,7 @@ public final class Workers implements Executor, AutoCloseable {
   private static final long IDLE_NANOS_MAX = Duration.ofSeconds(60).toNanos();
 
   private final int parallelism;
+  private final int replaceableMax;
   private final ClassLoader application;
   private final Executor loop;
   private final Pace pace;
@@ -59,21 +62,25 @@ public final class Workers implements Executor, AutoCloseable {
   private final AtomicBoolean napping = new AtomicBoolean();
 
   private volatile int stuck;
+  private volatile int replaced;
   private volatile boolean closed;
 
   private record Task(Runnable work, long queuedAtNanos) {}
 
   /**
    * @param parallelism how many threads run at once while none is stuck
+   * @param computingMax how many the heap has room for, beside those that block or have run away
    * @param application the threads' context class loader
    * @param loop takes what is {@linkplain #handBack handed back}
    */
-  public Workers(int parallelism, ClassLoader application, Executor loop, Pace pace) {
+  public Workers(
+      int parallelism, int computingMax, ClassLoader application, Executor loop, Pace pace) {
     this.loop = loop;
     this.pace = pace;
     overdueNanos = pace.beatNanos() * 3 / 2;
     handback = new Handback(loop);
     this.parallelism = parallelism;
+    replaceableMax = Math.max(0, computingMax - parallelism) / 2;
     this.application = application;
   }
 
@@ -109,10 +116,15 @@ public final class Workers implements Executor, AutoCloseable {
       return;
     }
     int found = 0;
+    int computing = 0;
     for (Worker worker : all) {
-      found += worker.leash.isStuck() ? 1 : 0;
+      if (worker.leash.isStuck()) {
+        found++;
+        computing += worker.leash.isComputing() ? 1 : 0;
+      }
     }
     stuck = found;
+    replaced = found - Math.max(0, computing - replaceableMax);
     wakeOne();
   }
 
@@ -147,7 +159,7 @@ public final class Workers implements Executor, AutoCloseable {
   }
 
   private int allowance() {
-    return Math.min(parallelism + 2 * stuck, THREADS_MAX);
+    return Math.min(parallelism + 2 * replaced, THREADS_MAX);
   }
 
   private boolean needsAnother() {

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.net.SocketException;
-import java.io.EOFException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import io.netty.buffer.Unpooled;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -284,8 +284,10 @@ class HttpServerTest {
 
   @Test
   void aStalledClientLosesItsMemoryToThoseWhoAreRefusedForWantOfIt() throws Exception {
-    start(limits(99, 50_000, LONG, LONG))
-        .send(POST + "Content-Length: 90000\r\n\r\n" + "x".repeat(50_000));
+    start(limits(999, 50_000, LONG, LONG));
+    for (int i = 0; i < 50; i++) {
+      connect().send(POST + "Content-Length: 9000\r\n\r\n" + "x".repeat(1000));
+    }
 
     await().until(() -> connect().get("/large").read().status() == 503);
     await().until(() -> connect().get("/large").read().status() == 200);

@@ -1,12 +1,8 @@
 package dev.holdfast.server.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.util.HashSet;
-import java.net.Socket;
 import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Calls;
@@ -24,6 +20,7 @@ import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -32,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node joins two that are serving, and rehearses writes and calls on an object of theirs. */
@@ -75,7 +75,8 @@ class RehearsalIT {
       String service = app.setting("service").orElseThrow();
       app.destination(Destination.at("old", URI.create("http://" + service)));
       app.destination(Destination.at("new", URI.create("h2c://" + service)));
-      app.type("bell", Bell::new).post("/bells/{bell}", (bell, request) -> bell.ring(request.path("bell")));
+      app.type("bell", Bell::new)
+          .post("/bells/{bell}", (bell, request) -> bell.ring(request.path("bell")));
       app.authenticator(knock -> knock.header("User"));
       app.rehearsal(this);
     }

@@ -2,9 +2,9 @@ package dev.holdfast.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.port.Limits;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +25,7 @@ class HeapBudgetTest {
             + limits.nodeViewBytes()
             + heap.bytes(HeapBudget.Share.STORE_GENERATIONS)
             + heap.bytes(HeapBudget.Share.HTTP)
-+ heap.bytes(HeapBudget.Share.CONNECTIONS);
+            + heap.bytes(HeapBudget.Share.CONNECTIONS);
 
     assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 7 / 10);
   }

@@ -25,7 +25,8 @@ class WorkersTest {
 
   private final Pace pace = new Pace(BEAT_NANOS);
   private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
-  private final Workers workers = new Workers(2, getClass().getClassLoader(), posted::add, pace);
+  private final Workers workers =
+      new Workers(2, 64, getClass().getClassLoader(), posted::add, pace);
   private final CompletableFuture<Void> testIsOver = new CompletableFuture<>();
 
   @AfterEach
@@ -72,6 +73,30 @@ class WorkersTest {
   }
 
   @Test
+  void slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor() {
+    var computing = new AtomicInteger();
+    try (var few = new Workers(2, 4, getClass().getClassLoader(), posted::add, pace)) {
+      for (int i = 0; i < 20; i++) {
+        few.execute(() -> {
+          computing.incrementAndGet();
+          while (!testIsOver.isDone()) {
+            Thread.yield();
+          }
+        });
+      }
+      few.flush();
+
+      for (int inspections = 0; inspections < 10; inspections++) {
+        int expected = inspections < 2 ? 2 : 4;
+        await().until(() -> computing.get() >= expected);
+        few.inspect();
+      }
+
+      assertThat(few.threads()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void endlessLoopsHoldUpNoOtherTaskAndTheirThreadsAreNotUsedAgain() throws Exception {
     var looping = new CountDownLatch(2);
     for (int i = 0; i < 2; i++) {
@@ -105,7 +130,7 @@ class WorkersTest {
   @Test
   void whatOneTaskHandsBackReachesTheLoopInOrderAndTogether() throws Exception {
     var slowBeat = new Pace(Duration.ofHours(1).toNanos());
-    try (var patient = new Workers(2, getClass().getClassLoader(), posted::add, slowBeat)) {
+    try (var patient = new Workers(2, 64, getClass().getClassLoader(), posted::add, slowBeat)) {
       var results = new ArrayList<Integer>();
       patient.execute(() -> List.of(1, 2, 3).forEach(n -> patient.handBack(() -> results.add(n))));
       patient.flush();
