@@ -1,6 +1,7 @@
 package dev.holdfast.server;
 
 import dev.holdfast.server.cli.Commands;
+import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Logs;
 import java.io.ObjectInputFilter;
 
@@ -13,6 +14,7 @@ public final class Main {
     if (ObjectInputFilter.Config.getSerialFilter() == null) {
       ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
     }
+    HeapBudget.ofThisProcess().limitDirectMemory();
     int status = Commands.commandLine().execute(args);
     Logs.finish();
     System.exit(status);

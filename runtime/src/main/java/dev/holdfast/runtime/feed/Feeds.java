@@ -47,7 +47,8 @@ public final class Feeds {
   /**
    * {@code build} is the fingerprint of the application. {@code submit} carries a request to its
    * object's owner, wherever that is. Beyond {@code viewBytesMax} in views, only small topics are
-   * taken on, and at twice as much the largest are ended. No push is sent to more than {@code fanOut} nodes.
+   * taken on, and at twice as much the largest are ended. No push is sent to more than {@code
+   * fanOut} nodes.
    */
   public Feeds(
       NodeId self,

@@ -17,6 +17,11 @@ public record HeapBudget(long heapBytes) {
   /** A turn may answer with 8 MiB, which it holds several times over, and others need room too. */
   private static final int TURN_BYTES = 64 << 20;
 
+  /** Links' backlogs are in direct memory, and their bounds do not shrink with the heap. */
+  private static final long DIRECT_BYTES_FOR_LINKS = 512 << 20;
+
+  private static final String DIRECT_BYTES_PROPERTY = "io.netty.maxDirectMemory";
+
   /** What the heap is for, in parts of it. */
   public enum Share {
     /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
@@ -63,6 +68,16 @@ public record HeapBudget(long heapBytes) {
   /** How many turns may compute at once. What a turn holds is not known until it has ended. */
   public int turnsMax() {
     return Math.clamp(heapBytes / TURN_BYTES, 2, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Gives Netty as much direct memory as the heap for clients' buffers, and more for the links. By
+   * default they would share the former, and a node stops if a link cannot get a buffer. Call it
+   * before Netty is loaded.
+   */
+  public void limitDirectMemory() {
+    System.getProperties()
+        .putIfAbsent(DIRECT_BYTES_PROPERTY, Long.toString(heapBytes + DIRECT_BYTES_FOR_LINKS));
   }
 
   public Settings fit(Settings settings) {
