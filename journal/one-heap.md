@@ -17,7 +17,8 @@ runtime objects for each, where we charged 2, and a 64-byte page that a show kee
 - **Refuse by the heap's real occupancy.** Under ZGC that is mostly garbage, and known only after a collection. The simulator could not replay it.
 - **Fixed shares of the heap.** Some memory lies idle, but each holder already had its own answer to being full.
 
-We took the last. `HeapBudget` lists the shares, 21 parts in 32, and a test adds up the bounds that come of them.
+We took the last. `HeapBudget` lists the shares, 22 parts in 32, and a test adds up the bounds that come of them.
+The first version had 21, and left out connections and much that is in transit: see [what a stranger can make a node hold](what-a-stranger-can-hold.md).
 
 The windows got a bound for the node. When it is reached, a large window stops growing but keeps its rows, which may be calls under way,
 and small ones still grow, so every shard goes on. An equal share for each shard was simpler, but a hot show needs several
@@ -25,7 +26,8 @@ MiB of open calls, and would not have had that on a node with many shards.
 
 ## What is outside it
 
-RocksDB (320 MiB), socket buffers, and the links' and watchers' queues are not on the heap, and have bounds of their own. An object's
+RocksDB (320 MiB), socket buffers, and the links' and watchers' queues are not on the heap, and have bounds of their own. Netty's
+limit on direct memory is set to the heap's size and 512 MiB more, to cover the last two. An object's
 fields are judged by what its constructor read, so one that makes much out of little can still mislead the count.
 
 ## Commits

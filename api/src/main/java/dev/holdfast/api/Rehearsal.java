@@ -9,8 +9,8 @@ import java.util.random.RandomGenerator;
  * <p>The throw-away cluster has its own state, and its calls go to {@link #answer}: nothing that a
  * handler does through this API can reach real objects, clients or services. Static fields and raw
  * I/O are another matter, as the handlers are the real ones. Play what real clients do most,
- * refusals included. The {@link Authenticator} is not asked, and every caller is {@code rehearsal}.
- * Many threads call both methods at once.
+ * refusals included. The {@link Authenticator} is not asked: in its place, only these visits are
+ * let in, and their caller is {@code rehearsal}. Many threads call both methods at once.
  */
 public interface Rehearsal {
   /** Plays one client's visit, of up to a few hundred requests. It is called again and again. */
