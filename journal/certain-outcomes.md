@@ -39,9 +39,8 @@ a service mesh can make that false without the caller knowing.
 ## Names that merged
 
 The JDK sends a header's letters outside ASCII as `?`, and HTTP trims outer spaces, so different keys became one. The node also took the
-first of two key headers. It decoded every invalid UTF-8 sequence in a path to one replacement character, and hashed callers' names as
-UTF-8, which merges lone surrogates. `URL` drops tabs and resolves `..`, so `/shows/a/../b` reached another show. All are now refused, or
-kept apart.
+first of two key headers. It decoded every invalid UTF-8 sequence in a path to one replacement character.
+`URL` drops tabs and resolves `..`, so `/shows/a/../b` reached another show. All are now refused.
 
 ## Framing
 

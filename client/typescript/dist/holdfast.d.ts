@@ -76,7 +76,7 @@ export declare class Holdfast {
      */
     watch(path: string | (() => string), listener: Listener): () => void;
     /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
-    watchView<V, C>(path: string | (() => string), apply: (view: V, change: C) => V, onView: (view: V, version: number) => void): () => void;
+    watchView<V, C>(path: string | (() => string), apply: (view: V, change: C) => V, onView: (view: V, version: number) => void, onDisconnect?: () => void): () => void;
 }
 /** Makes an idempotency key. Unlike `crypto.randomUUID`, it works on a page without TLS. */
 export declare function newKey(): string;

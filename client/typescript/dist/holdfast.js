@@ -176,9 +176,10 @@ export class Holdfast {
         return () => stop.abort();
     }
     /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
-    watchView(path, apply, onView) {
+    watchView(path, apply, onView, onDisconnect) {
         let view;
         return this.watch(path, {
+            onDisconnect,
             onMessage(text) {
                 const message = JSON.parse(text);
                 view = message.changes ? message.changes.reduce((old, change) => apply(old, change), view) : message.view;
@@ -222,8 +223,16 @@ export class Holdfast {
                 heard = true;
                 allow(SILENCE_MILLIS, fail);
                 const isHeartbeat = data === "";
-                if (!isHeartbeat)
-                    listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
+                try {
+                    if (!isHeartbeat)
+                        listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
+                }
+                catch (error) {
+                    // Later changes would build on the one that was missed, so start again from a whole view.
+                    heard = false;
+                    fail();
+                    throw error;
+                }
             };
         });
     }

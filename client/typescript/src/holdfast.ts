@@ -216,9 +216,11 @@ export class Holdfast {
     path: string | (() => string),
     apply: (view: V, change: C) => V,
     onView: (view: V, version: number) => void,
+    onDisconnect?: () => void,
   ): () => void {
     let view: V;
     return this.watch(path, {
+      onDisconnect,
       onMessage(text) {
         const message: { version: number; view: V; changes?: C[] } = JSON.parse(text as string);
         view = message.changes ? message.changes.reduce((old, change) => apply(old, change), view) : message.view;
@@ -263,7 +265,14 @@ export class Holdfast {
         heard = true;
         allow(SILENCE_MILLIS, fail);
         const isHeartbeat = data === "";
-        if (!isHeartbeat) listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
+        try {
+          if (!isHeartbeat) listener.onMessage(typeof data === "string" ? data : new Uint8Array(data));
+        } catch (error) {
+          // Later changes would build on the one that was missed, so start again from a whole view.
+          heard = false;
+          fail();
+          throw error;
+        }
       };
     });
   }

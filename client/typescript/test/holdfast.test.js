@@ -183,6 +183,33 @@ test("a watch goes on at another node, from its whole view", async (t) => {
   assert.notEqual(visited[0], visited[1]);
 });
 
+test("a listener that throws is given a whole view, and not the changes that follow the one it missed", async () => {
+  const sockets = [];
+  let opened;
+  const nextSocket = () => new Promise((resolve) => (opened = resolve));
+  const openSocket = () => (sockets.push({ close() {} }), opened(), sockets.at(-1));
+  const say = (socket, message) => socket.onmessage?.({ data: JSON.stringify(message) });
+  const add = (sum, more) => (more < 0 ? assert.fail("a bug in the page") : sum + more);
+  const seen = [];
+  const first = nextSocket();
+  const holdfast = new Holdfast({ nodes: ["http://node"], openSocket });
+  const stop = holdfast.watchView("/w", add, (view) => seen.push(view), () => seen.push("lost"));
+  try {
+    await first;
+    const second = nextSocket();
+    say(sockets[0], { version: 1, view: 10 });
+    assert.throws(() => say(sockets[0], { from: 1, version: 2, changes: [-1] }));
+    say(sockets[0], { from: 2, version: 3, changes: [5] });
+    assert.deepEqual(seen, [10]);
+
+    await second;
+    say(sockets[1], { version: 3, view: 14 });
+    assert.deepEqual(seen, [10, "lost", 14]);
+  } finally {
+    stop();
+  }
+});
+
 test("a watch without a WebSocket says at once what to do", (t) => {
   const builtIn = globalThis.WebSocket;
   t.after(() => (globalThis.WebSocket = builtIn));

@@ -149,6 +149,18 @@ class BadInputIT {
     assertThat(untilClosed(owner.http().address().getPort(), request)).startsWith("HTTP/1.1 400");
   }
 
+  @Test
+  void onlyTheShowsOwnRefusalIsMarkedAsFinal() throws IOException {
+    String request = "DELETE /shows/" + show + "/PATH HTTP/1.1\r\nConnection: close\r\n\r\n";
+    int port = owner.http().address().getPort();
+
+    assertThat(untilClosed(port, request.replace("PATH", "holds/none")))
+        .contains(" 404 ", "holdfast-refusal: final");
+    assertThat(untilClosed(port, request.replace("PATH", "no-such-route")))
+        .contains(" 404 ")
+        .doesNotContain("holdfast-refusal");
+  }
+
   private String refusalOf(Node node, String option) throws IOException, InterruptedException {
     var command = new ArrayList<>(node.command());
     command.add(option);
