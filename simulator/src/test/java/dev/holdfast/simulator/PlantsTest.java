@@ -31,9 +31,14 @@ class PlantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk", "forgotten-refusal"})
+  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk"})
   void whatOutsidersSeeIsEnoughToCatch(String plant) throws Exception {
     assertThat(with(plant, "hunt", false)).startsWith("seed ");
+  }
+
+  @Test
+  void buyersNoticeARefusalThatWasNotKept() throws Exception {
+    assertThat(with("forgotten-refusal", "huntIdempotency", false)).startsWith("seed ");
   }
 
   @Test
@@ -61,11 +66,19 @@ class PlantsTest {
   }
 
   static String hunt(boolean omniscient) throws InterruptedException {
+    return hunt(omniscient, SAFETY);
+  }
+
+  static String huntIdempotency(boolean omniscient) throws InterruptedException {
+    return hunt(omniscient, Set.of(Promise.IDEMPOTENCY));
+  }
+
+  private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {
     var options = new Options(omniscient, null, false);
     for (long from = 1; from <= SEEDS_MAX; from += SEEDS_AT_ONCE) {
       var sweep = new Sweep(from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
       for (var failure : sweep.run(SimulatorTest.THREADS, _ -> {}).failures().entrySet()) {
-        if (SAFETY.contains(failure.getValue().promise())) {
+        if (wanted.contains(failure.getValue().promise())) {
           return "seed " + failure.getKey() + " broke " + failure.getValue().getMessage();
         }
       }
