@@ -141,20 +141,24 @@ function drawScale() {
 
 function showParked(answer) {
   // Rows that were rebuilt for nothing would take a click away from under the pointer.
-  if (parkedShown === JSON.stringify(answer)) return;
-  parkedShown = JSON.stringify(answer);
-  fill("#parked", answer.parked.map((it) => [it.receiver, it.sender, count(it.waiting), `${it.message}: ${it.failure}`, retryButton(it)]));
+  const shown = JSON.stringify(answer, (key, value) => (key === "seconds" ? undefined : value));
+  if (parkedShown === shown) return;
+  parkedShown = shown;
+  fill("#parked", [
+    ...answer.stopped.map((it) => [it.object, it.event, "", `The object is ${it.state}.`, it.state === "stuck" ? "" : retryButton(it)]),
+    ...answer.parked.map((it) => [it.object, it.event, count(it.waiting), it.failure, retryButton(it)]),
+  ]);
   $("#parked-note").textContent = [
-    answer.parked.length ? "" : "No message is parked.",
+    answer.parked.length ? "" : "Nothing is parked.",
     answer.unlisted ? `And ${count(answer.unlisted)} more.` : "",
     answer.silent.length ? `No answer came from ${answer.silent.join(", ")}.` : "",
   ].join(" ").trim();
 }
 
-function retryButton({ receiver }) {
+function retryButton({ object }) {
   const button = element("button", "Retry");
   button.onclick = () =>
-    ask(`/parked/${receiver}/retry`, "POST").then(
+    ask(`/parked/${object}/retry`, "POST").then(
       ({ asked }) => ($("#parked-note").textContent = `Asked ${asked} to try again.`),
       (failure) => ($("#parked-note").textContent = failure.message),
     );

@@ -160,7 +160,7 @@ final class LossSimulation {
                   node.shards()
                       .parked(all ->
                           all.forEach(
-                              it -> node.shards().retryParked(it.receiver(), it.sender())))));
+                              it -> node.shards().tenantOf(it.object()).ifPresent(shard -> shard.objects().quarantine().resume(it.object()))))));
     }
   }
 

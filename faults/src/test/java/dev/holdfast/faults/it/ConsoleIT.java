@@ -80,10 +80,11 @@ class ConsoleIT {
     }
 
     browser.awaitText("#parked td", "pad/" + poisoned);
-    assertThat(command("parked")).containsPattern("pad/" + poisoned + " +pad/sender .* poisoned");
+    assertThat(command("parked"))
+        .containsPattern("pad/" + poisoned + " +message from pad/sender .* poisoned");
     post("/pads/" + poisoned + "/notes/antidote");
     browser.element("#parked button").click();
-    browser.awaitText("#parked-note", "No message is parked.");
+    browser.awaitText("#parked-note", "Nothing is parked.");
 
     site.node(2).kill();
     browser.awaitText("#nodes tr.shut td", "n3");

@@ -16,6 +16,10 @@ public final class Problems {
   public static final Response UNAVAILABLE =
       of(503, "unavailable", "The request may or may not take effect. Repeat it with its key.");
 
+  /** The object is stopped. An earlier attempt at the request may have taken effect. */
+  public static final Response STOPPED =
+      of(503, "unavailable", "The object is suspended or quarantined, and waits for an operator.");
+
   /** The idempotency key belongs to another request. */
   public static final Response KEY_REUSED =
       of(422, "key_reused", "This Idempotency-Key was used with another method, path or body.");

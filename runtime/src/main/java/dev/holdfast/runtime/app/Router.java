@@ -83,6 +83,15 @@ public final class Router {
     };
   }
 
+  /** Returns the method and shape of the route that a request is for: {@code GET /shows/{}}. */
+  public String routeOf(ObjectRequest request) {
+    Binding binding =
+        request.target().startsWith("/")
+            ? find(request.method(), new Target(request.target()))
+            : null;
+    return request.method() + (binding == null ? "" : " " + binding.path.shape());
+  }
+
   /** Returns the type of object behind each route, by method and shape: {@code GET /shows/{}}. */
   public SortedMap<String, String> typesByRoute() {
     var types = new TreeMap<String, String>();

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -10,7 +11,10 @@ import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * One shard's unanswered calls to one destination, oldest first. A call enters with the turn that
@@ -24,6 +28,7 @@ public final class CallOutbox {
   private final Key tenurePrefix;
   private final long series;
   private final AtomicLong made = new AtomicLong();
+  private long reviewedAtNanos;
 
   /** Opens the calls that the shard's earlier owners left. */
   public CallOutbox(ObjectHost host, Head head, Dispatcher dispatcher) {
@@ -40,19 +45,24 @@ public final class CallOutbox {
     tenurePrefix = prefix.number(Origin.of(head).ordinalOf(host.tenure()));
     // A negative one would take far longer to print.
     series = host.ports().random().nextLong() >>> 1;
+    reviewedAtNanos = host.ports().clock().nanos();
   }
 
   /** For a constructor, on its worker: declares a kind of call. */
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
     String signed = turn.life().sign(kind.name());
     instance.register(CallKind.class, signed, kind);
-    instance.sendsTo(() -> index.size() >= dispatcher.destination().backlog());
+    instance.sendsTo(this::isFull);
     return (path, request) -> post(turn, signed, kind, path, Json.writeForCall(request));
   }
 
   /** Loads more calls, if there is room. */
   public void tick(long nowNanos) {
     index.tick(nowNanos);
+    if (isFull() && nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
+      reviewedAtNanos = nowNanos;
+      suspendStuckCallers(nowNanos);
+    }
   }
 
   /** Returns the number of calls, in memory or not. */
@@ -62,13 +72,25 @@ public final class CallOutbox {
 
   /** Within a turn of the caller: handles an answer, unless one has been or it was deleted. */
   void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
-    if (turn.state().get(key) != null) {
-      turn.join(call.trace());
-      turn.state().write(key, null);
-      turn.emit(index.changed(key, null));
-      if (turn.life().hasSigned(call.handler())) {
-        turn.instance().handler(CallKind.class, call.handler()).handle(call, answer);
-      }
+    if (remove(turn, key)) {
+      handle(turn, call, answer);
+    }
+  }
+
+  /** Within a turn of the caller: takes a call out, and returns false if it was out already. */
+  boolean remove(Turn turn, Key key) {
+    if (turn.state().get(key) == null) {
+      return false;
+    }
+    turn.state().write(key, null);
+    turn.emit(index.changed(key, null));
+    return true;
+  }
+
+  static void handle(Turn turn, StoredCall call, byte[] answer) {
+    turn.join(call.trace());
+    if (turn.life().hasSigned(call.handler())) {
+      turn.instance().handler(CallKind.class, call.handler()).handle(call, answer);
     }
   }
 
@@ -78,6 +100,23 @@ public final class CallOutbox {
 
   Dispatcher dispatcher() {
     return dispatcher;
+  }
+
+  private boolean isFull() {
+    return index.size() >= dispatcher.destination().backlog();
+  }
+
+  /** Their calls would keep the neighbours refused for ever. Once suspended, they park answers. */
+  private void suspendStuckCallers(long nowNanos) {
+    Set<ObjectAddress> stuck = host.longStuck(nowNanos).collect(Collectors.toSet());
+    if (!stuck.isEmpty()) {
+      index.between(Layout.CALLS, Layout.CALLS.end()).stream()
+          .map(PendingCall::caller)
+          .filter(stuck::contains)
+          .distinct()
+          .toList()
+          .forEach(host.quarantine()::suspend);
+    }
   }
 
   private void post(Turn turn, String handler, CallKind<?, ?> kind, String path, byte[] body) {

@@ -4,19 +4,25 @@ import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.index.Row;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 
 /** A call in memory: waiting for an attempt, under way, or waiting for its caller's turn. */
 final class PendingCall extends Row {
   private static final int FAILURES_UNTIL_STUCK = 4;
+  private static final int THROWS_UNTIL_PARKED = 4;
 
   private final CallOutbox outbox;
   private final ObjectHost host;
   private final StoredCall call;
   private int failures;
+
+  /** How often the handler has thrown. Only the caller's turns use it. */
+  private int thrown;
 
   PendingCall(CallOutbox outbox, Key key, byte[] value, StoredCall call) {
     super(key, value);
@@ -43,6 +49,10 @@ final class PendingCall extends Row {
   /** An answer that could not be handled would only pile up in the mailbox or in the log. */
   boolean canBeAnswered() {
     return host.tenure().hasRoom() && !host.isStuck(call.caller());
+  }
+
+  ObjectAddress caller() {
+    return call.caller();
   }
 
   Attempt attempt(Destination destination) {
@@ -78,6 +88,29 @@ final class PendingCall extends Row {
 
     @Override
     public void failed(Turn turn, ApplicationException failure) {
+      if (++thrown < THROWS_UNTIL_PARKED) {
+        postpone(turn);
+      } else {
+        park(turn, failure.getMessage());
+      }
+    }
+
+    @Override
+    public Label label() {
+      return call.label();
+    }
+
+    @Override
+    public void park(Turn turn, String reason) {
+      if (!ParkedAnswers.fit(call, body)) {
+        postpone(turn);
+      } else if (outbox.remove(turn, key())) {
+        ParkedAnswers.park(turn, call, body, reason);
+      }
+    }
+
+    @Override
+    public void postpone(Turn turn) {
       turn.emit(PendingCall.this::retry);
     }
   }

@@ -4,6 +4,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.turn.Label;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,11 @@ record StoredCall(
     out.text(handler).number(schemas.request).number(schemas.answer);
     out.number(series).number(number).text(path).bytes(body);
     return Trace.write(trace, out).toBytes();
+  }
+
+  /** Returns the label of the call's answer. */
+  Label label() {
+    return new Label("answer " + handler, "answer " + handler + "/" + idempotencyKey(), 0);
   }
 
   String idempotencyKey() {

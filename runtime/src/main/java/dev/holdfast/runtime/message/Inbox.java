@@ -4,15 +4,12 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
 import dev.holdfast.runtime.forward.MessageNumber;
-import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ParkedMessage;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Turn;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -21,7 +18,7 @@ import java.util.Objects;
  * once". The last few of the accepted messages may be parked, and not handled yet.
  */
 public final class Inbox {
-  private static final int LISTED_PER_SHARD_MAX = 1000;
+  private static final String NOT_TRIED = "It waited behind another, and has not been tried yet.";
 
   private final Turn turn;
   private final ObjectAddress sender;
@@ -46,17 +43,21 @@ public final class Inbox {
     }
   }
 
-  /** On a worker: lists the first parked message of each pair, up to a bound. */
-  public static List<ParkedMessage> listParked(ShardStore store) {
-    var found = new ArrayList<ParkedMessage>();
-    store.scan(
-        Layout.PARKED,
-        Layout.PARKED.end(),
-        (key, value) -> {
-          found.add(readNotice(key, value));
-          return found.size() < LISTED_PER_SHARD_MAX;
-        });
-    return found;
+  /**
+   * Within a turn: takes out the first parked message from the sender {@code type/id}, and returns
+   * what runs its handler.
+   */
+  public static Runnable unpark(Turn turn, String sender) {
+    String[] typeAndId = sender.split("/", 2);
+    Envelope first = new Inbox(turn, new ObjectAddress(typeAndId[0], typeAndId[1])).takeFirst();
+    return () -> Correspondence.handle(turn, first);
+  }
+
+  static Label labelOf(Envelope envelope) {
+    return new Label(
+        "message " + envelope.handler(),
+        "message from " + envelope.sender(),
+        envelope.number().hashCode());
   }
 
   /** Returns whether this message, or a later one, has been accepted. */
@@ -64,16 +65,10 @@ public final class Inbox {
     return !number.isAfter(highest);
   }
 
-  boolean hasParked() {
-    return parked > 0;
-  }
-
   /** Handles the next message, or puts it behind those that are parked. */
   void accept(Envelope envelope) {
-    if (hasParked()) {
-      ParkedMessage notice = readNotice(noticeKey(), stored(noticeKey()));
-      keep(envelope);
-      writeNotice(notice.message(), notice.failure());
+    if (parked > 0) {
+      park(envelope, NOT_TRIED);
     } else {
       highest = envelope.number();
       save();
@@ -81,30 +76,27 @@ public final class Inbox {
     }
   }
 
-  /** Accepts the next message without handling it. */
-  void park(Envelope envelope, ApplicationException failure) {
+  /** Accepts the next message without handling it. The notice tells only of the first. */
+  void park(Envelope envelope, String reason) {
+    Notice first = Notice.find(turn, labelOf(envelope).name());
     keep(envelope);
-    stillFailing(failure);
+    if (first == null) {
+      writeNotice(labelOf(envelope), reason);
+    } else {
+      writeNotice(first.label(), first.failure());
+    }
   }
 
-  /** Handles the first parked message. */
-  void unpark() {
+  private Envelope takeFirst() {
     Envelope first = firstParked();
     turn.state().write(parkedKey(firstPlace), null);
     firstPlace++;
     parked--;
     save();
-    if (hasParked()) {
-      writeNotice(firstParked().handler(), "It waited behind another, and has not been tried yet.");
-    } else {
-      turn.state().write(noticeKey(), null);
+    if (parked > 0) {
+      writeNotice(labelOf(firstParked()), NOT_TRIED);
     }
-    Correspondence.handle(turn, first);
-  }
-
-  /** Tells the operator why the first parked message is where it is. */
-  void stillFailing(ApplicationException failure) {
-    writeNotice(firstParked().handler(), failure.getMessage());
+    return first;
   }
 
   private void keep(Envelope envelope) {
@@ -123,20 +115,8 @@ public final class Inbox {
         .write(key, highest.write(new Encoder(40)).number(parked).number(firstPlace).toBytes());
   }
 
-  private void writeNotice(String message, String failure) {
-    byte[] notice = new Encoder().text(message).number(parked).text(failure).toBytes();
-    turn.state().write(noticeKey(), notice);
-  }
-
-  private static ParkedMessage readNotice(Key key, byte[] notice) {
-    Decoder pair = key.after(Layout.PARKED);
-    var in = new Decoder(notice);
-    return new ParkedMessage(
-        ObjectAddress.read(pair), ObjectAddress.read(pair), in.text(), in.number(), in.text());
-  }
-
-  private Key noticeKey() {
-    return Layout.PARKED.address(turn.address()).address(sender);
+  private void writeNotice(Label first, String failure) {
+    new Notice(Notice.Kind.MESSAGE, first, sender.toString(), parked, failure).save(turn);
   }
 
   private Key parkedKey(long place) {

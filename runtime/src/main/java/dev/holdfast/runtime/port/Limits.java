@@ -39,6 +39,9 @@ public record Limits(
     long messageBacklog,
     long keyLifeNanos) {
 
+  /** How many turns a node runs at once, if that many block or spin. Each needs a thread. */
+  public static final int TURNS_AT_ONCE_MAX = 5000;
+
   /** Keys are promised for an hour; the rest is slack for the wait at the gate and clock drift. */
   public static final Limits DEFAULTS =
       new Limits(

@@ -11,8 +11,10 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** A client's request, at its object's owner. */
@@ -45,6 +47,27 @@ public record RequestEvent(
     if (!replay(turn)) {
       answer(turn, Problems.HANDLER_FAILED);
     }
+  }
+
+  /** The query is left out of the name, because it may hold the caller's credentials. */
+  @Override
+  public Label label() {
+    String path = request.target().split("\\?", 2)[0];
+    return new Label(
+        router.routeOf(request),
+        request.method() + " " + path,
+        31 * request.target().hashCode() + Arrays.hashCode(request.body()));
+  }
+
+  /** A read carries no mark when it is repeated. */
+  @Override
+  public boolean mayHaveRun() {
+    return request.repeat() || request.readOnly();
+  }
+
+  @Override
+  public void park(Turn turn, String reason) {
+    turn.emit(() -> done.accept(new Outcome.Answered(Problems.STOPPED)));
   }
 
   @Override

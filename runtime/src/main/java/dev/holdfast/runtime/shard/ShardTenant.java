@@ -5,12 +5,17 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
 import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.feed.Lineage;
+import dev.holdfast.runtime.call.ParkedAnswers;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.listing.Clerk;
 import dev.holdfast.runtime.message.DeliveryEvent;
+import dev.holdfast.runtime.message.Inbox;
 import dev.holdfast.runtime.message.MessageOutbox;
+import dev.holdfast.runtime.parking.Notice;
+import dev.holdfast.runtime.parking.ParkedEvents;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.request.RequestEvent;
 import dev.holdfast.runtime.request.RequestKeys;
@@ -33,6 +38,7 @@ public final class ShardTenant {
   private final long lossEpoch;
   private final Origin origin;
   private final ObjectHost objects;
+  private final ParkedEvents parked;
   private final RequestKeys keys;
   private final Clerk clerk;
   private final ShardTimers timers;
@@ -45,7 +51,16 @@ public final class ShardTenant {
     subscribers = node.subscribers();
     lossEpoch = node.lossEpochOf(tenure.shard());
     origin = Origin.of(head);
-    objects = new ObjectHost(tenure, store, node.residents(), node.ports(), this::construct);
+    objects =
+        new ObjectHost(
+            tenure,
+            store,
+            head,
+            node.residents(),
+            node.ports(),
+            this::construct,
+            this::retryParked);
+    parked = new ParkedEvents(objects, this::unpark);
     keys = new RequestKeys(objects, head);
     clerk = new Clerk(objects);
     timers = new ShardTimers(objects, head);
@@ -58,6 +73,13 @@ public final class ShardTenant {
   /** Returns what runs the shard's objects. */
   public ObjectHost objects() {
     return objects;
+  }
+
+  /** Deletes an event that is parked or quarantined, and has its object try the others. */
+  public void drop(ObjectAddress object, String event) {
+    parked.drop(object, event);
+    objects.quarantine().drop(object, event);
+    parked.retry(object);
   }
 
   void receive(Errand errand, Consumer<Outcome> answer) {
@@ -96,6 +118,7 @@ public final class ShardTenant {
   }
 
   void tick(long nowNanos) {
+    objects.tick(nowNanos);
     keys.tick(nowNanos);
     timers.tick(nowNanos);
     messages.tick(nowNanos);
@@ -136,6 +159,18 @@ public final class ShardTenant {
       throw new IllegalArgumentException("the application has no destination " + destination);
     }
     return outbox;
+  }
+
+  private void retryParked(ObjectAddress object) {
+    parked.retry(object);
+  }
+
+  private Runnable unpark(Turn turn, Notice notice) {
+    return switch (notice.kind()) {
+      case MESSAGE -> Inbox.unpark(turn, notice.subject());
+      case TIMER -> timers.unpark(turn, notice.subject());
+      case ANSWER -> ParkedAnswers.unpark(turn, notice.subject());
+    };
   }
 
   private Instance construct(Turn turn) {

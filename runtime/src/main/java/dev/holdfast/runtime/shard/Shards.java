@@ -14,13 +14,13 @@ import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Reception;
-import dev.holdfast.runtime.message.Inbox;
-import dev.holdfast.runtime.message.RetryEvent;
+import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
@@ -30,9 +30,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
@@ -98,9 +100,9 @@ public final class Shards implements Tenant.Factory, Reception {
     return served.get(shard);
   }
 
-  /** Returns whether a request or a call is waiting for time to pass. */
+  /** Returns whether a request, a call or a running turn is waiting for time to pass. */
   public boolean isWaiting() {
-    return forwarder.pendingCount() > 0 || dispatchers.haveQueue();
+    return forwarder.pendingCount() > 0 || dispatchers.haveQueue() || residents.haveWork();
   }
 
   /** Does whatever has come due. */
@@ -108,6 +110,7 @@ public final class Shards implements Tenant.Factory, Reception {
     long now = ports.clock().nanos();
     forwarder.tick(now);
     served.values().forEach(tenant -> tenant.tick(now));
+    residents.inspect(now);
     residents.evict(now);
   }
 
@@ -118,24 +121,29 @@ public final class Shards implements Tenant.Factory, Reception {
     dispatchers.flush();
   }
 
-  /** Lists the messages that are parked in this node's shards, as far as its store has them. */
-  public void parked(Consumer<List<ParkedMessage>> done) {
+  /** Lists the events that are parked in this node's shards, as far as its store has them. */
+  public void parked(Consumer<List<ParkedEvent>> done) {
     var stores = served.keySet().stream().map(shard -> new ShardStore(store, shard)).toList();
     ports
         .workers()
         .execute(() -> {
-          var found = stores.stream().flatMap(each -> Inbox.listParked(each).stream()).toList();
+          var found = stores.stream().flatMap(each -> ParkedEvents.list(each).stream()).toList();
           ports.loop().execute(() -> done.accept(found));
         });
   }
 
-  /** Has a pair's parked messages tried again, and returns false if the receiver is elsewhere. */
-  public boolean retryParked(ObjectAddress receiver, ObjectAddress sender) {
-    ShardTenant tenant = serving(receiver.shard(map));
-    if (tenant != null) {
-      new RetryEvent(tenant.objects(), receiver, sender).start();
-    }
-    return tenant != null;
+  /** Lists this node's objects that are quarantined, suspended or stuck. */
+  public List<StoppedObject> stopped() {
+    long now = ports.clock().nanos();
+    return Stream.concat(
+            served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
+            residents.stuckFor(residents.limits().burstNanos(), now))
+        .toList();
+  }
+
+  /** Returns the tenant of an object's shard, if this node is serving it. */
+  public Optional<ShardTenant> tenantOf(ObjectAddress object) {
+    return Optional.ofNullable(serving(object.shard(map)));
   }
 
   /** Begins a backup of the shards that are being served now. */

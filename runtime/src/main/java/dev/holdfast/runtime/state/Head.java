@@ -1,13 +1,16 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /** The few records that a new owner reads before it serves a shard. */
 public final class Head {
   private final Map<Key, byte[]> records = new HashMap<>();
+  private final Map<ObjectAddress, byte[]> restrictions = new LinkedHashMap<>();
   private boolean hasRequestKeys;
 
   private Head() {}
@@ -24,12 +27,24 @@ public final class Head {
           head.hasRequestKeys = true;
           return false;
         });
+    store.scan(
+        Layout.RESTRICTIONS,
+        Layout.RESTRICTIONS.end(),
+        (key, value) -> {
+          head.restrictions.put(ObjectAddress.read(key.after(Layout.RESTRICTIONS)), value);
+          return true;
+        });
     return head;
   }
 
   /** Returns the record that describes the keys under {@code prefix}, if one was ever saved. */
   public Optional<Decoder> recordOf(Key prefix) {
     return Optional.ofNullable(records.get(Layout.headOf(prefix))).map(Decoder::new);
+  }
+
+  /** Returns the stored restriction of each object that is suspect or stopped. */
+  public Map<ObjectAddress, byte[]> restrictions() {
+    return restrictions;
   }
 
   /** Returns whether the shard remembers any idempotency key. */

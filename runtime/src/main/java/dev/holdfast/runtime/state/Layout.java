@@ -12,7 +12,8 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * 3 timers         due, object, family, name           nothing
  * 4 calls          destination, tenure, number         the call
  * 5 messages       tenure, number                      the envelope
- * 6 parked         receiver, sender                    what an operator sees
+ * 6 parked         object, name of the event           what an operator sees
+ * 7 restrictions   object                              why it is suspect or stopped
  * </pre>
  *
  * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
@@ -24,6 +25,7 @@ public final class Layout {
   public static final Key CALLS = space(4);
   public static final Key MESSAGES = space(5);
   public static final Key PARKED = space(6);
+  public static final Key RESTRICTIONS = space(7);
   public static final Key OBJECTS = space(1);
 
   /** The parts of one object's keys. */
@@ -42,8 +44,10 @@ public final class Layout {
     LATER_LIVES('L'),
     /** sender: the highest number accepted from it, and the places of its parked messages. */
     INBOX('i'),
-    /** sender, place: the envelope. */
-    PARKED('p');
+    /** sender, place in the queue: the envelope. */
+    PARKED('p'),
+    /** idempotency key: the call and its answer. */
+    PARKED_ANSWER('a');
 
     private final char tag;
 

@@ -11,12 +11,14 @@ import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,12 @@ public final class ShardTimers {
   public Timers declare(Turn turn, Instance instance, String family, Consumer<String> handler) {
     instance.register(TimerFamily.Handler.class, family, new TimerFamily.Handler(handler));
     return new TimerFamily(turn, index, family);
+  }
+
+  /** Within a turn: unsets the parked timer {@code family/name}, and returns what runs it. */
+  public Runnable unpark(Turn turn, String timer) {
+    String[] familyAndName = timer.split("/", 2);
+    return new TimerFamily(turn, index, familyAndName[0]).unpark(familyAndName[1]);
   }
 
   /** Fires what has come due. */
@@ -137,18 +145,39 @@ public final class ShardTimers {
 
     @Override
     public void run(Turn turn) {
-      TimerId id = TimerId.ofRow(key());
-      // If the clock has been set back, the row stays, and comes due again.
-      if (dueMillis <= turn.wallMillis()) {
-        new TimerFamily(turn, index, id.family()).fire(id.name(), dueMillis);
-      }
-      turn.emit(this::finished);
+      withFamily(
+          turn,
+          (family, name) -> {
+            // If the clock has been set back, the row stays, and comes due again.
+            if (dueMillis <= turn.wallMillis()) {
+              family.fire(name, dueMillis);
+            }
+          });
     }
 
     @Override
     public void failed(Turn turn, ApplicationException failure) {
+      withFamily(turn, (family, name) -> family.failed(name, dueMillis, failure.getMessage()));
+    }
+
+    @Override
+    public Label label() {
+      return TimerId.ofRow(key()).label(dueMillis);
+    }
+
+    @Override
+    public void park(Turn turn, String reason) {
+      withFamily(turn, (family, name) -> family.park(name, dueMillis, reason));
+    }
+
+    @Override
+    public void postpone(Turn turn) {
+      withFamily(turn, (family, name) -> family.postpone(name, dueMillis));
+    }
+
+    private void withFamily(Turn turn, BiConsumer<TimerFamily, String> action) {
       TimerId id = TimerId.ofRow(key());
-      new TimerFamily(turn, index, id.family()).postpone(id.name(), dueMillis);
+      action.accept(new TimerFamily(turn, index, id.family()), id.name());
       turn.emit(this::finished);
     }
 

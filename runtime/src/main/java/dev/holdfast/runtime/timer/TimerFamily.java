@@ -2,9 +2,11 @@ package dev.holdfast.runtime.timer;
 
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.timer.TimerId.Setting;
+import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Turn;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TimerFamily implements Timers {
   private static final byte[] NOTHING = {};
   private static final long FIRST_RETRY_MILLIS = 100;
-  private static final long LONGEST_RETRY_MILLIS = 60_000;
+  private static final long POSTPONEMENT_MILLIS = 5_000;
 
   private final Turn turn;
   private final PagedIndex<?> index;
@@ -46,29 +48,76 @@ final class TimerFamily implements Timers {
     byte[] stored = turn.state().get(settingKey);
     if (stored != null) {
       turn.state().write(settingKey, null);
-      writeRow(name, Setting.decode(stored).dueMillis(), null);
+      unlist(name, Setting.decode(stored));
     }
   }
 
   /** Takes a row out of the index, and runs the handler unless the timer has changed since. */
   void fire(String name, long dueMillis) {
-    writeRow(name, dueMillis, null);
-    if (settingIfDue(name, dueMillis) != null) {
-      turn.state().write(settingKey(name), null);
-      turn.instance().handler(Handler.class, family).body.accept(name);
+    if (takeIfDue(name, dueMillis) != null) {
+      handle(name);
     }
   }
 
-  /** Moves a timer whose handler threw to a later time, out of the way of the others. */
-  void postpone(String name, long dueMillis) {
-    Setting setting = settingIfDue(name, dueMillis);
-    writeRow(name, dueMillis, null);
-    if (setting != null) {
-      int doublings = Math.min(setting.failures(), 16);
-      long delay = Math.min(LONGEST_RETRY_MILLIS, FIRST_RETRY_MILLIS << doublings);
-      turn.state().write(settingKey(name), null);
-      schedule(name, new Setting(turn.wallMillis() + delay, doublings + 1));
+  /** Moves a timer whose handler threw to a later time, or parks it if it keeps throwing. */
+  void failed(String name, long dueMillis, String failure) {
+    Setting setting = takeIfDue(name, dueMillis);
+    if (setting == null) {
+      return;
     }
+    int failures = setting.failures() + 1;
+    if (failures < Setting.FAILURES_MAX) {
+      long delay = FIRST_RETRY_MILLIS << setting.failures();
+      schedule(name, new Setting(turn.wallMillis() + delay, failures));
+    } else {
+      keepParked(name, dueMillis, failure);
+    }
+  }
+
+  /** Moves a timer that could not be run to a later time. */
+  void postpone(String name, long dueMillis) {
+    Setting setting = takeIfDue(name, dueMillis);
+    if (setting != null) {
+      schedule(name, new Setting(turn.wallMillis() + POSTPONEMENT_MILLIS, setting.failures()));
+    }
+  }
+
+  void park(String name, long dueMillis, String reason) {
+    if (takeIfDue(name, dueMillis) != null) {
+      keepParked(name, dueMillis, reason);
+    }
+  }
+
+  /** Unsets a parked timer and returns what runs it, which is nothing if it was set anew since. */
+  Runnable unpark(String name) {
+    byte[] stored = turn.state().get(settingKey(name));
+    if (stored == null || !Setting.decode(stored).isParked()) {
+      return () -> {};
+    }
+    turn.state().write(settingKey(name), null);
+    return () -> handle(name);
+  }
+
+  private void handle(String name) {
+    turn.instance().handler(Handler.class, family).body.accept(name);
+  }
+
+  private void keepParked(String name, long dueMillis, String reason) {
+    turn.state().write(settingKey(name), new Setting(dueMillis, Setting.FAILURES_MAX).encode());
+    new Notice(Notice.Kind.TIMER, label(name, dueMillis), family + "/" + name, 1, reason)
+        .save(turn);
+  }
+
+  private void unlist(String name, Setting setting) {
+    if (setting.isParked()) {
+      Notice.remove(turn, label(name, setting.dueMillis()).name());
+    } else {
+      writeRow(name, setting.dueMillis(), null);
+    }
+  }
+
+  private Label label(String name, long dueMillis) {
+    return new TimerId(turn.address(), family, name).label(dueMillis);
   }
 
   private void schedule(String name, Setting setting) {
@@ -77,16 +126,22 @@ final class TimerFamily implements Timers {
     // harm: when it comes due it no longer matches the setting, and is only deleted.
     byte[] replaced = turn.state().peek(settingKey);
     if (replaced != null) {
-      writeRow(name, Setting.decode(replaced).dueMillis(), null);
+      unlist(name, Setting.decode(replaced));
     }
     turn.state().write(settingKey, setting.encode());
     writeRow(name, setting.dueMillis(), NOTHING);
   }
 
-  private @Nullable Setting settingIfDue(String name, long dueMillis) {
+  /** Deletes a row. If the timer has not changed since, unsets it and returns how it was set. */
+  private @Nullable Setting takeIfDue(String name, long dueMillis) {
+    writeRow(name, dueMillis, null);
     byte[] stored = turn.state().get(settingKey(name));
     Setting setting = stored == null ? null : Setting.decode(stored);
-    return setting != null && setting.dueMillis() == dueMillis ? setting : null;
+    if (setting == null || setting.dueMillis() != dueMillis || setting.isParked()) {
+      return null;
+    }
+    turn.state().write(settingKey(name), null);
+    return setting;
   }
 
   private void writeRow(String name, long dueMillis, byte @Nullable [] value) {

@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.Label;
 
 /**
  * Names a timer. Each is stored twice: with its object, which has the last word on whether it is
@@ -13,9 +14,17 @@ import dev.holdfast.runtime.state.Layout;
 record TimerId(ObjectAddress object, String family, String name) {
   /** What the object stores. {@code failures} counts the times that the handler has thrown. */
   record Setting(long dueMillis, int failures) {
+    /** A timer is parked at this many failures, which take about thirteen seconds. */
+    static final int FAILURES_MAX = 8;
+
     static Setting decode(byte[] stored) {
       var in = new Decoder(stored);
       return new Setting(in.number(), in.count());
+    }
+
+    /** A parked timer has a notice, and no row in the index. */
+    boolean isParked() {
+      return failures >= FAILURES_MAX;
     }
 
     byte[] encode() {
@@ -27,6 +36,10 @@ record TimerId(ObjectAddress object, String family, String name) {
     Decoder in = row.after(Layout.TIMERS);
     Key.readNumber(in);
     return new TimerId(ObjectAddress.read(in), in.text(), Key.readText(in));
+  }
+
+  Label label(long dueMillis) {
+    return new Label("timer " + family, "timer " + family + "/" + name, Long.hashCode(dueMillis));
   }
 
   static long dueOfRow(Key row) {

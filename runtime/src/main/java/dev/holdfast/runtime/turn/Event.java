@@ -14,6 +14,31 @@ public interface Event {
   void failed(Turn turn, ApplicationException failure);
 
   /**
+   * Identifies the event. Any thread may ask, but none does while turns are few and quick. An event
+   * that runs the application's code overrides this, {@link #park} and {@link #postpone}.
+   */
+  default Label label() {
+    return Label.NONE;
+  }
+
+  /** Returns false only if no earlier owner can have begun this event. */
+  default boolean mayHaveRun() {
+    return true;
+  }
+
+  /**
+   * Called in place of {@link #run} if the object is stopped. It must keep the event for an
+   * operator to retry, or else tell its sender, and like {@link #failed} it must not throw.
+   */
+  default void park(Turn turn, String reason) {}
+
+  /**
+   * Called in place of {@link #run} if the {@link Bulkhead} has no room for the event's handler. It
+   * must have the event come again later. An {@link Arrival} is refused instead.
+   */
+  default void postpone(Turn turn) {}
+
+  /**
    * Returns whether requests may pass this for a moment. Not if others like it are posted only as
    * it ends, as timers are: each batch would wait anew.
    */

@@ -2,7 +2,9 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.Limits;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +25,22 @@ final class Mailbox {
   /** How many of the first that are owed have no patience, or are ahead of one that has none. */
   private int hurried;
 
+  /** The letter whose turn has begun, or is about to. */
+  private @Nullable Letter current;
+
   private boolean attended;
   private long busySinceNanos;
   private long lastTakenNanos;
   private long measuredSinceNanos;
   private long measuredTurns;
 
-  record Letter(Event event, long postedAtNanos, long dueAtNanos) {}
+  record Letter(Event event, long postedAtNanos, long dueAtNanos) {
+    /** Two letters can be equal, and yet be for two turns. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSame(@Nullable Letter other) {
+      return this == other;
+    }
+  }
 
   /** Adds an arrival, and returns whether the caller must now send a worker. */
   synchronized boolean add(Arrival arrival, long nowNanos) {
@@ -70,7 +81,38 @@ final class Mailbox {
     Letter next = paysFirst ? owed.poll() : arrivals.poll();
     hurried = Math.max(0, hurried - 1);
     attended = next != null;
+    current = next;
     return next;
+  }
+
+  /** The worker has finished a turn, and leaves to come back later. */
+  synchronized void pause() {
+    current = null;
+  }
+
+  synchronized @Nullable Letter current() {
+    return current;
+  }
+
+  synchronized boolean isAttended() {
+    return attended;
+  }
+
+  /**
+   * Empties the mailbox and returns its events, with the current one first, but only if they are
+   * exactly {@code count}.
+   */
+  synchronized List<Event> takeAllIfExactly(int count) {
+    if (current == null || 1 + owed.size() + arrivals.size() != count) {
+      return List.of();
+    }
+    List<Event> all =
+        Stream.of(List.of(current), owed, arrivals)
+            .flatMap(Collection::stream)
+            .map(Letter::event)
+            .toList();
+    clear();
+    return all;
   }
 
   /**

@@ -6,12 +6,19 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.KeyHash;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the objects of one shard, for one tenure. For the loop only. */
 public final class ObjectHost {
@@ -27,19 +34,28 @@ public final class ObjectHost {
 
   private final ArrayDeque<Resident> waitingAtGates = new ArrayDeque<>();
   private final ArrayDeque<Unfolded> unfolded = new ArrayDeque<>();
+  private final List<Supervisor> awaitingDurable = new ArrayList<>();
+  private final Quarantine quarantine;
+  private final CrashLoop crashLoop;
   private volatile boolean logHasRoom = true;
   private long windowBytes;
   private volatile boolean fenced;
 
   private record Unfolded(long position, Resident author) {}
 
-  /** Makes a host whose workers construct instances with {@code loader}. */
+  /**
+   * Makes a host whose workers construct instances with {@code loader}.
+   *
+   * @param retryParked has the parked events of an object tried again
+   */
   public ObjectHost(
       Tenure tenure,
       ShardStore store,
+      Head head,
       Residents residents,
       RuntimePorts ports,
-      Function<Turn, Instance> loader) {
+      Function<Turn, Instance> loader,
+      Consumer<ObjectAddress> retryParked) {
     this.tenure = tenure;
     this.store = store;
     this.residents = residents;
@@ -49,6 +65,24 @@ public final class ObjectHost {
     busyObjects = residents.busyObjects().part();
     beganAtNanos = ports.clock().nanos();
     hash = new KeyHash(ports.random().nextLong());
+    quarantine = new Quarantine(this, head, retryParked);
+    crashLoop = new CrashLoop(tenure, head, beganAtNanos);
+  }
+
+  /** Does whatever has come due. */
+  public void tick(long nowNanos) {
+    quarantine.tick(nowNanos);
+    crashLoop.tick(nowNanos);
+  }
+
+  /** Returns what stops and resumes the shard's objects. */
+  public Quarantine quarantine() {
+    return quarantine;
+  }
+
+  /** Returns the node's objects whose present turn has outlasted the deadline of a request. */
+  public Stream<ObjectAddress> longStuck(long nowNanos) {
+    return residents.stuckFor(limits().deadlineNanos(), nowNanos).map(StoppedObject::object);
   }
 
   /** Gives an object an event from outside, or refuses it at once if there is no room. */
@@ -92,6 +126,7 @@ public final class ObjectHost {
     }
     refreshRoom();
     long now = ports.clock().nanos();
+    awaitingDurable.removeIf(held -> held.release(tenure.durable(), now));
     for (int left = waitingAtGates.size(); left > 0; left--) {
       Resident resident = waitingAtGates.remove();
       if (!resident.release(now)) {
@@ -106,6 +141,7 @@ public final class ObjectHost {
     fenced = true;
     waitingAtGates.clear();
     unfolded.clear();
+    awaitingDurable.clear();
     residents.removeAllOf(this).forEach(Resident::fence);
   }
 
@@ -177,13 +213,31 @@ public final class ObjectHost {
         && busyObjects.hasRoom(limits().nodeWaitingBytes());
   }
 
+  /** Has a supervisor released once the log is durable far enough. */
+  void awaitDurable(Supervisor held) {
+    if (!held.release(tenure.durable(), ports.clock().nanos())) {
+      awaitingDurable.add(held);
+    }
+  }
+
+  void restrict(ObjectAddress object, @Nullable Restriction restriction) {
+    Resident resident = residents.get(object);
+    if (resident != null) {
+      resident.restrict(restriction);
+    }
+  }
+
+  int carefulTurns() {
+    return crashLoop.carefulTurns();
+  }
+
+  Turn newTurn(ObjectAddress object, BooleanSupplier isOver) {
+    return new Turn(object, new ObjectState(store, isOver, hash), loader);
+  }
+
   private Resident load(ObjectAddress object) {
     Invariant.check(!fenced, "an event reached a fenced shard");
-    var resident =
-        new Resident(
-            this,
-            residents,
-            new Turn(object, new ObjectState(store, this::isFenced, hash), loader));
+    var resident = new Resident(this, residents, object);
     residents.add(resident);
     ports.metrics().count(Count.LOADED_OBJECTS);
     return resident;

@@ -4,7 +4,11 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.StoppedObject;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loop's side of an object in memory: it admits events, takes back the results of their turns,
@@ -22,6 +26,7 @@ final class Resident {
   private final Backlog backlog;
   private final OutputGate gate;
   private final TurnRunner runner;
+  private final Supervisor supervisor;
 
   private int unfinishedEvents;
   private long mailboxBytes;
@@ -32,15 +37,24 @@ final class Resident {
   private long events;
   private volatile long foldedEntries;
   private volatile boolean gateFull;
+  private volatile @Nullable Restriction restriction;
 
-  Resident(ObjectHost host, Residents node, Turn turn) {
+  /** Its turn was given up, and another has its place. Nothing that its worker posts counts. */
+  private volatile boolean replaced;
+
+  private boolean supervised;
+
+  Resident(ObjectHost host, Residents node, ObjectAddress address) {
     this.host = host;
     this.node = node;
-    address = turn.address();
+    this.address = address;
     ports = host.ports();
     backlog = new Backlog(node.limits(), host.beganAtNanos());
     gate = new OutputGate(host.tenure());
-    runner = new TurnRunner(this, node, mailbox, turn, ports);
+    restriction = host.quarantine().restrictionOf(address);
+    Turn turn = host.newTurn(address, this::isOver);
+    runner = new TurnRunner(this, node, mailbox, turn, host.carefulTurns());
+    supervisor = new Supervisor(this, mailbox, node.trials());
     resize(0);
   }
 
@@ -62,6 +76,15 @@ final class Resident {
   /** For workers: how much the object may cache. */
   long cacheBytesMax() {
     return node.objectCacheBytesMax();
+  }
+
+  /** For workers: what keeps the object from simply running its events, if anything does. */
+  @Nullable Restriction restriction() {
+    return restriction;
+  }
+
+  void restrict(@Nullable Restriction newer) {
+    restriction = newer;
   }
 
   boolean admits(long nowNanos) {
@@ -89,10 +112,56 @@ final class Resident {
     }
     if (unattended) {
       ports.workers().execute(runner);
+      if (!supervised) {
+        supervised = true;
+        node.supervise(this);
+      }
+    }
+  }
+
+  /** Has the present turn inspected, and returns whether to do so again at the next tick. */
+  boolean inspect(long nowNanos) {
+    if (isOver()) {
+      return false;
+    }
+    supervised = mailbox.isAttended();
+    supervisor.inspect(nowNanos);
+    Restriction now = restriction;
+    if (now != null
+        && now.stopsObject()
+        && stuckFor(node.limits().burstNanos(), nowNanos).isPresent()) {
+      giveUpTurn();
+    }
+    return supervised;
+  }
+
+  Optional<StoppedObject> stuckFor(long nanos, long nowNanos) {
+    return isOver() ? Optional.empty() : supervisor.stuckFor(nanos, nowNanos);
+  }
+
+  void hold(Mailbox.Letter letter, boolean alone) {
+    if (isOver()) {
+      onFencedTurn(letter.event());
+    } else {
+      supervisor.hold(letter, alone, ports.clock().nanos());
+    }
+  }
+
+  void proceedWith(Mailbox.Letter letter) {
+    runner.proceedWith(letter);
+  }
+
+  /** An event has come back from the worker too late to count. */
+  void onFencedTurn(Event event) {
+    if (!replaced) {
+      abandon(event);
     }
   }
 
   void shed(Arrival arrival) {
+    if (replaced) {
+      return;
+    }
     if (!host.isFenced()) {
       unfinishedEvents--;
       account(-arrival.weightBytes(), 0);
@@ -102,8 +171,8 @@ final class Resident {
   }
 
   void commit(TurnResult turn) {
-    if (host.isFenced()) {
-      abandon(turn.event());
+    if (isOver()) {
+      onFencedTurn(turn.event());
       return;
     }
     if (turn.event() instanceof Arrival) {
@@ -113,6 +182,7 @@ final class Resident {
     boolean wasWaiting = !gate.isEmpty();
     gate.hold(turn);
     host.held(this, wasWaiting, turn.entry() != null);
+    supervisor.ended(turn.event());
     resize(turn.objectBytes());
     account(-turn.eventBytes(), turn.eventBytes() + turn.outputBytes());
     ports.metrics().queueWait(turn.queuedNanos());
@@ -146,6 +216,7 @@ final class Resident {
     unfinishedEvents = 0;
     account(-mailboxBytes, -gateBytes);
     events.forEach(Resident::abandon);
+    supervisor.fence();
   }
 
   /** Until the store has all of an object's writes, its overlay is the only place to read them. */
@@ -179,6 +250,29 @@ final class Resident {
 
   long objectBytes() {
     return objectBytes;
+  }
+
+  private boolean isOver() {
+    return replaced || host.isFenced();
+  }
+
+  /**
+   * A thread cannot be killed, so it is left with this copy of the object, and the events go to a
+   * new one. That reads the store, so all earlier turns must have reached it.
+   */
+  private void giveUpTurn() {
+    if (gate.lastWrite() > host.tenure().folded()) {
+      return;
+    }
+    List<Event> unhandled = mailbox.takeAllIfExactly(unfinishedEvents);
+    if (!unhandled.isEmpty()) {
+      replaced = true;
+      supervisor.acquit();
+      unfinishedEvents = 0;
+      account(-mailboxBytes, 0);
+      node.remove(this);
+      unhandled.forEach(event -> host.deliver(address, event));
+    }
   }
 
   private void account(long mailboxChange, long gateChange) {

@@ -2,6 +2,8 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.StoppedObject;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,12 @@ public final class Residents {
   private final Quota gates;
   private final Quota busyObjects;
   private final AtomicLong uncommittedBytes = new AtomicLong();
+  private final Bulkhead bulkhead = new Bulkhead();
+  private final Trials trials = new Trials();
+
+  /** The objects that had a worker, or were waiting for one, at some time since the last tick. */
+  private final ArrayDeque<Resident> supervised = new ArrayDeque<>();
+
   private long waitingBytes;
   private long cachedBytes;
   private long windowBytes;
@@ -43,6 +52,27 @@ public final class Residents {
     gates = new Quota(limits.nodeWaitingBytes());
     busyObjects = new Quota(limits.nodeCacheBytes() + 2 * limits.nodeWaitingBytes());
     objectCacheBytesMax = limits.objectCacheBytes();
+  }
+
+  /** Looks for turns that are slow or stuck. Call it at every tick. */
+  public void inspect(long nowNanos) {
+    for (int left = supervised.size(); left > 0; left--) {
+      Resident resident = supervised.remove();
+      if (resident.inspect(nowNanos)) {
+        supervised.add(resident);
+      }
+    }
+    trials.advance(nowNanos);
+  }
+
+  /** Returns whether there is anything to {@link #inspect}. */
+  public boolean haveWork() {
+    return !supervised.isEmpty();
+  }
+
+  /** Returns the objects whose present turn has lasted for longer than {@code nanos}. */
+  public Stream<StoppedObject> stuckFor(long nanos, long nowNanos) {
+    return supervised.stream().flatMap(it -> it.stuckFor(nanos, nowNanos).stream());
   }
 
   /** Evicts objects that have been idle for long, and more if memory is short. */
@@ -147,11 +177,25 @@ public final class Residents {
   List<Resident> removeAllOf(ObjectHost host) {
     List<Resident> removed =
         leastUsedFirst.values().stream().filter(r -> r.host() == host).toList();
-    for (Resident resident : removed) {
-      leastUsedFirst.remove(resident.address());
-      cachedBytes -= resident.objectBytes();
-    }
+    removed.forEach(this::remove);
     return removed;
+  }
+
+  void remove(Resident resident) {
+    leastUsedFirst.remove(resident.address());
+    cachedBytes -= resident.objectBytes();
+  }
+
+  void supervise(Resident resident) {
+    supervised.add(resident);
+  }
+
+  Bulkhead bulkhead() {
+    return bulkhead;
+  }
+
+  Trials trials() {
+    return trials;
   }
 
   void addWaitingBytes(long change) {
@@ -179,7 +223,8 @@ public final class Residents {
     return objectCacheBytesMax;
   }
 
-  Limits limits() {
+  /** Returns the bounds. */
+  public Limits limits() {
     return limits;
   }
 

@@ -26,6 +26,7 @@ public final class Turn {
   private @Nullable Instance instance;
   private @Nullable Life life;
   private boolean deleting;
+  private boolean everConstructed;
   private long instanceBytes;
   private long wallMillis;
   private @Nullable Trace trace;
@@ -72,6 +73,7 @@ public final class Turn {
       long readBefore = state.storeBytesRead();
       String ban = state.banWrites("a constructor");
       instance = loader.apply(this);
+      everConstructed = true;
       state.banWrites(ban);
       // The instance's own fields cannot be measured. What it read to build them stands in.
       instanceBytes = state.storeBytesRead() - readBefore;
@@ -135,6 +137,10 @@ public final class Turn {
     } else if (instance != null && state.hasWrites()) {
       instance.endTurn(() -> life().isChangedIn(state));
     }
+  }
+
+  boolean wasEverConstructed() {
+    return everConstructed;
   }
 
   void discardInstance() {

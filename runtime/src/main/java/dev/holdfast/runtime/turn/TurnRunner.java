@@ -5,7 +5,9 @@ import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.ObjectState;
+import dev.holdfast.runtime.turn.Mailbox.Letter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,47 +29,69 @@ final class TurnRunner implements Runnable {
   private final Mailbox mailbox;
   private final Turn turn;
   private final RuntimePorts ports;
+  private final Bulkhead bulkhead;
   private boolean loaded;
   private long objectBytes;
   private long quietUntilNanos;
 
-  TurnRunner(Resident resident, Residents node, Mailbox mailbox, Turn turn, RuntimePorts ports) {
+  /** How many more turns must be accused before they run. See {@link CrashLoop}. */
+  private int carefulTurns;
+
+  /** The letter that the loop has accused, and has sent this worker back to. */
+  private @Nullable Letter cleared;
+
+  TurnRunner(Resident resident, Residents node, Mailbox mailbox, Turn turn, int carefulTurns) {
     this.resident = resident;
     this.node = node;
     this.mailbox = mailbox;
     this.turn = turn;
-    this.ports = ports;
+    bulkhead = node.bulkhead();
+    this.carefulTurns = carefulTurns;
+    ports = resident.host().ports();
     quietUntilNanos = ports.clock().nanos();
+  }
+
+  /** For the loop: sends a worker back to the letter that was held. */
+  void proceedWith(Letter letter) {
+    cleared = letter;
+    ports.workers().execute(this);
   }
 
   @Override
   public void run() {
+    boolean counted = bulkhead.workerArrived();
+    boolean hasMore = runSlice(counted);
+    bulkhead.workerLeft();
+    if (hasMore) {
+      // Objects that are waiting for a worker go first.
+      mailbox.pause();
+      ports.workers().execute(this);
+    }
+  }
+
+  private boolean runSlice(boolean counted) {
     Clock clock = ports.clock();
     long startedNanos = clock.nanos();
     for (long now = startedNanos; now - startedNanos < SLICE_NANOS; now = clock.nanos()) {
-      if (node.isLoopBehind()) {
+      if (cleared == null && node.isLoopBehind()) {
         // The loop takes its tasks in order, so this one comes after the results that wait.
+        mailbox.pause();
         ports.loop().execute(() -> ports.workers().execute(this));
-        return;
+        return false;
       }
-      Mailbox.Letter letter = mailbox.take(now);
-      if (letter == null) {
-        return;
+      Letter letter = cleared != null ? cleared : mailbox.take(now);
+      if (letter == null || (cleared == null && holdsBack(letter))) {
+        return false;
       }
-      // The turns ahead of it may have used up the room that there was when it was admitted.
-      if (letter.event() instanceof Arrival arrival && !hasRoom()) {
-        ports.loop().execute(() -> resident.shed(arrival));
-      } else {
-        try {
-          handBack(runTurn(letter.event(), Math.max(0, now - letter.postedAtNanos())));
-        } catch (ObjectState.Fenced _) {
-          ports.loop().execute(() -> Resident.abandon(letter.event()));
-          return;
-        }
+      cleared = null;
+      try {
+        admit(letter, counted, Math.max(0, now - letter.postedAtNanos()));
+      } catch (ObjectState.Fenced _) {
+        ports.loop().execute(() -> resident.onFencedTurn(letter.event()));
+        return false;
       }
     }
-    // Objects that are waiting for a worker go first.
-    ports.workers().execute(this);
+    return true;
   }
 
   private boolean hasRoom() {
@@ -93,12 +117,77 @@ final class TurnRunner implements Runnable {
   }
 
   private TurnResult runTurn(Event event, long queuedNanos) {
+  }
+
+  /** Leaves a letter with the loop, if it must be accused before it runs. */
+  private boolean holdsBack(Letter letter) {
+    Restriction restriction = resident.restriction();
+    boolean careful = carefulTurns > 0 && letter.event().mayHaveRun();
+    if (restriction == null && !careful) {
+      return false;
+    }
+    Label label = letter.event().label();
+    if (label.equals(Label.NONE) || (restriction != null && restriction.parks(label))) {
+      return false;
+    }
+    // Any event may be the one that runs the constructor, and so is as suspect as the last was.
+    boolean alone =
+        restriction != null && (restriction.event().equals(label) || !turn.wasEverConstructed());
+    if (!alone && !careful) {
+      return false;
+    }
+    carefulTurns = Math.max(0, carefulTurns - 1);
+    ports.loop().execute(() -> resident.hold(letter, alone));
+    return true;
+  }
+
+  private void admit(Letter letter, boolean counted, long queuedNanos) {
+    Event event = letter.event();
+    Restriction restriction = resident.restriction();
+    // The turns ahead of it may have used up the room that there was when it was admitted.
+    if (event instanceof Arrival arrival && !hasRoom()) {
+      shed(arrival);
+    } else if (restriction != null && restriction.parks(event.label())) {
+      runTurn(event, (parked, _) -> parked.park(turn, restriction.reason()), queuedNanos);
+    } else if (counted && !event.label().equals(Label.NONE)) {
+      runWithinBulkhead(event, queuedNanos);
+    } else {
+      runTurn(event, Event::run, queuedNanos);
+    }
+  }
+
+  private void runWithinBulkhead(Event event, long queuedNanos) {
+    // Objects that have had a turn here are counted apart, so that a flood of new ones that all
+    // block cannot take the route away from those that are in use.
+    String handler =
+        (turn.wasEverConstructed() ? "" : "new ")
+            + turn.address().type()
+            + " "
+            + event.label().handler();
+    if (bulkhead.enter(handler)) {
+      try {
+        runTurn(event, Event::run, queuedNanos);
+      } finally {
+        bulkhead.leave(handler);
+      }
+    } else if (event instanceof Arrival arrival) {
+      shed(arrival);
+    } else {
+      runTurn(event, Event::postpone, queuedNanos);
+    }
+  }
+
+  private void shed(Arrival arrival) {
+    ports.loop().execute(() -> resident.shed(arrival));
+  }
+
+  private void runTurn(Event event, BiConsumer<Event, Turn> action, long queuedNanos) {
     turn.state().begin(resident.foldedEntries(), resident.cacheBytesMax());
     turn.begin(ports.clock().wallMillis());
     byte[] entry;
     boolean failed = false;
     try {
-      entry = Guard.<byte @Nullable []>call(() -> apply(event));
+      entry = Guard.<byte @Nullable []>call(() -> apply(event, action));
     } catch (ApplicationException failure) {
       failed = true;
       report(failure);
@@ -108,11 +197,11 @@ final class TurnRunner implements Runnable {
       entry = turn.state().commit();
     }
     turn.leaveTrace();
-    return TurnResult.of(event, entry, turn, failed, queuedNanos, ports.clock().nanos());
+    handBack(TurnResult.of(event, entry, turn, failed, queuedNanos, ports.clock().nanos()));
   }
 
-  private byte @Nullable [] apply(Event event) {
-    event.run(turn);
+  private byte @Nullable [] apply(Event event, BiConsumer<Event, Turn> action) {
+    action.accept(event, turn);
     turn.end();
     return turn.state().commit();
   }

@@ -3,13 +3,11 @@ package dev.holdfast.runtime.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An accepted loss (D4) takes one of two objects back in time, and leaves the other as it was. */
@@ -98,7 +96,7 @@ class MessagesAfterLossTest {
     rig.passMillis(3000);
 
     assertThat(rig.diary("x")).containsExactly("a=1");
-    assertThat(parked()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
   }
 
   @Test
@@ -111,13 +109,13 @@ class MessagesAfterLossTest {
 
     loseWritesSince(savepoint);
     send("a", "b");
-    assertThat(parked()).extracting(ParkedMessage::waiting).containsExactly(4L);
+    assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(4L);
 
     rig.poison.clear();
-    rig.owner().shards.retryParked(Y, X);
+    rig.retry("y");
     rig.passMillis(100);
     assertThat(rig.diary("y")).containsExactly("bad", "behind", "a", "b");
-    assertThat(parked()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
   }
 
   private void loseWritesSince(Runnable savepoint) {
@@ -134,12 +132,5 @@ class MessagesAfterLossTest {
   private void ask(String... texts) {
     rig.turn("x", thing -> Arrays.stream(texts).forEach(text -> thing.lengths.send("y", text)));
     rig.passMillis(100);
-  }
-
-  private List<ParkedMessage> parked() {
-    var found = new ArrayList<ParkedMessage>();
-    rig.owner().shards.parked(found::addAll);
-    rig.settle();
-    return found;
   }
 }

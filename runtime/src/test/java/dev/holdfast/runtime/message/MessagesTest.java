@@ -3,12 +3,10 @@ package dev.holdfast.runtime.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,22 +67,21 @@ class MessagesTest {
     rig.takeOver(rig.b);
 
     assertThat(rig.diary("y")).containsExactlyInAnyOrder("first", "other");
-    assertThat(parked())
+    assertThat(rig.parked())
         .containsExactly(
-            new ParkedMessage(
-                Y, X, "note", 2, "java.lang.IllegalStateException: cannot stand bad"));
+            new ParkedEvent(
+                Y, "message from " + X, 2, "java.lang.IllegalStateException: cannot stand bad"));
 
-    assertThat(rig.a.shards.retryParked(Y, X)).isFalse();
-    assertThat(rig.b.shards.retryParked(Y, X)).isTrue();
-    rig.settle();
-    assertThat(parked()).hasSize(1);
+    assertThat(rig.a.shards.tenantOf(Y)).isEmpty();
+    rig.retry("y");
+    assertThat(rig.parked()).hasSize(1);
 
     rig.poison.clear();
-    rig.b.shards.retryParked(Y, X);
+    rig.retry("y");
     send("x", "y", "later");
     rig.passMillis(100);
     assertThat(rig.diary("y")).endsWith("bad", "last", "later");
-    assertThat(parked()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
   }
 
   @Test
@@ -180,12 +177,5 @@ class MessagesTest {
 
   private void send(String from, String to, String... notes) {
     rig.turn(from, thing -> Arrays.stream(notes).forEach(note -> thing.notes.send(to, note)));
-  }
-
-  private List<ParkedMessage> parked() {
-    var found = new ArrayList<ParkedMessage>();
-    rig.owner().shards.parked(found::addAll);
-    rig.settle();
-    return found;
   }
 }

@@ -21,11 +21,12 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.shard.ShardTenant;
 import dev.holdfast.runtime.shard.Shards;
 import java.net.URI;
 import java.time.Duration;
@@ -179,11 +180,21 @@ public final class Rig implements Clock {
     return List.of(Json.read(json.getBytes(UTF_8), String[].class));
   }
 
-  public List<ParkedMessage> parked() {
-    var found = new ArrayList<ParkedMessage>();
+  public List<ParkedEvent> parked() {
+    var found = new ArrayList<ParkedEvent>();
     owner().shards.parked(found::addAll);
     settle();
     return found;
+  }
+
+  /** Returns the shard as its owner serves it, for an operator's commands. */
+  public ShardTenant tenant() {
+    return owner().shards.serving(0);
+  }
+
+  public void retry(String id) {
+    tenant().objects().quarantine().resume(new ObjectAddress("thing", id));
+    settle();
   }
 
   public Site owner() {

@@ -97,10 +97,10 @@ public final class AdminService implements Service {
     route("GET", SHARD, (at, it) -> at.inspector.shard(it.number(1)));
     route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
-    route(
-        "POST",
-        "/parked" + NAME + NAME + "/retry",
-        (at, it) -> at.inspector.retryParked(it.name(1), it.name(2)));
+    remedy("POST", "/parked" + NAME + NAME + "/retry", Remedy.RETRY);
+    remedy("POST", "/parked" + NAME + NAME + "/drop", Remedy.DROP);
+    remedy("PUT", "/objects" + NAME + NAME + "/suspended", Remedy.SUSPEND);
+    remedy("DELETE", "/objects" + NAME + NAME + "/suspended", Remedy.RETRY);
 
     String node = "/nodes" + NAME;
     route("PUT", node + "/drain", (at, it) -> at.orders.drain(it.name(1)));
@@ -154,6 +154,11 @@ public final class AdminService implements Service {
 
   private void route(String method, String path, Task task) {
     routes.add(new Route(method, Pattern.compile(path), (it, match) -> run(it, match, task)));
+  }
+
+  /** The path names an object, and the body an event, if the remedy needs one. */
+  private void remedy(String method, String path, Remedy remedy) {
+    route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2), it.text()));
   }
 
   private void run(Exchange exchange, MatchResult path, Task task) {

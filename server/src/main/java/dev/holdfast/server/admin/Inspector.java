@@ -86,18 +86,18 @@ public final class Inspector {
     return lookout.parked();
   }
 
-  CompletableFuture<Response> retryParked(String type, String id) {
+  CompletableFuture<Response> order(Remedy remedy, String type, String id, String event) {
     return withObject(
         type,
         id,
-        receiver ->
-            newestRecord(receiver)
+        object ->
+            newestRecord(object)
                 .thenApply(record -> {
                   Peer owner = record == null ? null : record.owner();
                   if (owner == null) {
                     return NO_OWNER;
                   }
-                  lookout.retry(owner.node(), receiver);
+                  lookout.order(owner.node(), remedy, object, event);
                   return ok(Map.of("asked", owner.node().name()));
                 }));
   }

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public final class Lookout {
   private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
-  private static final byte RETRY = (byte) 252;
+  private static final byte REMEDY = (byte) 252;
   private static final int ASKINGS_MAX = 6;
 
   private final Canvass.Reach reach;
@@ -46,7 +46,7 @@ public final class Lookout {
 
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
-    return protocol >= RETRY && protocol <= VITALS;
+    return protocol >= REMEDY && protocol <= VITALS;
   }
 
   /** Call it on the loop. */
@@ -57,7 +57,10 @@ public final class Lookout {
       default -> {
         var in = new Decoder(frame);
         in.tag();
-        retryHere(ObjectAddress.read(in));
+        Remedy remedy = in.choice(Remedy.values());
+        ObjectAddress object = ObjectAddress.read(in);
+        String event = in.text();
+        node.shards().tenantOf(object).ifPresent(shard -> remedy.apply(shard, object, event));
       }
     }
   }
@@ -88,22 +91,15 @@ public final class Lookout {
     reach.loop().execute(() -> node.replicator().expect(shard, writesPerSecond, time.toNanos()));
   }
 
-  /** Asks an owner to try an object's parked messages again. {@link #parked} shows the outcome. */
-  void retry(NodeId owner, ObjectAddress receiver) {
-    var frame = new Encoder().tag(RETRY);
-    receiver.write(frame);
+  /** Asks an object's owner to apply a remedy. {@link #parked} shows the outcome. */
+  void order(NodeId owner, Remedy remedy, ObjectAddress object, String event) {
+    var frame = new Encoder().tag(REMEDY).choice(remedy);
+    object.write(frame);
+    frame.text(event);
     reach.loop().execute(() -> reach.network().send(owner, Network.Lane.LIVE, frame.toBytes()));
   }
 
   private void listParked(Consumer<Parked> done) {
-    node.shards().parked(all -> done.accept(Parked.ofOneNode(all)));
-  }
-
-  private void retryHere(ObjectAddress receiver) {
-    node.shards()
-        .parked(all ->
-            all.stream()
-                .filter(it -> it.receiver().equals(receiver))
-                .forEach(it -> node.shards().retryParked(receiver, it.sender())));
+    node.shards().parked(all -> done.accept(Parked.ofOneNode(node.shards().stopped(), all)));
   }
 }

@@ -8,7 +8,9 @@ import dev.holdfast.server.cli.operate.ExpectCommand;
 import dev.holdfast.server.cli.operate.InspectCommand;
 import dev.holdfast.server.cli.operate.ParkedCommand;
 import dev.holdfast.server.cli.operate.RestoreCommand;
+import dev.holdfast.server.cli.operate.ResumeCommand;
 import dev.holdfast.server.cli.operate.StatusCommand;
+import dev.holdfast.server.cli.operate.SuspendCommand;
 import dev.holdfast.server.cli.operate.TopCommand;
 import dev.holdfast.server.process.Logs;
 import java.io.IOException;
@@ -47,6 +49,8 @@ import picocli.CommandLine.TypeConversionException;
       InspectCommand.class,
       TopCommand.class,
       ParkedCommand.class,
+      SuspendCommand.class,
+      ResumeCommand.class,
       ExpectCommand.class,
       DrainCommand.class,
       DeclareLostCommand.class,

@@ -1,8 +1,10 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.port.ParkedMessage;
+import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.port.StoppedObject.Cause;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.Watchers;
@@ -15,6 +17,7 @@ import dev.holdfast.server.store.RocksStore;
 import dev.holdfast.server.turn.Workers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** Says which of each part's numbers become metrics, and under what names. */
 final class Instruments {
@@ -25,6 +28,7 @@ final class Instruments {
   private volatile RuntimeStats stats = new RuntimeStats(0, 0, 0, 0, 0, 0, 0);
   private volatile long entriesWritten;
   private volatile long parked;
+  private volatile List<StoppedObject> stopped = List.of();
   private volatile long sealed;
   private volatile long probationNanos;
 
@@ -38,6 +42,7 @@ final class Instruments {
         SAMPLE_NANOS,
         () -> {
           stats = node.stats();
+          stopped = node.shards().stopped();
           sealed = node.shards().sealed().size();
           entriesWritten = node.replicator().entriesWritten();
           probationNanos = node.replicator().probationNanosLeft();
@@ -50,21 +55,29 @@ final class Instruments {
         "For how much longer this node is given no shards, because it has stalled.",
         () -> probationNanos / NANOS_PER_SECOND);
     metrics.gauge(
-        "parked_messages",
-        "Held up by a handler that throws, as of the scrape before.",
+        "parked_events",
+        "Messages, timers and answers that wait for an operator, as of the scrape before.",
         () -> {
           // Counting them reads the store, which a scrape must not wait for.
           loop.execute(() ->
               node.shards()
-                  .parked(all -> parked = all.stream().mapToLong(ParkedMessage::waiting).sum()));
+                  .parked(all -> parked = all.stream().mapToLong(ParkedEvent::waiting).sum()));
           return parked;
         });
+    metrics.gauge(
+        "quarantined_objects", "Stopped for killing owners.", () -> count(Cause.QUARANTINED));
+    metrics.gauge("suspended_objects", "Stopped until resumed.", () -> count(Cause.SUSPENDED));
+    metrics.gauge("stuck_objects", "In one turn for over a second.", () -> count(Cause.STUCK));
     metrics.gauge("objects", "Objects in memory.", () -> stats.objects());
     metrics.gauge("object_bytes", "Estimated size of those objects.", () -> stats.cachedBytes());
     metrics.gauge("waiting_bytes", "In mailboxes and behind gates.", () -> stats.waitingBytes());
     metrics.gauge("open_requests", "Taken and not yet answered.", () -> stats.forwarding());
     metrics.gauge("pending_calls", "Outside calls not yet answered.", () -> stats.pendingCalls());
     metrics.gauge("calls_in_flight", "Attempts at outside calls.", () -> stats.callsInFlight());
+  }
+
+  private long count(Cause cause) {
+    return stopped.stream().filter(it -> it.cause() == cause).count();
   }
 
   void watch(ZooKeeperCoordinator coordinator, Path data) {

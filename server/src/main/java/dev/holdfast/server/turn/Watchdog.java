@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.process.Precedence;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -17,7 +18,14 @@ final class Watchdog {
 
   private static final int INSPECTIONS_BETWEEN_REPORTS = 500;
 
-  // Only the inspecting thread uses these two.
+  /** A task that has lasted this many has outlasted the deadline of its request. */
+  private static final int OVERDUE_INSPECTIONS = 1000;
+
+  /** With this many threads stuck, overdue tasks are interrupted, to make room for others. */
+  private static final int STUCK_WHEN_SHORT = Limits.TURNS_AT_ONCE_MAX / 4;
+
+  // Only the inspecting thread uses these three.
+  private boolean shortOfThreads;
   private long inspections;
   private long nextReport;
 
@@ -25,7 +33,8 @@ final class Watchdog {
     return new Leash(worker);
   }
 
-  void beginInspection() {
+  void beginInspection(int stuck) {
+    shortOfThreads = stuck >= STUCK_WHEN_SHORT;
     inspections++;
   }
 
@@ -39,7 +48,8 @@ final class Watchdog {
     private volatile boolean demoted;
     private volatile int kernelId = Precedence.UNKNOWN;
 
-    // Only the inspecting thread uses these two.
+    // Only the inspecting thread uses these three.
+    private int progressInterrupted;
     private int progressSeen;
     private int inspectionsStuck;
 
@@ -55,7 +65,9 @@ final class Watchdog {
     void run(Runnable task) {
       progress.incrementAndGet();
       task.run();
-      progress.incrementAndGet();
+      synchronized (this) {
+        progress.incrementAndGet();
+      }
     }
 
     boolean isDemoted() {
@@ -80,7 +92,19 @@ final class Watchdog {
         }
         Thread.startVirtualThread(() -> demote(report));
       }
+      if (shortOfThreads && inspectionsStuck >= OVERDUE_INSPECTIONS && progressInterrupted != now) {
+        progressInterrupted = now;
+        // Not on the loop, because an interrupt may close a socket of the handler's.
+        Thread.startVirtualThread(() -> interrupt(now));
+      }
       return inspectionsStuck > 0;
+    }
+
+    /** The lock keeps the interrupt from reaching the worker's next task. */
+    private synchronized void interrupt(int task) {
+      if (progress.get() == task) {
+        thread.interrupt();
+      }
     }
 
     private void demote(boolean report) {

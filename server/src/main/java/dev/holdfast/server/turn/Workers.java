@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.Precedence;
@@ -32,7 +33,9 @@ import java.util.concurrent.locks.LockSupport;
  * <p>The queue has no bound of its own: the runtime gives it at most one task for each object.
  */
 public final class Workers implements Executor, AutoCloseable {
-  private static final int THREADS_MAX = 2048;
+  /** The runtime bounds the turns. The threads beyond those are for its reads of the store. */
+  private static final int THREADS_MAX = Limits.TURNS_AT_ONCE_MAX + 128;
+
   private static final long IDLE_NANOS_MAX = Duration.ofSeconds(60).toNanos();
 
   private final int parallelism;
@@ -111,7 +114,7 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Looks for stuck threads. Call it every 10 ms or so, always from the same thread. */
   public void inspect() {
-    watchdog.beginInspection();
+    watchdog.beginInspection(stuck);
     if (isIdle()) {
       return;
     }

@@ -188,9 +188,8 @@ class NodeServerIT {
     call("POST", http(0, "/tallies/from/gifts/to"));
     await(() -> !json(admin(other, "/parked")).get("parked").isEmpty());
     assertThat(call("GET", admin(other, "/parked")).body())
-        .contains("\"receiver\":\"tally/to\"", "\"sender\":\"tally/from\"", "no gifts today");
-    await(
-        () -> call("GET", admin(owner, "/metrics")).body().contains("holdfast_parked_messages 1"));
+        .contains("\"object\":\"tally/to\"", "message from tally/from", "no gifts today");
+    await(() -> call("GET", admin(owner, "/metrics")).body().contains("holdfast_parked_events 1"));
 
     Tallies.rejectsGifts = false;
     assertThat(call("POST", admin(other, "/parked/tally/to/retry")).body()).contains("n" + owner);

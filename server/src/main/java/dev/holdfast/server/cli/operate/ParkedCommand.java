@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,38 +13,50 @@ import picocli.CommandLine.Option;
 @Command(
     name = "parked",
     description =
-        "List the messages whose handlers kept throwing. Later ones from the same sender wait"
-            + " behind each.")
+        "List the objects that are quarantined, suspended or stuck, and the messages, timers and"
+            + " answers that are parked. Later messages from the same sender wait behind each.")
 public final class ParkedCommand implements Callable<Integer> {
   @Option(
       names = "--retry",
       paramLabel = "TYPE/ID",
-      description = "Have this receiver try its messages again, once its handler is mended.")
+      description = "Have this object run, and try its events again, once its handler is mended.")
   @Nullable String retry;
+
+  @ArgGroup(exclusive = false)
+  @Nullable Drop drop;
 
   @Mixin AdminPort admin;
 
   @Mixin Report report;
 
+  static final class Drop {
+    @Option(
+        names = "--drop",
+        required = true,
+        paramLabel = "TYPE/ID",
+        description = "Delete one event of this object for good, and have it try the others.")
+    String object = "";
+
+    @Option(
+        names = "--event",
+        required = true,
+        paramLabel = "NAME",
+        description = "Which event to drop, exactly as it is listed.")
+    String event = "";
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (retry != null) {
       admin.ask("POST", "/parked/" + InspectCommand.object(retry) + "/retry", "");
-      report.result(
-          Map.of("retrying", retry),
-          "Its owner has been asked. Run holdfast parked to see what is left.");
-      return 0;
+      report.result(Map.of("retrying", retry), ParkedText.ASKED);
+    } else if (drop != null) {
+      admin.ask("POST", "/parked/" + InspectCommand.object(drop.object) + "/drop", drop.event);
+      report.result(Map.of("dropping", drop.event), ParkedText.ASKED);
+    } else {
+      Parked all = admin.get("/parked", Parked.class);
+      report.result(all, ParkedText.of(all));
     }
-    Parked all = admin.get("/parked", Parked.class);
-    var table = new Table("RECEIVER", "SENDER", "MESSAGE", "WAITING", "FAILURE");
-    all.parked()
-        .forEach(
-            it -> table.row(it.receiver(), it.sender(), it.message(), it.waiting(), it.failure()));
-    report.result(
-        all,
-        (all.parked().isEmpty() ? "No message is parked.\n" : table)
-            + (all.unlisted() == 0 ? "" : "and " + all.unlisted() + " more.\n")
-            + StatusText.silent(all.silent()));
     return 0;
   }
 }

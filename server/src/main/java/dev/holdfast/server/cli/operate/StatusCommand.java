@@ -1,6 +1,8 @@
 package dev.holdfast.server.cli.operate;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Parked;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -10,12 +12,15 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
-      "It exits with 0 if all shards are at full strength, 3 if some are short, and 4 if any is"
-          + " shut."
+      "It exits with 4 if any shard is shut, 3 if some are short, 5 if an object is quarantined,"
+          + " suspended or stuck or an event is parked, and otherwise with 0."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;
   private static final int SHUT = 4;
+  private static final int HELD_UP = 5;
+
+  record Status(@JsonUnwrapped ClusterHealth health, Parked application) {}
 
   @Mixin AdminPort admin;
 
@@ -24,10 +29,15 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterHealth health = admin.health();
-    report.result(health, StatusText.of(health));
+    Parked parked = admin.get("/parked", Parked.class);
+    String heldUp = ParkedText.summary(parked);
+    report.result(new Status(health, parked), StatusText.of(health) + heldUp);
     if (health.unservedShards() > 0) {
       return SHUT;
     }
-    return health.underReplicatedShards() > 0 ? SHORT : 0;
+    if (health.underReplicatedShards() > 0) {
+      return SHORT;
+    }
+    return heldUp.isEmpty() ? 0 : HELD_UP;
   }
 }

@@ -1,0 +1,151 @@
+package dev.holdfast.runtime.parking;
+
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Label;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Lists, retries and drops the parked events of one shard's objects.
+ *
+ * @param unpark within a turn, takes a parked event out of storage and returns what runs its
+ *     handler. The event's notice has been removed by then.
+ */
+public record ParkedEvents(ObjectHost host, BiFunction<Turn, Notice, Runnable> unpark) {
+  private static final int OBJECTS_LISTED_MAX = 200;
+  private static final int LISTED_PER_OBJECT_MAX = 5;
+  private static final int COUNTED_PER_OBJECT_MAX = 1000;
+
+  /** On a worker: lists a few events of each object, so that no object's can hide another's. */
+  public static List<ParkedEvent> list(ShardStore store) {
+    var found = new ArrayList<ParkedEvent>();
+    Key from = Layout.PARKED;
+    for (int objects = 0; objects < OBJECTS_LISTED_MAX; objects++) {
+      List<ParkedEvent> events = ofFirstObject(store, from);
+      if (events.isEmpty()) {
+        break;
+      }
+      found.addAll(events);
+      from = Layout.PARKED.address(events.getFirst().object()).end();
+    }
+    return found;
+  }
+
+  /** Tries each of an object's parked events once. Those that throw again stay parked. */
+  public void retry(ObjectAddress object) {
+    host.deliver(object, new Chore(turn -> retryFrom(turn, Layout.PARKED.address(object))));
+  }
+
+  /** Deletes one parked event without handling it. */
+  public void drop(ObjectAddress object, String name) {
+    host.deliver(
+        object,
+        new Chore(turn -> {
+          Notice notice = Notice.find(turn, name);
+          if (notice != null) {
+            Notice.remove(turn, name);
+            var _ = unpark.apply(turn, notice);
+          }
+        }));
+  }
+
+  private static List<ParkedEvent> ofFirstObject(ShardStore store, Key from) {
+    var events = new ArrayList<ParkedEvent>();
+    int[] counted = {0};
+    store.scan(
+        from,
+        Layout.PARKED.end(),
+        (key, value) -> {
+          ObjectAddress object = ObjectAddress.read(key.after(Layout.PARKED));
+          if (!events.isEmpty() && !events.getFirst().object().equals(object)) {
+            return false;
+          }
+          Notice notice = Notice.decode(value);
+          if (events.size() < LISTED_PER_OBJECT_MAX) {
+            events.add(
+                new ParkedEvent(object, notice.label().name(), notice.waiting(), notice.failure()));
+          } else {
+            ParkedEvent last = events.removeLast();
+            long waiting = last.waiting() + notice.waiting();
+            events.add(new ParkedEvent(object, last.event(), waiting, last.failure()));
+          }
+          return ++counted[0] < COUNTED_PER_OBJECT_MAX;
+        });
+    return events;
+  }
+
+  /** The next event gets a turn of its own, under its own label, in case it kills the node. */
+  private void retryFrom(Turn turn, Key from) {
+    ObjectAddress object = turn.address();
+    for (var row : turn.state().scan(from, Layout.PARKED.address(object).end(), 1)) {
+      var next = new Retry(row.getKey(), Notice.decode(row.getValue()).label());
+      turn.emit(() -> host.deliver(object, next));
+    }
+  }
+
+  /** Work on an object's keys that runs none of the application's code. */
+  private record Chore(Consumer<Turn> work) implements Event {
+    @Override
+    public void run(Turn turn) {
+      work.accept(turn);
+    }
+
+    @Override
+    public void failed(Turn turn, ApplicationException failure) {}
+  }
+
+  private final class Retry implements Event {
+    private final Key key;
+    private final Label label;
+
+    Retry(Key key, Label label) {
+      this.key = key;
+      this.label = label;
+    }
+
+    @Override
+    public void run(Turn turn) {
+      Notice notice = Notice.find(turn, label.name());
+      if (notice != null && notice.label().equals(label)) {
+        Notice.remove(turn, label.name());
+        unpark.apply(turn, notice).run();
+      }
+      // From the same key, which the next message from the same sender may now have.
+      retryFrom(turn, key);
+    }
+
+    @Override
+    public void failed(Turn turn, ApplicationException failure) {
+      park(turn, failure.getMessage());
+    }
+
+    @Override
+    public Label label() {
+      return label;
+    }
+
+    @Override
+    public void park(Turn turn, String reason) {
+      Notice notice = Notice.find(turn, label.name());
+      if (notice != null) {
+        notice.withFailure(reason).save(turn);
+      }
+      postpone(turn);
+    }
+
+    @Override
+    public void postpone(Turn turn) {
+      retryFrom(turn, key.successor());
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.holdfast.runtime.port;
+
+/**
+ * An object that is handling no events.
+ *
+ * @param event the name of the event that is to blame, or empty
+ * @param nanos for how long this owner has known it to be so
+ */
+public record StoppedObject(ObjectAddress object, Cause cause, String event, long nanos) {
+  /** The worst first. */
+  public enum Cause {
+    /** Its owners kept dying while they ran the event. */
+    QUARANTINED,
+    /** It was stopped by an operator, or because it was stuck and its calls filled a backlog. */
+    SUSPENDED,
+    /** The event's handler blocks or spins. */
+    STUCK
+  }
+}

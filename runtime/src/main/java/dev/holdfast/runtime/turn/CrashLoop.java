@@ -1,0 +1,60 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Layout;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices that a shard's owners keep dying young. An event that kills its owner at once is never
+ * seen to be slow, so {@link Quarantine} would never hear of it. After two takeovers in quick
+ * succession, the first few events of each object that may have run before are therefore accused
+ * before they run again.
+ *
+ * <p>The shard's head holds the last epoch that lasted. That is only a hint: a wrong one costs a
+ * few entries, or one more death. For the loop only.
+ */
+final class CrashLoop {
+  private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long FIRST_EPOCH = 1;
+
+  /** Doubled with each further death, because the culprit may be far down its mailbox. */
+  private static final int CAREFUL_TURNS = 4;
+
+  private static final int DOUBLINGS_MAX = 6;
+
+  private final Tenure tenure;
+  private final long beganAtNanos;
+  private long lastingEpoch;
+  private boolean lasting;
+  private boolean used;
+
+  CrashLoop(Tenure tenure, Head head, long beganAtNanos) {
+    this.tenure = tenure;
+    this.beganAtNanos = beganAtNanos;
+    lastingEpoch = head.recordOf(Layout.RESTRICTIONS).map(Decoder::number).orElse(FIRST_EPOCH);
+  }
+
+  /** Notes that an object is being loaded, and returns how many turns to accuse beforehand. */
+  int carefulTurns() {
+    used = true;
+    long briefTenures = tenure.epoch() - lastingEpoch - 1;
+    return lasting || briefTenures < 1
+        ? 0
+        : CAREFUL_TURNS << Math.min(briefTenures - 1, DOUBLINGS_MAX);
+  }
+
+  void tick(long nowNanos) {
+    lasting = nowNanos - beganAtNanos >= LASTING_NANOS;
+    // An idle shard writes nothing.
+    if (lasting && used && lastingEpoch != tenure.epoch()) {
+      lastingEpoch = tenure.epoch();
+      byte[] key = Layout.headOf(Layout.RESTRICTIONS).bytes();
+      tenure.appendAtLeisure(
+          new Changes().put(key, new Encoder().number(lastingEpoch).toBytes()).toBytes());
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.Restriction.State;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops the objects of one shard whose events kill their owners, and those that an operator has
+ * suspended. For the loop only.
+ *
+ * <p>A process that dies cannot say why. So while a risky turn runs, the log holds an
+ * <em>accusation</em>: the {@link Restriction} that the next owner shall apply if this one ends
+ * first. It is withdrawn when the turn ends. A turn is risky if it is slow, as exhausting a heap
+ * is, or if it is a {@linkplain Trials trial}. A quick turn of an object with no restriction writes
+ * nothing.
+ */
+public final class Quarantine {
+  private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+
+  /** Two deaths may be chance, so the object gets one more trial after this long. */
+  private static final long LAST_TRIAL_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int DEATHS_BY_CHANCE_MAX = 2;
+
+  /** An event that has not come again in this time was a request that nobody repeats. */
+  private static final long SUSPICION_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final ObjectHost host;
+  private final Consumer<ObjectAddress> retryParked;
+  private final Map<ObjectAddress, InForce> restricted = new LinkedHashMap<>();
+
+  private record InForce(Restriction restriction, long sinceNanos) {}
+
+  Quarantine(ObjectHost host, Head head, Consumer<ObjectAddress> retryParked) {
+    this.host = host;
+    this.retryParked = retryParked;
+    head.restrictions()
+        .forEach((object, stored) -> {
+          Restriction found = Restriction.decode(stored);
+          restricted.put(object, new InForce(found, host.beganAtNanos()));
+          if (found.state() == State.QUARANTINED) {
+            LOG.error(
+                "{} is quarantined, because {} owners ended while they ran its {}",
+                object,
+                found.deaths(),
+                found.event().name());
+          }
+        });
+  }
+
+  /** Stops an object. A turn of it that is stuck is given up, and changes nothing. */
+  public void suspend(ObjectAddress object) {
+    Restriction before = restrictionOf(object);
+    LOG.warn("{} is suspended", object);
+    apply(
+        object,
+        before == null
+            ? new Restriction(State.SUSPENDED, Label.NONE, 0)
+            : before.in(State.SUSPENDED));
+  }
+
+  /** Lets an object run again if it was stopped, and has its parked events tried. */
+  public void resume(ObjectAddress object) {
+    Restriction before = restrictionOf(object);
+    if (before != null) {
+      LOG.info("{} is resumed", object);
+      apply(object, before.deaths() == 0 ? null : before.in(State.SUSPECT));
+    }
+    retryParked.accept(object);
+  }
+
+  /** Lets an object run again, if it is quarantined for an event of this name. */
+  public void drop(ObjectAddress object, String event) {
+    Restriction before = restrictionOf(object);
+    if (before != null
+        && before.state() == State.QUARANTINED
+        && before.event().name().equals(event)) {
+      apply(object, before.in(State.DROPPED));
+    }
+  }
+
+  /** Returns the objects that are quarantined or suspended. */
+  public Stream<StoppedObject> stopped(long nowNanos) {
+    return restricted.entrySet().stream()
+        .filter(it -> it.getValue().restriction.stopsObject())
+        .map(it -> {
+          Restriction restriction = it.getValue().restriction;
+          return new StoppedObject(
+              it.getKey(),
+              restriction.state() == State.SUSPENDED
+                  ? StoppedObject.Cause.SUSPENDED
+                  : StoppedObject.Cause.QUARANTINED,
+              restriction.event().name(),
+              nowNanos - it.getValue().sinceNanos);
+        });
+  }
+
+  /** Lifts the restrictions that have lasted long enough. */
+  void tick(long nowNanos) {
+    if (restricted.isEmpty()) {
+      return;
+    }
+    for (ObjectAddress object : List.copyOf(restricted.keySet())) {
+      InForce inForce = restricted.get(object);
+      if (inForce != null && host.tenure().hasRoom()) {
+        expire(object, inForce.restriction, nowNanos - inForce.sinceNanos);
+      }
+    }
+  }
+
+  @Nullable Restriction restrictionOf(ObjectAddress object) {
+    InForce inForce = restricted.get(object);
+    return inForce == null ? null : inForce.restriction;
+  }
+
+  /**
+   * Records that an event is running, and returns the position of that entry. Only a trial can lead
+   * to quarantine, because a heap that is running out makes its neighbours' turns slow as well.
+   */
+  long accuse(ObjectAddress object, Label event, boolean alone) {
+    Restriction before = restrictionOf(object);
+    if (before != null && before.stopsObject()) {
+      return host.tenure().durable();
+    }
+    return log(
+        object,
+        alone && before != null
+            ? new Restriction(State.QUARANTINED, event, before.deaths() + 1)
+            : new Restriction(State.SUSPECT, event, 1));
+  }
+
+  /** Records that an accused event has ended without harm. */
+  void acquit(ObjectAddress object, Label event) {
+    Restriction before = restrictionOf(object);
+    if (before != null && before.state() == State.SUSPECT && before.event().equals(event)) {
+      apply(object, null);
+    } else {
+      log(object, before);
+    }
+  }
+
+  private void expire(ObjectAddress object, Restriction restriction, long ageNanos) {
+    if (!restriction.stopsObject() && ageNanos >= SUSPICION_NANOS) {
+      apply(object, null);
+    } else if (restriction.state() == State.QUARANTINED
+        && restriction.deaths() <= DEATHS_BY_CHANCE_MAX
+        && ageNanos >= LAST_TRIAL_AFTER_NANOS) {
+      resume(object);
+    }
+  }
+
+  private void apply(ObjectAddress object, @Nullable Restriction restriction) {
+    if (restriction == null) {
+      restricted.remove(object);
+    } else {
+      restricted.put(object, new InForce(restriction, host.ports().clock().nanos()));
+    }
+    log(object, restriction);
+    host.restrict(object, restriction);
+  }
+
+  private long log(ObjectAddress object, @Nullable Restriction restriction) {
+    Key key = Layout.RESTRICTIONS.address(object);
+    var entry = new Changes();
+    if (restriction == null) {
+      entry.delete(key.bytes());
+    } else {
+      entry.put(key.bytes(), restriction.encode());
+    }
+    return host.tenure().append(entry.toBytes());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.turn.Mailbox.Letter;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the turn that one object is running, and tells its shard's {@link Quarantine} when a
+ * risky one begins and ends. For the loop only.
+ */
+final class Supervisor {
+  /** A turn is accused once it has spanned two ticks. Filling a small heap takes a few more. */
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final Resident resident;
+  private final Mailbox mailbox;
+  private final ObjectHost host;
+  private final Trials trials;
+
+  private @Nullable Letter seen;
+  private long seenAtNanos;
+
+  /** The label of that letter, once it has proved slow. Making it reads all of a request. */
+  private Label slowEvent = Label.NONE;
+
+  private @Nullable Letter accused;
+
+  /** The worker has left this letter, and is sent back once its accusation is durable. */
+  private @Nullable Letter held;
+
+  private long accusedAtPosition;
+
+  Supervisor(Resident resident, Mailbox mailbox, Trials trials) {
+    this.resident = resident;
+    this.mailbox = mailbox;
+    this.trials = trials;
+    host = resident.host();
+  }
+
+  /** Looks at the object, once a tick for as long as it has work. */
+  void inspect(long nowNanos) {
+    Letter current = mailbox.current();
+    if (accused != null && !accused.isSame(current)) {
+      acquit();
+    }
+    if (current == null || !current.isSame(seen)) {
+      seen = current;
+      seenAtNanos = nowNanos;
+      slowEvent = Label.NONE;
+    } else if (held == null && nowNanos - seenAtNanos >= SLOW_NANOS) {
+      onSlow(current);
+    }
+  }
+
+  /** Takes a letter that may run only once the log says so, and perhaps only alone. */
+  void hold(Letter letter, boolean alone, long nowNanos) {
+    acquit();
+    held = letter;
+    if (alone) {
+      trials.add(this, nowNanos);
+    } else {
+      accuse(false);
+    }
+  }
+
+  /** Accuses the letter that is held. */
+  void accuse(boolean alone) {
+    if (held != null) {
+      accused = held;
+      accusedAtPosition = host.quarantine().accuse(resident.address(), held.event().label(), alone);
+      host.awaitDurable(this);
+    }
+  }
+
+  /** Sends the worker back to the letter that is held, and returns false if it is too early. */
+  boolean release(long durablePosition, long nowNanos) {
+    if (held != null && durablePosition >= accusedAtPosition) {
+      resident.proceedWith(held);
+      held = null;
+      seenAtNanos = nowNanos;
+    }
+    return held == null;
+  }
+
+  /** A turn has been handed back, and its entry is in the log. */
+  void ended(Event event) {
+    if (accused != null && accused.event() == event && held == null) {
+      acquit();
+      trials.advance(host.ports().clock().nanos());
+    }
+  }
+
+  /** Describes the present turn, if it has lasted for longer than {@code nanos}. */
+  Optional<StoppedObject> stuckFor(long nanos, long nowNanos) {
+    return seen == null || held != null || nowNanos - seenAtNanos <= nanos
+        ? Optional.empty()
+        : Optional.of(
+            new StoppedObject(
+                resident.address(),
+                StoppedObject.Cause.STUCK,
+                slowEvent.name(),
+                nowNanos - seenAtNanos));
+  }
+
+  /** G4: the accusation stays in the log, because a fenced owner cannot withdraw it. */
+  void fence() {
+    trials.remove(this);
+    if (held != null) {
+      Resident.abandon(held.event());
+      held = null;
+    }
+  }
+
+  /** Withdraws the accusation, if there is one. */
+  void acquit() {
+    if (accused != null) {
+      Label label = accused.event().label();
+      accused = null;
+      trials.remove(this);
+      host.quarantine().acquit(resident.address(), label);
+    }
+  }
+
+  private void onSlow(Letter slow) {
+    if (slowEvent.equals(Label.NONE)) {
+      slowEvent = slow.event().label();
+    }
+    if (accused == null && !slowEvent.equals(Label.NONE) && host.tenure().hasRoom()) {
+      accused = slow;
+      host.quarantine().accuse(resident.address(), slowEvent, false);
+    }
+  }
+}

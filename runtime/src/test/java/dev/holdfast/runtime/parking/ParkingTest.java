@@ -1,0 +1,109 @@
+package dev.holdfast.runtime.parking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ParkingTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withBacklog(20));
+
+  @Test
+  void aTimerThatAlwaysThrowsIsParkedThroughATakeoverAndRunsOnceWhenRetried() {
+    parkTimer();
+    int tries = rig.constructed;
+    rig.takeOver(rig.b);
+    rig.passMillis(70_000);
+
+    assertThat(rig.constructed).isEqualTo(tries);
+    assertThat(rig.parked())
+        .containsExactly(
+            new ParkedEvent(
+                X, "timer alarm/bad", 1, "java.lang.IllegalStateException: cannot stand bad"));
+
+    rig.retry("x");
+    assertThat(rig.parked()).hasSize(1);
+
+    rig.poison.clear();
+    rig.retry("x");
+    rig.retry("x");
+    assertThat(rig.diary("x")).containsExactly("bad");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aParkedTimerCanBeCancelled() {
+    parkTimer();
+
+    rig.turn("x", thing -> thing.timers.cancel("bad"));
+
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aParkedTimerThatWasSetAgainFiresOnlyAtItsNewTime() {
+    parkTimer();
+    rig.poison.clear();
+    rig.takeOver(rig.b);
+
+    rig.turn("x", thing -> thing.timers.set("bad", Duration.ofSeconds(1)));
+    rig.retry("x");
+    assertThat(rig.diary("x")).isEmpty();
+    rig.passMillis(1100);
+
+    assertThat(rig.diary("x")).containsExactly("bad");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void answersThatAlwaysThrowLeaveTheBacklogAndAreHandledLaterWithoutAnotherCall() {
+    rig.service = call -> call.answer(200, "ok");
+    rig.poison.add("bad=ok");
+    rig.turn("x", x -> IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "bad")));
+    assertThat(rig.turn("y", y -> y.count.next()).status).isEqualTo(429);
+
+    rig.passMillis(1000);
+    assertThat(rig.turn("y", y -> y.count.next()).status).isEqualTo(200);
+    assertThat(rig.store.count(Layout.CALLS)).isZero();
+
+    rig.service = rig.calls::add;
+    rig.takeOver(rig.b);
+    assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(30);
+    rig.poison.clear();
+    rig.retry("x");
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).hasSize(30);
+    assertThat(rig.calls).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aDroppedMessageLetsThoseBehindItThrough() {
+    rig.poison.add("bad");
+    rig.turn("y", y -> y.notes.send("x", "bad"));
+    rig.turn("y", y -> y.notes.send("x", "good"));
+    rig.passMillis(3000);
+
+    rig.tenant().drop(X, "message from thing/y");
+    rig.settle();
+
+    assertThat(rig.diary("x")).containsExactly("good");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  private void parkTimer() {
+    rig.poison.add("bad");
+    rig.turn("x", thing -> thing.timers.set("bad", Duration.ZERO));
+    rig.passMillis(14_000);
+    assertThat(rig.parked()).hasSize(1);
+  }
+}

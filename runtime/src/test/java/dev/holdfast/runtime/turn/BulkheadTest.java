@@ -1,0 +1,26 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import org.junit.jupiter.api.Test;
+
+class BulkheadTest {
+  private final Bulkhead bulkhead = new Bulkhead();
+
+  @Test
+  void handlersThatNeverReturnLeaveRoomForOneThatDoes() {
+    int taken = 0;
+    for (int handler = 0; handler < 10; handler++) {
+      while (bulkhead.enter("blocks " + handler)) {
+        taken++;
+      }
+    }
+
+    assertThat(taken).isLessThan(Limits.TURNS_AT_ONCE_MAX);
+    for (int turn = 0; turn < 100_000; turn++) {
+      assertThat(bulkhead.enter("returns")).isTrue();
+      bulkhead.leave("returns");
+    }
+  }
+}

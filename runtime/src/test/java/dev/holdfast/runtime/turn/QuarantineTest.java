@@ -1,0 +1,212 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.port.StoppedObject.Cause;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Rig.Answer;
+import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A handler "kills" its owner by having the shard taken over while its turn still runs. */
+class QuarantineTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withBacklog(20));
+  private int deaths;
+  private int deathsMax = 20;
+  private long millisToKill = 50;
+
+  @BeforeEach
+  void armHandlers() {
+    rig.service = call -> call.answer(200, "ok");
+    rig.onLine =
+        line -> {
+          if (line.startsWith("lethal")) {
+            kill();
+          }
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timer", "message", "answer"})
+  void anEventThatKillsTwoOwnersIsQuarantinedAndRunsOnceWhenRetried(String kind) {
+    rig.turn("y", y -> y.timers.set("innocent", Duration.ofSeconds(1)));
+    switch (kind) {
+      case "timer" -> rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+      case "message" -> rig.turn("y", y -> y.notes.send("x", "lethal"));
+      default -> rig.turn("x", x -> x.calls.post("/", "lethal"));
+    }
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(stopped())
+        .singleElement()
+        .matches(it -> it.cause() == Cause.QUARANTINED && it.event().startsWith(kind));
+    assertThat(rig.diary("y")).containsExactly("innocent");
+    assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(503);
+
+    deathsMax = 0;
+    rig.retry("x");
+    assertThat(rig.diary("x")).hasSize(1);
+    assertThat(rig.store.count(Layout.RESTRICTIONS)).isZero();
+  }
+
+  @Test
+  void aRequestThatIsRepeatedKillsTwoOwners() {
+    Answer answer = rig.outsider.send(rig.post("x", _ -> kill()));
+    rig.passMillis(1000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(answer.status).isEqualTo(503);
+    assertThat(answer.body).contains("quarantined");
+  }
+
+  @Test
+  void anEventThatKillsAtOnceIsQuarantinedAfterFourDeaths() {
+    millisToKill = 0;
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(4);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
+  @Test
+  void anEventUnderWhichTwoOwnersDiedByChanceRunsByItselfAMinuteLater() {
+    deathsMax = 2;
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(61_000);
+
+    assertThat(rig.diary("x")).containsExactly("lethal");
+    assertThat(stopped()).isEmpty();
+  }
+
+  @Test
+  void aThirdDeathIsTheLastAndDroppingTheEventKeepsTheObjectsOthers() {
+    rig.turn("x", x -> x.timers.set("innocent", Duration.ofSeconds(90)));
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(200_000);
+    rig.leap(Duration.ofDays(1));
+    assertThat(deaths).isEqualTo(3);
+
+    rig.tenant().drop(X, "timer alarm/lethal");
+    rig.passMillis(100);
+
+    assertThat(deaths).isEqualTo(3);
+    assertThat(rig.diary("x")).containsExactly("innocent");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aNeighbourThatIsSlowWheneverTheOwnerDiesIsNotQuarantined() {
+    boolean[] heapIsFull = {false};
+    rig.onLine =
+        _ -> {
+          Rig.Site owner = rig.owner();
+          heapIsFull[0] = true;
+          owner.send(
+              rig.get(
+                  "y",
+                  _ -> {
+                    boolean stalls = heapIsFull[0];
+                    heapIsFull[0] = false;
+                    return stalls ? kill() : "quick";
+                  }));
+          heapIsFull[0] = false;
+          if (rig.owner() == owner) {
+            kill();
+          }
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(1000);
+
+    assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+  }
+
+  @Test
+  void aSlowTurnThatEndsLeavesNoSuspicion() {
+    rig.turn("x", _ -> rig.passMillis(100));
+
+    assertThat(rig.log.length()).as("an accusation and its withdrawal").isEqualTo(2);
+    assertThat(rig.store.count(Layout.RESTRICTIONS)).isZero();
+  }
+
+  @Test
+  void aSuspendedObjectParksItsEventsOnEveryOwnerUntilItIsResumed() {
+    rig.turn("x", x -> x.timers.set("timer", Duration.ofSeconds(1)));
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.turn("y", y -> y.notes.send("x", "first"));
+    rig.takeOver(rig.b);
+    rig.turn("y", y -> y.notes.send("x", "second"));
+    rig.passMillis(120_000);
+
+    assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(503);
+    assertThat(rig.parked())
+        .extracting(ParkedEvent::event, ParkedEvent::waiting)
+        .containsExactly(tuple("message from thing/y", 2L), tuple("timer alarm/timer", 1L));
+
+    rig.retry("x");
+    assertThat(rig.diary("x")).containsExactly("first", "second", "timer");
+  }
+
+  @Test
+  void aStuckTurnIsListedAndOnceSuspendedChangesNothingEvenIfItEnds() {
+    Answer stuck =
+        rig.turn(
+            "x",
+            x -> {
+              x.count.add(100);
+              rig.passMillis(1100);
+              assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.STUCK);
+              rig.tenant().objects().quarantine().suspend(X);
+              rig.passMillis(20);
+              rig.retry("x");
+              rig.turn("x", again -> again.count.next());
+            });
+
+    assertThat(stuck.status).isEqualTo(503);
+    assertThat(rig.a.send(rig.get("x", x -> x.count.get())).body).isEqualTo("1");
+    assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @Test
+  void aStuckObjectWhoseCallsFillTheBacklogIsSuspended() {
+    int[] neighbour = {0};
+    rig.onLine =
+        _ -> {
+          rig.passMillis(12_000);
+          neighbour[0] = rig.turn("y", y -> y.count.next()).status;
+        };
+
+    rig.turn("x", x -> IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "call")));
+    rig.passMillis(10);
+
+    assertThat(neighbour[0]).isEqualTo(200);
+    assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(30);
+  }
+
+  private String kill() {
+    if (deaths < deathsMax) {
+      deaths++;
+      rig.passMillis(millisToKill);
+      rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    }
+    return "survived";
+  }
+
+  private List<StoppedObject> stopped() {
+    return rig.owner().shards.stopped();
+  }
+}
