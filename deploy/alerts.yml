@@ -85,6 +85,22 @@ groups:
           summary: "{{ $value | humanize }} requests a second are refused with 429."
           runbook: docs/runbook.md#holdfastoverloaded
 
+      - alert: HoldfastObjectQuarantined
+        expr: sum by (job) (holdfast_quarantined_objects) > 0
+        for: 0m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} objects are stopped, because an event of theirs killed its owners."
+          runbook: docs/runbook.md#holdfastobjectquarantined
+
+      - alert: HoldfastObjectSuspended
+        expr: sum by (job) (holdfast_suspended_objects) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} objects are suspended."
+          runbook: docs/runbook.md#holdfastobjectsuspended
+
       - alert: HoldfastTurnsStuck
         expr: holdfast_stuck_turns > 0
         for: 2m
@@ -101,13 +117,13 @@ groups:
           summary: "The application's handlers keep throwing."
           runbook: docs/runbook.md#holdfasthandlersthrowing
 
-      - alert: HoldfastMessagesParked
-        expr: sum by (job) (holdfast_parked_messages) > 0
+      - alert: HoldfastEventsParked
+        expr: sum by (job) (holdfast_parked_events) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} messages between objects are parked."
-          runbook: docs/runbook.md#holdfastmessagesparked
+          summary: "{{ $value }} messages, timers or answers are parked."
+          runbook: docs/runbook.md#holdfasteventsparked
 
       - alert: HoldfastCallsFailing
         expr: >-

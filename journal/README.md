@@ -80,6 +80,7 @@ were only weighed, or tried and thrown away.
 - [The operator's commands](operators-commands.md): making it hard to lose data by hand.
 - [Watching a cluster](watching-a-cluster.md): the console, alerts and traces.
 - [Security](security.md): one switch for every port; configuration and the release.
+- [Containing an author's mistakes](containing-an-authors-mistakes.md): one guard, quarantine, parking, suspension and the bulkhead.
 
 ## Checking, and what it found
 

@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * <p>A timer fires exactly once, as a turn, and never early by its owner's clock. It fires whether
  * or not the object is in memory, and after any change of owner. If the handler throws, the timer
- * stays set and is tried again, with back-off.
+ * stays set and is tried again, with back-off. After eight failures it is <em>parked</em> until an
+ * operator retries or drops it, or the object sets or cancels it.
  */
 public interface Timers {
   /**

@@ -159,8 +159,11 @@ final class LossSimulation {
               process.post(node ->
                   node.shards()
                       .parked(all ->
-                          all.forEach(
-                              it -> node.shards().tenantOf(it.object()).ifPresent(shard -> shard.objects().quarantine().resume(it.object()))))));
+                          all.forEach(it ->
+                              node.shards()
+                                  .tenantOf(it.object())
+                                  .ifPresent(shard ->
+                                      shard.objects().quarantine().resume(it.object()))))));
     }
   }
 
