@@ -9,8 +9,9 @@ package dev.holdfast.api;
  * other call has, and the service must use it to act only once. Calls are not ordered.
  *
  * <p>The answer is handled exactly once, in a later turn. An answer that cannot be read, or whose
- * handler throws, counts as a failed attempt. After four of those the last answer is <em>parked</em>
- * with its object until an operator retries or drops it, and the call is not sent again.
+ * handler throws, counts as a failed attempt. After four of those the last answer is
+ * <em>parked</em> with its object until an operator retries or drops it, and the call is not sent
+ * again.
  *
  * @param <Q> what is sent, as JSON; it must read back from that JSON too
  */

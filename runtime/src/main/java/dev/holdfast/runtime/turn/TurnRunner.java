@@ -116,9 +116,6 @@ final class TurnRunner implements Runnable {
         });
   }
 
-  private TurnResult runTurn(Event event, long queuedNanos) {
-  }
-
   /** Leaves a letter with the loop, if it must be accused before it runs. */
   private boolean holdsBack(Letter letter) {
     Restriction restriction = resident.restriction();
