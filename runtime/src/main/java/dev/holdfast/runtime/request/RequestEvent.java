@@ -62,7 +62,7 @@ public record RequestEvent(
   /** A read carries no mark when it is repeated. */
   @Override
   public boolean mayHaveRun() {
-    return request.repeat() || request.readOnly();
+    return request.mayHaveDuplicates() || request.readOnly();
   }
 
   @Override
