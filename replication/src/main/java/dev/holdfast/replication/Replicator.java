@@ -16,6 +16,7 @@ import dev.holdfast.replication.port.Coordinator;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Recovery;
+import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.shard.Heartbeats;
 import dev.holdfast.replication.shard.Host;
@@ -71,6 +72,7 @@ public final class Replicator {
     repair = new Repair(host, replicas.values());
     balancer = new Balancer(host, replicas.values());
     var recovery = new Recovery(registration, disk, ports.mark().read());
+    host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
     for (ShardRecord record : registration.records()) {
       map.learn(record);
       replicas.put(record.shard(), new Replica(host, record, recovery.recover(record)));
@@ -263,6 +265,7 @@ public final class Replicator {
     } else if (isMember(record)) {
       replica.onRecord(record);
     } else if (ready) {
+      host.keeper().keep(record);
       drop(replica);
     } else {
       putOff.add(record.shard());

@@ -1,5 +1,7 @@
 package dev.holdfast.replication.cluster;
 
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import java.util.Collection;
 
 /**
@@ -34,5 +36,14 @@ public record Member(ReplicaId replica, String zone, int capacity, State state) 
 
   public NodeId node() {
     return replica.node();
+  }
+
+  public static Member read(Decoder in) {
+    return new Member(ReplicaId.read(in), in.text(), in.count(), in.choice(State.values()));
+  }
+
+  public void write(Encoder out) {
+    replica.write(out);
+    out.text(zone).number(capacity).choice(state);
   }
 }

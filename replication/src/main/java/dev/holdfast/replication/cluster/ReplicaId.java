@@ -9,6 +9,9 @@ import dev.holdfast.replication.wire.Encoder;
  * @param disk a random number, drawn when the data folder is made
  */
 public record ReplicaId(NodeId node, long disk) {
+  /** No disk has this number, so whichever disk the node has says "lost" for such a seat (D3). */
+  public static final long NO_DISK = 0;
+
   public static ReplicaId read(Decoder in) {
     return new ReplicaId(NodeId.read(in), in.number());
   }

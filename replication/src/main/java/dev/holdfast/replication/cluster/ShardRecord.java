@@ -5,6 +5,8 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * All that the coordinator knows of a shard. It changes only by compare-and-set, so any copy,
  * wherever it came from, is true of some moment, and the one with the higher version is newer.
  *
- * @param version 0 at first, and one higher with each change
+ * @param version 0 at first and after a rebuild, and one higher with each change
  * @param epoch 0 until the first claim
  * @param owner the run that claimed {@code epoch}, if any did
  * @param voters the replicas whose majority makes a write durable
@@ -81,6 +83,29 @@ public record ShardRecord(
   public ShardRecord recovered() {
     return new ShardRecord(
         shard, version + 1, epoch, owner, voters, planned, next, false, lossEpoch);
+  }
+
+  /**
+   * R4 and R5: this record as the first of a new generation. A seat whose disk has not reported is
+   * emptied, since that disk may hold a newer record than this one. An operator's waiver ends,
+   * since the shard may have recovered, and served, without any disk's having heard of it.
+   */
+  public ShardRecord rebuilt(Generation generation, Predicate<ReplicaId> hasReported) {
+    UnaryOperator<List<ReplicaId>> checked =
+        seats ->
+            seats.stream()
+                .map(s -> hasReported.test(s) ? s : new ReplicaId(s.node(), ReplicaId.NO_DISK))
+                .toList();
+    return new ShardRecord(
+        shard,
+        0,
+        generation.floor(),
+        null,
+        checked.apply(voters),
+        checked.apply(planned),
+        checked.apply(next),
+        false,
+        lossEpoch);
   }
 
   /** The voters, with {@code newcomer} in the seat of {@code leaving}'s node. */

@@ -21,6 +21,7 @@ public final class Copies {
   private final Store store;
   private final Settings settings;
   private final LongSupplier clock;
+  private final RecordKeeper keeper;
   private final List<Copy> copies = new ArrayList<>();
 
   private boolean folding;
@@ -35,6 +36,11 @@ public final class Copies {
     this.store = store;
     this.settings = settings;
     this.clock = clock;
+    keeper = new RecordKeeper(ledger);
+  }
+
+  public RecordKeeper keeper() {
+    return keeper;
   }
 
   /** Opens a copy, which calls {@code onProgress} whenever more of it is synced or folded. */
@@ -89,6 +95,7 @@ public final class Copies {
   public void checkpoint(Runnable done) {
     checkpointing = true;
     Store.Checkpoint checkpoint = ledger.here();
+    keeper.copyForward();
     copies.forEach(Copy::copyForward);
     checkpointEnd = ledger.here().offset();
     Runnable release =

@@ -26,4 +26,9 @@ public record FoundDisk(
   public static FoundDisk empty() {
     return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
   }
+
+  /** The latest run that the disk shows, or 0. */
+  public long lastRun() {
+    return checkpoint == null ? 0 : checkpoint.run();
+  }
 }

@@ -35,8 +35,9 @@ public final class Recovery {
     this.diskTrust = judge(disk, mark, registration.previousRun());
     disk.folded().keySet().forEach(this::replayOf);
     for (byte[] bytes : disk.records()) {
-      LogRecord record = LogRecord.decode(bytes);
-      replayOf(record.shard()).apply(record);
+      if (LogRecord.decode(bytes) instanceof LogRecord.OfCopy record) {
+        replayOf(record.shard()).apply(record);
+      }
     }
   }
 
@@ -89,7 +90,7 @@ public final class Recovery {
       this.log = log;
     }
 
-    void apply(LogRecord record) {
+    void apply(LogRecord.OfCopy record) {
       switch (record) {
         case LogRecord.Appended(_, long after, List<Entry> entries) -> append(after, entries);
         case LogRecord.Truncated(_, long after) -> truncate(after);

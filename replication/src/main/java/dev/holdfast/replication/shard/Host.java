@@ -13,6 +13,7 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.copy.Copies;
 import dev.holdfast.replication.copy.Ledger;
+import dev.holdfast.replication.copy.RecordKeeper;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.replication.port.Network;
@@ -87,6 +88,10 @@ public final class Host {
     return probation;
   }
 
+  public RecordKeeper keeper() {
+    return copies.keeper();
+  }
+
   public long now() {
     return clock.getAsLong();
   }
@@ -97,6 +102,7 @@ public final class Host {
 
   public void onRoster(Roster newest) {
     roster = newest;
+    keeper().keep(newest);
   }
 
   /** From now on, this node hands its shards over, and claims one only as a last resort. */

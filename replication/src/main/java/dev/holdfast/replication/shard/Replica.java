@@ -32,6 +32,7 @@ public final class Replica {
   public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
     this.host = host;
     this.record = record;
+    host.keeper().keep(record);
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
     role = new Follower(this);
@@ -86,6 +87,7 @@ public final class Replica {
   public void onRecord(ShardRecord newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
     record = newer;
+    host.keeper().keep(newer);
     stir();
     if (newEpoch) {
       become(host.self.equals(newer.owner()) ? new Claimant(this) : new Follower(this));

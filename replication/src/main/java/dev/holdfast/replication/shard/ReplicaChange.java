@@ -21,11 +21,15 @@ final class ReplicaChange {
   /** Entries up to here may have been made durable by the old voters alone. */
   private long jointFrom;
 
+  /** The newest version of the record that is known to be on this node's own disk. */
+  private long savedVersion;
+
   ReplicaChange(Replica replica, Shippers shippers, long barrier) {
     this.replica = replica;
     this.shippers = shippers;
     electorates = replica.record().electorates();
     jointFrom = barrier;
+    savedVersion = replica.record().version(); // The claimant has synced since it won.
   }
 
   /** The sets of which the owner needs a majority, for writes and for rounds. */
@@ -63,6 +67,11 @@ final class ReplicaChange {
     if (proposed == null || replica.record().version() >= proposed.version()) {
       electorates = replica.record().electorates();
     }
+    if (!replica.record().next().isEmpty()) {
+      long version = replica.record().version();
+      replica.copy.afterSync(() -> savedVersion = version);
+      shippers.askToSaveRecord();
+    }
   }
 
   void advance(boolean established) {
@@ -78,7 +87,7 @@ final class ReplicaChange {
       electorates = joint.electorates();
       jointFrom = replica.copy.log().end();
       propose(joint);
-    } else if (!record.next().isEmpty() && !awaitsAnotherOwner() && isDurableInBoth()) {
+    } else if (!record.next().isEmpty() && !awaitsAnotherOwner() && maySettle()) {
       // C3. The old voters are needed until the new record is seen.
       replica.report(Event.Kind.REPLICAS_CHANGED);
       propose(record.settled());
@@ -106,6 +115,16 @@ final class ReplicaChange {
     // Without a working majority of the new set, the joint step would stop the shard.
     return planned.stream().allMatch(v -> record.voters().contains(v) || shippers.isInSync(v))
         && planned.stream().filter(shippers::isInSync).count() > planned.size() / 2;
+  }
+
+  private boolean maySettle() {
+    return isDurableInBoth() && isRecordSavedInBoth();
+  }
+
+  /** R2. Otherwise the old voters could tell a rebuild that they are still in charge. */
+  private boolean isRecordSavedInBoth() {
+    return shippers.majority(electorates, savedVersion, Shipper::savedVersion)
+        >= replica.record().version();
   }
 
   private boolean isDurableInBoth() {

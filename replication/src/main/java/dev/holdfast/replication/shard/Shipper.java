@@ -35,6 +35,7 @@ final class Shipper {
   private long sentMark;
   private boolean ackWanted;
   private long activeAt;
+  private long recordSentAt;
 
   /** What is known of one copy in one run of the member. None of it carries over to the next. */
   private static final class Contact {
@@ -44,6 +45,7 @@ final class Shipper {
     long acknowledged;
     long echoedRound;
     long echoedMark;
+    long savedVersion;
     boolean trusted;
 
     Contact(Peer peer, long incarnation, long trustAt) {
@@ -69,6 +71,17 @@ final class Shipper {
 
   long echoedRound() {
     return contact == null ? 0 : contact.echoedRound;
+  }
+
+  /** The newest version of the record that the member is known to have on its disk (R1). */
+  long savedVersion() {
+    return contact == null ? 0 : contact.savedVersion;
+  }
+
+  /** R2. A fence carries the record, and its answer follows a sync. The stream goes on. */
+  void askToSaveRecord() {
+    recordSentAt = host.now();
+    host.send(node, new Message.Fence(replica.record()));
   }
 
   @Nullable ReplicaId trustedDisk() {
@@ -126,6 +139,9 @@ final class Shipper {
       }
       return;
     }
+    if (awaitsSavedRecord() && host.hasPassed(host.settings.retryNanos(), recordSentAt)) {
+      askToSaveRecord();
+    }
     // An owner that falls idle still says how far the log is durable, so that followers can fold.
     // Not at once, or a shard with a write every few ticks would send twice as much as it need.
     boolean idle = sent == log.end() && host.hasPassed(host.settings.heartbeatNanos(), activeAt);
@@ -157,15 +173,18 @@ final class Shipper {
     }
     if (contact == null || promise.incarnation() > contact.addressee.incarnation()) {
       contact = new Contact(from, promise.incarnation(), log.end());
-    } else if (streaming
-        || snapshot != null
-        || promise.incarnation() < contact.addressee.incarnation()) {
+      streaming = false;
+      stopSnapshot();
+    } else if (promise.incarnation() < contact.addressee.incarnation()) {
+      return;
+    }
+    contact.savedVersion = Math.max(contact.savedVersion, promise.version());
+    if (streaming || snapshot != null) {
       return;
     }
     contact.trusted |= promise.trust() == Trust.TRUSTED;
     long agreed = Math.max(log.agreesThrough(promise.history()), contact.acknowledged);
     streaming = agreed >= log.base().position();
-    stopSnapshot();
     if (streaming) {
       contact.acknowledged = agreed;
       needsAfter = agreed;
@@ -212,6 +231,10 @@ final class Shipper {
       snapshot.stop();
       snapshot = null;
     }
+  }
+
+  private boolean awaitsSavedRecord() {
+    return !replica.record().next().isEmpty() && savedVersion() < replica.record().version();
   }
 
   private boolean awaitsAck() {

@@ -59,6 +59,10 @@ final class Shippers {
     }
   }
 
+  void askToSaveRecord() {
+    byNode.values().forEach(Shipper::askToSaveRecord);
+  }
+
   void stop() {
     byNode.values().forEach(Shipper::stopSnapshot);
   }

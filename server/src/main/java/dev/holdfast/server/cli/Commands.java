@@ -45,6 +45,7 @@ import picocli.CommandLine.TypeConversionException;
       CoordinatorCommand.class,
       CertsCommand.class,
       InitCommand.class,
+      RebuildCoordinatorCommand.class,
       StatusCommand.class,
       InspectCommand.class,
       TopCommand.class,

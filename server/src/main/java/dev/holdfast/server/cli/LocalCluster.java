@@ -5,13 +5,16 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import dev.holdfast.server.cli.Children.Child;
 import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.coordinator.Founding;
+import dev.holdfast.server.coordinator.Rebuilding;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.disk.DataFolder;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +27,7 @@ import java.util.concurrent.TimeoutException;
 final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration REPORT_PATIENCE = Duration.ofMinutes(2);
 
   private final ClusterFolder folder;
   private final Shape shape;
@@ -44,11 +48,18 @@ final class LocalCluster implements AutoCloseable {
   ClusterFile start() throws IOException, InterruptedException {
     System.out.printf("Starting %d nodes in %s%n", shape.nodes(), folder.path());
     String servers = shape.ensemble().connectString();
+    boolean hasData = hasData();
     List<ClusterFile.Coordinator> members = startCoordinators();
     Path tls = recipes.tls();
     var running =
         new ClusterFile(startNodes(), servers, members, tls == null ? null : tls.toString());
     Security security = tls == null ? Security.OFF : Security.load(tls);
+    if (hasData && !await("the coordinator", () -> Founding.isDone(servers, security))) {
+      System.out.println("The coordinator's data is gone. Rebuilding it from the nodes' disks");
+      var outcome =
+          await("the rebuild", () -> Rebuilding.run(servers, security, Set.of(), REPORT_PATIENCE));
+      System.out.println(RebuildCoordinatorCommand.describe(outcome));
+    }
     await("the coordinator", () -> Founding.initialise(servers, security, shape.newSettings()));
     for (ClusterFile.Node node : running.nodes()) {
       await(
@@ -76,6 +87,16 @@ final class LocalCluster implements AutoCloseable {
   public void close() {
     nodes.stop(PATIENCE);
     coordinators.stop(PATIENCE);
+  }
+
+  /** Whether any node has joined a cluster before. */
+  private boolean hasData() throws IOException {
+    for (int number = 1; number <= shape.nodes(); number++) {
+      if (DataFolder.clusterOf(folder.dataOf("n" + number)).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<ClusterFile.Coordinator> startCoordinators() throws IOException {

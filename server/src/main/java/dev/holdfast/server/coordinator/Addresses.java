@@ -7,6 +7,11 @@ import java.util.List;
 
 /** Where others reach a node. They are read back unresolved, since a name's address may change. */
 public record Addresses(InetSocketAddress peer, InetSocketAddress http, InetSocketAddress admin) {
+  private static final InetSocketAddress NOWHERE = InetSocketAddress.createUnresolved("", 0);
+
+  /** Those of a node that was lost before the coordinator was rebuilt. */
+  static final Addresses UNKNOWN = new Addresses(NOWHERE, NOWHERE, NOWHERE);
+
   static Addresses read(Decoder in) {
     return new Addresses(readOne(in), readOne(in), readOne(in));
   }

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.security.SecureRandom;
@@ -12,8 +13,10 @@ import java.util.HexFormat;
  * @param firstNodes the shards are placed once this many nodes have registered
  * @param backup the id of the backup that each shard must be restored from before it serves; empty
  *     for a cluster that begins empty
+ * @param generation the only part that a rebuild of the coordinator changes
  */
-public record ClusterSettings(String id, int shards, int replicas, int firstNodes, String backup) {
+public record ClusterSettings(
+    String id, int shards, int replicas, int firstNodes, String backup, Generation generation) {
   private static final int SHARDS_PER_NODE = 16;
   private static final int DEFAULT_SHARDS_MIN = 64;
   private static final int SHARDS_MAX = 65_536;
@@ -44,15 +47,19 @@ public record ClusterSettings(String id, int shards, int replicas, int firstNode
   /** Settings with an id of their own. */
   public static ClusterSettings ofNewCluster(int shards, int replicas, int firstNodes) {
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    return new ClusterSettings(id, shards, replicas, firstNodes, "");
+    return new ClusterSettings(id, shards, replicas, firstNodes, "", Generation.FIRST);
   }
 
   /** These settings, for a cluster that is to be restored from a backup. */
   public ClusterSettings restoring(String backupId) {
-    return new ClusterSettings(id, shards, replicas, firstNodes, backupId);
+    return new ClusterSettings(id, shards, replicas, firstNodes, backupId, generation);
   }
 
-  /** Whether the two differ in nothing but their ids. */
+  ClusterSettings in(Generation rebuilt) {
+    return new ClusterSettings(id, shards, replicas, firstNodes, backup, rebuilt);
+  }
+
+  /** Whether the two differ in nothing but their ids and generations. */
   boolean hasShapeOf(ClusterSettings other) {
     return shards == other.shards
         && replicas == other.replicas
@@ -66,11 +73,22 @@ public record ClusterSettings(String id, int shards, int replicas, int firstNode
         + (backup.isEmpty() ? "" : ", from backup " + backup);
   }
 
+  /** Reads what {@link #encode} gave a node to keep on its disk (R1). */
+  public static ClusterSettings decode(byte[] bytes) {
+    return Znodes.decode(bytes, ClusterSettings::read);
+  }
+
+  public byte[] encode() {
+    return Znodes.encode(this::write);
+  }
+
   static ClusterSettings read(Decoder in) {
-    return new ClusterSettings(in.text(), in.count(), in.count(), in.count(), in.text());
+    return new ClusterSettings(
+        in.text(), in.count(), in.count(), in.count(), in.text(), Generation.read(in));
   }
 
   void write(Encoder out) {
     out.text(id).number(shards).number(replicas).number(firstNodes).text(backup);
+    generation.write(out);
   }
 }

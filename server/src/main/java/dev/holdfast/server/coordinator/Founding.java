@@ -8,7 +8,6 @@ import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.client.ConnectStringParser;
@@ -21,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
-  private static final int SHARDS_PER_BATCH = 200;
 
   private Founding() {}
 
@@ -54,8 +52,15 @@ public final class Founding {
     }
   }
 
+  /** Whether the ensemble holds a cluster. It waits for the ensemble if need be. */
+  public static boolean isDone(String servers, Security security) throws InterruptedException {
+    try (var connection = new Connection(servers, security)) {
+      return connection.retry(znodes -> znodes.exists(Layout.SETTINGS, null));
+    }
+  }
+
   /** A session cannot make the path that it is confined to, so this takes one that is not. */
-  private static void makeChroot(String servers, Security security) throws InterruptedException {
+  static void makeChroot(String servers, Security security) throws InterruptedException {
     String chroot = new ConnectStringParser(servers).getChrootPath();
     if (chroot == null) {
       return;
@@ -84,11 +89,7 @@ public final class Founding {
     }
     List<Member> founders = founders(znodes, watch, layout);
     List<ShardRecord> records = Copysets.place(founders, settings.shards(), settings.replicas());
-    var shardRecords = new ShardRecords(layout);
-    for (List<ShardRecord> batch :
-        records.stream().gather(Gatherers.windowFixed(SHARDS_PER_BATCH)).toList()) {
-      shardRecords.create(znodes, batch);
-    }
+    new ShardRecords(layout).create(znodes, records);
     LOG.info("Placed {} shards on {} nodes", records.size(), founders.size());
   }
 

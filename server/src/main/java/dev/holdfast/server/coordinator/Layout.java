@@ -8,6 +8,7 @@ import java.util.List;
  *
  * <pre>
  * /holdfast/settings         written once
+ * /holdfast/rebuild          see {@link RebuildMailbox}
  * /holdfast/ID/barrier       written only to make the next read fresh
  *             /nodes/NAME    each node's registration
  *             /founders      the nodes that the shards were first placed on
@@ -20,8 +21,8 @@ import java.util.List;
  *             /pages/N       the whole map and roster, as of one of those
  * </pre>
  *
- * The cluster's id is in the paths so that a node which outlives its coordinator's data can never
- * write to the records of a new cluster.
+ * The cluster's id and generation are in the paths so that a node which outlives its coordinator's
+ * data can never write to the records of a new cluster, or to those that a rebuild made.
  */
 record Layout(ClusterSettings settings) {
   static final String ROOT = "/holdfast";
@@ -124,6 +125,6 @@ record Layout(ClusterSettings settings) {
   }
 
   private String base() {
-    return ROOT + "/" + settings.id();
+    return ROOT + "/" + settings.generation().nameIn(settings.id());
   }
 }

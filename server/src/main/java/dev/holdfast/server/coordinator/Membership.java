@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Registration;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** All that ties a node to one cluster: it can reach no peer that this does not name. */
 public interface Membership extends Coordinator {
   String clusterId();
+
+  Generation generation();
 
   /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
   Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException;

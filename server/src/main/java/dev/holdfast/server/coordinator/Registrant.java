@@ -3,7 +3,6 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 
@@ -28,14 +27,12 @@ public record Registrant(Member member, Addresses addresses, long run, int versi
   }
 
   static Registrant read(Decoder in) {
-    var member =
-        new Member(ReplicaId.read(in), in.text(), in.count(), in.choice(Member.State.values()));
-    return new Registrant(member, Addresses.read(in), in.number(), in.count(), in.number());
+    return new Registrant(
+        Member.read(in), Addresses.read(in), in.number(), in.count(), in.number());
   }
 
   void write(Encoder out) {
-    member.replica().write(out);
-    out.text(member.zone()).number(member.capacity()).tag(member.state().ordinal());
+    member.write(out);
     addresses.write(out);
     out.number(run).number(version).number(token);
   }

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -39,9 +40,7 @@ record Registry(Layout layout) {
         return new Admitted(found.get());
       }
       if (lastRun < applicant.lastRun()) {
-        return new Refused(
-            "the coordinator has counted %d runs of node %s, but its disk has seen run %d: the coordinator's data is out of date"
-                .formatted(lastRun, applicant.node(), applicant.lastRun()));
+        return new Refused(whyBehind(applicant, lastRun));
       }
       var member =
           new Member(
@@ -50,11 +49,21 @@ record Registry(Layout layout) {
               applicant.capacity(),
               state);
       int version = found.map(known -> known.version() + 1).orElse(0);
-      var self = new Registrant(member, applicant.addresses(), lastRun + 1, version, token);
+      long run = Math.max(lastRun, generation().floor()) + 1;
+      var self = new Registrant(member, applicant.addresses(), run, version, token);
       if (znodes.commit(writesOf(self))) {
         return new Admitted(self);
       }
     }
+  }
+
+  /**
+   * Enters a node that a rebuild has found. Its last run is one that never was, so no mark proves
+   * its disk (D2): nobody knows any more which run the lost coordinator counted last.
+   */
+  void carryOver(Znodes znodes, Member member, Addresses addresses)
+      throws KeeperException, InterruptedException {
+    znodes.commit(writesOf(new Registrant(member, addresses, generation().floor(), 0, 0)));
   }
 
   /** Sets a node's state, unless it is barred. Returns its registration afterwards, if any. */
@@ -83,6 +92,23 @@ record Registry(Layout layout) {
   List<Registrant> readAll(Znodes znodes, Collection<NodeId> nodes)
       throws KeeperException, InterruptedException {
     return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);
+  }
+
+  private String whyBehind(Applicant applicant, long runsCounted) {
+    long diskGeneration = Generation.numberOf(applicant.lastRun());
+    if (diskGeneration > generation().number()) {
+      return generation().whyReplacedBy(diskGeneration);
+    }
+    if (diskGeneration < generation().number()) {
+      return "node %s took no part in the rebuild of the coordinator, so its data cannot be used; start it on an empty data folder"
+          .formatted(applicant.node());
+    }
+    return "the coordinator has counted %d runs of node %s, but its disk has seen run %d: the coordinator's data is out of date"
+        .formatted(runsCounted, applicant.node(), applicant.lastRun());
+  }
+
+  private Generation generation() {
+    return layout.settings().generation();
   }
 
   private List<Op> writesOf(Registrant registrant) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards' records, and their index by node. Every method is safe to repeat. */
 record ShardRecords(Layout layout) {
+  private static final int SHARDS_PER_BATCH = 200;
+
   /** The coordinator has gone back in time, so a write could hand out an epoch twice (D6). */
   static final class RolledBackException extends KeeperException {
     private final String message;
@@ -110,8 +113,16 @@ record ShardRecords(Layout layout) {
     return shards;
   }
 
-  /** Makes all of these records, unless an earlier attempt has. */
+  /** Makes these records in order, except those that an earlier attempt has made. */
   void create(Znodes znodes, List<ShardRecord> records)
+      throws KeeperException, InterruptedException {
+    for (List<ShardRecord> batch :
+        records.stream().gather(Gatherers.windowFixed(SHARDS_PER_BATCH)).toList()) {
+      createBatch(znodes, batch);
+    }
+  }
+
+  private void createBatch(Znodes znodes, List<ShardRecord> records)
       throws KeeperException, InterruptedException {
     var writes = new ArrayList<Op>();
     for (ShardRecord record : records) {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -7,6 +8,7 @@ import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.server.security.Security;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -46,10 +48,15 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   private volatile @Nullable NodeId joined;
 
-  private ZooKeeperCoordinator(Connection connection, ClusterSettings settings, Executor loop) {
+  /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
+  public interface Reporter {
+    NodeReport report(Generation asked) throws IOException;
+  }
+
+  private ZooKeeperCoordinator(Connection connection, Executor loop) throws InterruptedException {
     this.connection = connection;
     this.loop = loop;
-    layout = new Layout(settings);
+    layout = new Layout(connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read)));
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
     petitions = new Petitions(connection, shardRecords);
@@ -64,15 +71,50 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    */
   public static ZooKeeperCoordinator connect(String servers, Security security, Executor loop)
       throws InterruptedException {
-    LOG.info("Waiting for the coordinator at {} to hold a cluster (see holdfast init)", servers);
     var connection = new Connection(servers, security);
     try {
       connection.await(Layout.SETTINGS);
-      var settings = connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read));
-      return new ZooKeeperCoordinator(connection, settings, loop);
+      return new ZooKeeperCoordinator(connection, loop);
     } catch (InterruptedException | RuntimeException e) {
       connection.close();
       throw e;
+    }
+  }
+
+  /** The same for a node, which meanwhile answers any rebuild. */
+  public static ZooKeeperCoordinator connect(
+      String servers, Security security, Executor loop, Reporter reporter)
+      throws IOException, InterruptedException {
+    LOG.info(
+        "Waiting for the coordinator at {} to hold a cluster (see holdfast init for a new one, and"
+            + " holdfast rebuild-coordinator if its data was lost)",
+        servers);
+    var connection = new Connection(servers, security);
+    try {
+      answerRebuilds(connection, reporter);
+      return new ZooKeeperCoordinator(connection, loop);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Returns once the ensemble holds a cluster. */
+  private static void answerRebuilds(Connection connection, Reporter reporter)
+      throws IOException, InterruptedException {
+    var watch = new Watch();
+    for (long answered = 0; ; ) {
+      long last = answered;
+      var request = connection.retry(z -> new RebuildMailbox(z).awaitRequest(last, watch));
+      if (request.isEmpty()) {
+        return;
+      }
+      NodeReport report = reporter.report(request.get().asked());
+      answered =
+          connection.retry(znodes -> {
+            new RebuildMailbox(znodes).answer(request.get(), report);
+            return request.get().id();
+          });
     }
   }
 
@@ -90,13 +132,18 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
+  public Generation generation() {
+    return settings().generation();
+  }
+
+  @Override
   public @Nullable InetSocketAddress peerAddress(NodeId node) {
-    return directory.find(node).map(found -> found.addresses().peer()).orElse(null);
+    return addressesOf(node).map(Addresses::peer).orElse(null);
   }
 
   @Override
   public @Nullable InetSocketAddress httpAddress(NodeId node) {
-    return directory.find(node).map(found -> found.addresses().http()).orElse(null);
+    return addressesOf(node).map(Addresses::http).orElse(null);
   }
 
   @Override
@@ -189,6 +236,13 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void close() {
     connection.close();
+  }
+
+  private Optional<Addresses> addressesOf(NodeId node) {
+    return directory
+        .find(node)
+        .map(Registrant::addresses)
+        .filter(it -> !it.equals(Addresses.UNKNOWN));
   }
 
   /** Rule D1. The roster is a hint, but neighbours are read fresh: reaching them must not wait. */

@@ -1,8 +1,11 @@
 package dev.holdfast.server.disk;
 
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.server.store.Catalog;
 import dev.holdfast.server.store.DamagedStoreException;
 import dev.holdfast.server.store.Databases;
@@ -32,10 +35,14 @@ public final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final String STORE = "store";
   private static final String WAL = "wal";
+  private static final String SETTINGS = "settings";
+  private static final String PROMISE = "promise";
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
 
   private final FolderLock lock;
+  private final CheckedFile settings;
+  private final CheckedFile promise;
   private final Executor loop;
   private final Consumer<Throwable> stopNode;
   private final long salt = RANDOM.nextLong();
@@ -67,7 +74,7 @@ public final class DataFolder implements AutoCloseable {
     var lock = FolderLock.acquire(folder);
     try {
       var catalog = openStore(folder, clusterId, node);
-      return new DataFolder(folder.resolve(WAL), lock, catalog, loop, stopNode);
+      return new DataFolder(folder, lock, catalog, loop, stopNode);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -75,12 +82,15 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private DataFolder(
-      Path wal, FolderLock lock, Catalog catalog, Executor loop, Consumer<Throwable> stopNode)
+      Path folder, FolderLock lock, Catalog catalog, Executor loop, Consumer<Throwable> stopNode)
       throws IOException {
     this.lock = lock;
     this.loop = loop;
     this.stopNode = stopNode;
+    settings = new CheckedFile(folder, SETTINGS);
+    promise = new CheckedFile(folder, PROMISE);
     disk = catalog.disk();
+    Path wal = folder.resolve(WAL);
     var checkpoint = catalog.checkpoint();
     List<Segment> files = Segment.list(wal);
     if (checkpoint == null) {
@@ -102,6 +112,31 @@ public final class DataFolder implements AutoCloseable {
   /** Random, and drawn anew whenever the node has to start without its data. */
   public long disk() {
     return disk;
+  }
+
+  /** The id of the cluster that a folder belongs to, if it belongs to any. */
+  public static Optional<String> clusterOf(Path folder) throws IOException {
+    return readIdentity(folder).map(DiskIdentity::clusterId);
+  }
+
+  /** The cluster's settings, which are kept for a rebuild of the coordinator (R1). */
+  public Optional<byte[]> settings() throws IOException {
+    return settings.read();
+  }
+
+  public void keepSettings(byte[] encoded) throws IOException {
+    settings.write(encoded);
+  }
+
+  /** R3: this disk may join no generation of the coordinator before this one. */
+  public Generation promised() throws IOException {
+    return promise.read().map(Decoder::new).map(Generation::read).orElse(Generation.FIRST);
+  }
+
+  public void promise(Generation generation) throws IOException {
+    var out = new Encoder();
+    generation.write(out);
+    promise.write(out.toBytes());
   }
 
   /** What the folder held. It can be large, so it is handed over once and not kept. */
@@ -174,7 +209,7 @@ public final class DataFolder implements AutoCloseable {
       Path folder, DiskIdentity found, String clusterId, NodeId node) throws RefusedException {
     if (!found.clusterId().equals(clusterId)) {
       throw new RefusedException(
-          "the data folder %s belongs to cluster %s, but this is cluster %s"
+          "the data folder %s belongs to cluster %s, but this is cluster %s; if the first one's coordinator was lost, empty this one and run holdfast rebuild-coordinator"
               .formatted(folder, found.clusterId(), clusterId));
     }
     if (!found.node().equals(node)) {
@@ -203,7 +238,7 @@ public final class DataFolder implements AutoCloseable {
     Folders.deleteTree(aside);
     Files.createDirectory(aside);
     // The identity goes first, so that a crash from here on still ends in a new disk.
-    for (String name : List.of(IDENTITY, STORE, WAL)) {
+    for (String name : List.of(IDENTITY, SETTINGS, PROMISE, STORE, WAL)) {
       if (Files.exists(folder.resolve(name))) {
         Files.move(folder.resolve(name), aside.resolve(name));
         Folders.sync(folder);

@@ -144,7 +144,7 @@ public final class Links implements Network {
   Link admit(Hello hello, @Nullable Link dialledFor) {
     NodeId from = hello.from().node();
     if (!hello.cluster().equals(cluster)) {
-      throw new MalformedException("it belongs to another cluster");
+      throw new MalformedException("it belongs to another cluster, or generation of this one");
     }
     if (!hello.to().equals(self.node()) || from.equals(self.node())) {
       throw new MalformedException(from + " meant to reach " + hello.to());

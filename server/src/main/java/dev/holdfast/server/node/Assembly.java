@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
@@ -8,7 +9,6 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.server.call.HttpCalls;
-import dev.holdfast.server.coordinator.Addresses;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.coordinator.Membership;
 import dev.holdfast.server.disk.DataFolder;
@@ -32,7 +32,6 @@ import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
-import dev.holdfast.server.store.RocksStore;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -97,8 +96,8 @@ final class Assembly {
   }
 
   /** It exists once the node has joined. */
-  RocksStore store() {
-    return Objects.requireNonNull(data).store();
+  DataFolder data() {
+    return Objects.requireNonNull(data);
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
@@ -106,6 +105,10 @@ final class Assembly {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
     data = folder;
+    Generation promised = folder.promised();
+    if (!membership.generation().mayFollow(promised)) {
+      throw new IOException(membership.generation().whyReplacedBy(promised.number()));
+    }
     Precedence.retireRocksThreads();
     var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
     FoundDisk found = folder.takeFound();
@@ -184,20 +187,13 @@ final class Assembly {
   }
 
   private Applicant applicant(long disk, FoundDisk found) {
-    InetSocketAddress peer = config.advertisedPeer();
-    var addresses =
-        new Addresses(
-            peer,
-            InetSocketAddress.createUnresolved(peer.getHostString(), config.http().getPort()),
-            InetSocketAddress.createUnresolved(peer.getHostString(), config.admin().getPort()));
-    long lastRun = found.checkpoint() == null ? 0 : found.checkpoint().run();
     return new Applicant(
         config.name(),
         config.zone(),
         config.capacity(),
         disk,
-        lastRun,
-        addresses,
+        found.lastRun(),
+        config.addresses(),
         found.folded().keySet());
   }
 

@@ -48,7 +48,7 @@ final class Engine implements Links.Receiver {
     links =
         new Links(
             loop,
-            membership.clusterId(),
+            membership.generation().nameIn(membership.clusterId()),
             registration.self(),
             membership::peerAddress,
             this,

@@ -3,6 +3,7 @@ package dev.holdfast.server.node;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.coordinator.Addresses;
 import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -44,4 +45,13 @@ public record NodeConfig(
     Map<String, String> settings,
     Settings replication,
     Limits limits,
-    Duration rehearsal) {}
+    Duration rehearsal) {
+  /** Where others are told to reach this node. */
+  Addresses addresses() {
+    String host = advertisedPeer.getHostString();
+    return new Addresses(
+        advertisedPeer,
+        InetSocketAddress.createUnresolved(host, http.getPort()),
+        InetSocketAddress.createUnresolved(host, admin.getPort()));
+  }
+}

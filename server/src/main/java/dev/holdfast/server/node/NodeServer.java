@@ -144,14 +144,17 @@ public final class NodeServer implements AutoCloseable {
             this::guardedAdminService));
 
     var coordinator =
-        keep(ZooKeeperCoordinator.connect(config.coordinator(), config.security(), loop));
+        keep(
+            ZooKeeperCoordinator.connect(
+                config.coordinator(), config.security(), loop, new DiskReporter(config)));
     Engine engine = assembly.join(coordinator);
+    assembly.data().keepSettings(coordinator.settings().encode());
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
     new Instruments(metrics).watch(coordinator, config.data());
     String backup = coordinator.settings().backup();
     loop.execute(() -> node.shards().requireRestoreOf(backup));
-    var exports = keep(new Exports(loop, node.shards(), assembly.store()::pin));
+    var exports = keep(new Exports(loop, node.shards(), assembly.data().store()::pin));
     assembly.servePeers(engine, new ShardMonitor(metrics));
     joined = node.replicator();
     onJoined.accept(this);

@@ -1,5 +1,6 @@
 package dev.holdfast.server.rehearsal;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -90,6 +91,11 @@ public final class ScratchCoordinator {
 
     Side(Executor loop) {
       this.loop = loop;
+    }
+
+    @Override
+    public Generation generation() {
+      return Generation.FIRST;
     }
 
     @Override

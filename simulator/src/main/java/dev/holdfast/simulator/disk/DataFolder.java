@@ -1,5 +1,6 @@
 package dev.holdfast.simulator.disk;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.simulator.core.Dice;
@@ -16,6 +17,7 @@ public final class DataFolder {
   private final List<Consumer<StoreContents>> unflushed = new ArrayList<>();
   private StoreContents flushed = new StoreContents();
   private long flushedWrites;
+  private Generation promised = Generation.FIRST;
   private @Nullable Survivors survivors;
 
   public DataFolder(long id) {
@@ -24,6 +26,14 @@ public final class DataFolder {
 
   public long id() {
     return id;
+  }
+
+  public Generation promised() {
+    return promised;
+  }
+
+  public void promise(Generation generation) {
+    promised = generation;
   }
 
   /** What a starting node finds. Like the real reader, this first syncs what is there (D5). */
@@ -70,6 +80,7 @@ public final class DataFolder {
   /** A copy as of this instant, such as a snapshot of the volume gives. */
   public DataFolder image() {
     var image = new DataFolder(id);
+    image.promised = promised;
     image.flushed = flushed.copy();
     image.unflushed.addAll(unflushed);
     logsByRun.forEach((run, log) -> image.logsByRun.put(run, log.copy()));

@@ -60,12 +60,14 @@ public final class Survivors {
 
   void readOn(LogFile log) {
     for (byte[] record : log.between(offset, log.synced())) {
-      read(LogRecord.decode(record));
+      if (LogRecord.decode(record) instanceof LogRecord.OfCopy ofCopy) {
+        read(ofCopy);
+      }
     }
     offset = Math.max(offset, log.synced());
   }
 
-  private void read(LogRecord record) {
+  private void read(LogRecord.OfCopy record) {
     Shard shard = shard(record.shard());
     switch (record) {
       case LogRecord.Appended appended -> {

@@ -46,6 +46,11 @@ final class Losses {
     return true;
   }
 
+  /** Whether every first node has saved its first copies. */
+  boolean isFounded() {
+    return unfounded.stream().allMatch(this::hasSavedItsFirstCopies);
+  }
+
   private boolean hasSavedItsFirstCopies(Machine machine) {
     return cluster.coordinator().records().stream()
         .filter(record -> record.members().contains(machine.id()))

@@ -15,6 +15,7 @@ import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.NodeProcess;
+import dev.holdfast.simulator.world.Rebuilder;
 import dev.holdfast.simulator.world.Weather;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,6 +78,7 @@ final class Saboteur {
         cluster.coordinator().setErratic(true);
         yield () -> cluster.coordinator().setErratic(false);
       }
+      case COORDINATOR_LOST -> loseCoordinator();
       case HANDOVER -> askOwner(this::handOver);
       case MOVE -> askOwner(this::move);
       case DRAIN -> {
@@ -166,6 +168,15 @@ final class Saboteur {
     }
     victim.destroy();
     return () -> cluster.coordinator().setState(victim.id(), Member.State.BARRED);
+  }
+
+  /** Before its first nodes have saved anything, a cluster would simply be made again. */
+  private Runnable loseCoordinator() {
+    if (cluster.coordinator().isLost() || !losses.isFounded()) {
+      return () -> {};
+    }
+    cluster.coordinator().lose();
+    return () -> Rebuilder.persist(cluster, dice.fork());
   }
 
   private void rollBack(Machine victim) {

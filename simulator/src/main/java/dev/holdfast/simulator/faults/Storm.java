@@ -41,7 +41,9 @@ public final class Storm {
           Moment.CHANGE_JOINT,
           Moment.CHANGE_SETTLED,
           Moment.NEW_DISK_SEATED,
-          Moment.REPLICA_DROPPED);
+          Moment.REPLICA_DROPPED,
+          Moment.PROMISES_ASKED,
+          Moment.COORDINATOR_REBUILT);
 
   private final Cluster cluster;
   private final Dice dice;

@@ -34,6 +34,7 @@ public final class Cluster {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Machine> byName = new HashMap<>();
   private long disksMade;
+  private long tokensDrawn;
 
   /** The machines are on, and their nodes not yet started. */
   public Cluster(
@@ -169,6 +170,10 @@ public final class Cluster {
   /** After z come a1, b1 and so on. */
   private static String nameOf(int index) {
     return Character.toString('a' + index % 26) + (index < 26 ? "" : index / 26);
+  }
+
+  long newToken() {
+    return ++tokensDrawn;
   }
 
   long newDiskId() {

@@ -3,6 +3,7 @@ package dev.holdfast.simulator.world;
 import static dev.holdfast.simulator.core.Promise.NODES_STAY_SOUND;
 import static dev.holdfast.simulator.core.Time.millis;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,9 @@ public final class FakeCoordinator {
   private final TreeMap<NodeId, Session> sessions = new TreeMap<>();
   private final Set<NodeId> cutOff = new TreeSet<>();
   private List<NodeId> absent = List.of();
+  private final List<Runnable> ordersPutOff = new ArrayList<>();
+  private Generation generation = Generation.FIRST;
+  private boolean lost;
   private boolean erratic;
   private @Nullable Bulletin bulletin;
   private long writes;
@@ -139,6 +144,10 @@ public final class FakeCoordinator {
 
   /** What an operator's command does to a node's entry. */
   public void setState(NodeId node, Member.State state) {
+    if (lost) {
+      ordersPutOff.add(() -> setState(node, state));
+      return;
+    }
     Member was = members.get(node);
     if (was != null && was.state() != Member.State.BARRED) {
       story.tell("operator", () -> "declares " + node + " " + state);
@@ -163,48 +172,95 @@ public final class FakeCoordinator {
         .forEach(session -> session.hint(record));
   }
 
+  /** All its disks are gone. It answers nobody until it is rebuilt, or they turn up. */
+  public void lose() {
+    story.tell("coordinator", () -> "loses all its disks");
+    lost = true;
+  }
+
+  /** The disks that were lost are found again, before a rebuild has finished. */
+  public void turnUp() {
+    story.tell("coordinator", () -> "turns up again");
+    lost = false;
+    sessions.values().forEach(Session::rescan);
+  }
+
+  public boolean isLost() {
+    return lost;
+  }
+
+  public Generation generation() {
+    return generation;
+  }
+
+  /** Takes what a rebuild has made. The lost records stay in the history, for the checks. */
+  void refill(Generation rebuilt, List<Member> roster, List<ShardRecord> records) {
+    generation = rebuilt;
+    lost = false;
+    sessions.clear();
+    members.clear();
+    runs.clear();
+    roster.forEach(member -> members.put(member.node(), member));
+    records.forEach(record -> history.get(record.shard()).add(record));
+    ordersPutOff.forEach(Runnable::run);
+    ordersPutOff.clear();
+  }
+
+  boolean canBeReachedBy(NodeId node) {
+    return !cutOff.contains(node);
+  }
+
+  /** Runs {@code join} once a starting node can reach a coordinator that holds the cluster. */
+  void awaitCluster(NodeId node, Loop loop, Runnable join) {
+    when(
+        () -> canBeReachedBy(node) && !lost,
+        loop,
+        () -> {
+          if (!loop.isDead() && !roster().isBarred(node)) {
+            join.run();
+          }
+        });
+  }
+
   /** Counts a new run, and then reads the records that it must have fresh (D1). */
   void register(
       ReplicaId replica, String zone, Set<Integer> stored, Loop loop, Consumer<Registration> done) {
     NodeId node = replica.node();
-    whenReachable(
-        node,
-        loop,
-        () -> {
-          if (loop.isDead() || roster().isBarred(node)) {
-            return;
-          }
-          long run = runs.merge(node, 1L, Long::sum);
-          Member was = members.get(node);
-          Member.State state = was == null ? Member.State.ACTIVE : was.state();
-          members.put(node, new Member(replica, zone, state));
-          sessions.values().forEach(Session::hintRoster);
-          List<ShardRecord> records =
-              records().stream()
-                  .filter(r -> stored.contains(r.shard()) || r.members().contains(node))
-                  .toList();
-          var self = new Peer(node, replica.disk(), run);
-          var registration = new Registration(self, run - 1, history.size(), roster(), records);
-          loop.offLoop(delay(), () -> loop.newSource().post(() -> done.accept(registration)));
-        });
+    long run = runs.getOrDefault(node, generation.floor()) + 1;
+    runs.put(node, run);
+    Member was = members.get(node);
+    Member.State state = was == null ? Member.State.ACTIVE : was.state();
+    members.put(node, new Member(replica, zone, state));
+    sessions.values().forEach(Session::hintRoster);
+    List<ShardRecord> records =
+        records().stream()
+            .filter(r -> stored.contains(r.shard()) || r.members().contains(node))
+            .toList();
+    var self = new Peer(node, replica.disk(), run);
+    var registration = new Registration(self, run - 1, history.size(), roster(), records);
+    loop.offLoop(delay(), () -> loop.newSource().post(() -> done.accept(registration)));
   }
 
-  Session connect(NodeId node, Loop loop, Hints hints) {
-    var session = new Session(node, loop, hints);
-    sessions.put(node, session);
-    session.rescan();
+  Session connect(Peer self, Loop loop, Hints hints) {
+    var session = new Session(self, loop, hints);
+    if (session.isOfThisGeneration()) {
+      sessions.put(self.node(), session);
+      session.rescan();
+    }
     return session;
   }
 
   /** One process's connection. */
   final class Session implements Coordinator {
     private final NodeId node;
+    private final long run;
     private final Loop loop;
     private final Hints hints;
     private final Loop.Source rosters;
 
-    private Session(NodeId node, Loop loop, Hints hints) {
-      this.node = node;
+    private Session(Peer self, Loop loop, Hints hints) {
+      this.node = self.node();
+      this.run = self.run();
       this.loop = loop;
       this.hints = hints;
       rosters = loop.newSource();
@@ -214,7 +270,7 @@ public final class FakeCoordinator {
     public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
       int shard = proposed.shard();
       NODES_STAY_SOUND.check(
-          proposed.version() <= record(shard).version() + 1,
+          !isOfThisGeneration() || proposed.version() <= record(shard).version() + 1,
           () -> node + " proposed a record whose predecessor does not exist: " + proposed);
       inTurn(() -> {
         boolean won = attempt(node, proposed);
@@ -225,7 +281,7 @@ public final class FakeCoordinator {
         if (won) {
           story.reach(Moment.UNKNOWN_OUTCOME, node, () -> "shard " + shard);
         }
-        whenReachable(node, loop, () -> answer(settled, record(shard)));
+        whenReachable(() -> answer(settled, record(shard)));
       });
     }
 
@@ -236,11 +292,29 @@ public final class FakeCoordinator {
     }
 
     private void inTurn(Runnable operation) {
-      whenReachable(node, loop, () -> turnstile.admit(operation));
+      whenReachable(() ->
+          turnstile.admit(() -> {
+            if (isOfThisGeneration()) {
+              operation.run();
+            }
+          }));
+    }
+
+    private void whenReachable(Runnable step) {
+      when(() -> isAnswered() && canBeReachedBy(node), loop, step);
+    }
+
+    private boolean isAnswered() {
+      return !lost && isOfThisGeneration();
+    }
+
+    /** R4: a run of an earlier generation finds none of the paths that it knows. */
+    private boolean isOfThisGeneration() {
+      return Generation.numberOf(run) == generation.number();
     }
 
     private void answer(Consumer<ShardRecord> settled, ShardRecord record) {
-      whenReachable(node, loop, () -> loop.newSource().post(() -> settled.accept(record)));
+      whenReachable(() -> loop.newSource().post(() -> settled.accept(record)));
     }
 
     private void rescan() {
@@ -263,7 +337,9 @@ public final class FakeCoordinator {
     }
 
     private void post(List<ShardRecord> records) {
-      loop.newSource().post(() -> records.forEach(hints::learn));
+      if (isAnswered()) {
+        loop.newSource().post(() -> records.forEach(hints::learn));
+      }
     }
 
     private void hintRoster() {
@@ -274,7 +350,9 @@ public final class FakeCoordinator {
 
     private void postRoster() {
       Roster roster = roster();
-      rosters.post(() -> hints.learn(roster));
+      if (isAnswered()) {
+        rosters.post(() -> hints.learn(roster));
+      }
     }
 
     private boolean isSilent() {
@@ -326,14 +404,14 @@ public final class FakeCoordinator {
         : Moment.CHANGE_PLANNED;
   }
 
-  private void whenReachable(NodeId node, Loop loop, Runnable step) {
+  private void when(BooleanSupplier reachable, Loop loop, Runnable step) {
     scheduler.after(
         delay(),
         () -> {
-          if (!cutOff.contains(node)) {
+          if (reachable.getAsBoolean()) {
             step.run();
           } else if (!loop.isDead()) {
-            scheduler.after(RETRY, () -> whenReachable(node, loop, step));
+            scheduler.after(RETRY, () -> when(reachable, loop, step));
           }
         });
   }

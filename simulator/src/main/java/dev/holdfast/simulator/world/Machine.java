@@ -3,8 +3,11 @@ package dev.holdfast.simulator.world;
 import static dev.holdfast.simulator.core.Time.micros;
 
 import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
@@ -31,6 +34,7 @@ public final class Machine {
   private final List<Object> pauses = new ArrayList<>();
   private @Nullable Loop loop;
   private @Nullable NodeProcess process;
+  private boolean joined;
   private boolean destroyed;
   private boolean tamperedWith;
   private long clockErrorMillis;
@@ -92,16 +96,44 @@ public final class Machine {
     loop = started;
     cluster.network().setPowered(id, true);
     FoundDisk found = folder().open();
-    cluster
-        .coordinator()
-        .register(
-            replica(),
-            zone,
-            found.folded().keySet(),
-            started,
-            registration ->
-                process =
-                    new NodeProcess(cluster, this, started, dice.fork(), registration, found));
+    cluster.coordinator().awaitCluster(id, started, () -> join(started, found));
+  }
+
+  /** Whether the node has registered with a coordinator, which may since have been lost. */
+  boolean hasJoined() {
+    return joined;
+  }
+
+  /** A node answers a rebuild only while it waits for a coordinator. */
+  Optional<DiskReport> report(Generation asked) {
+    if (loop == null || loop.isPaused() || joined) {
+      return Optional.empty();
+    }
+    var self = new Member(replica(), zone, Member.State.ACTIVE);
+    var report = DiskReport.answering(asked, self, folder().promised(), folder().open());
+    folder().promise(report.promised());
+    return Optional.of(report);
+  }
+
+  private void join(Loop started, FoundDisk found) {
+    FakeCoordinator coordinator = cluster.coordinator();
+    if (!coordinator.generation().mayFollow(folder().promised())) {
+      tell("refuses a coordinator that has been replaced");
+      kill();
+    } else if (found.lastRun() > 0 && !coordinator.roster().members().containsKey(id)) {
+      tell("took no part in the rebuild, and must start empty");
+      wipeDisk();
+      start();
+    } else {
+      joined = true;
+      coordinator.register(
+          replica(),
+          zone,
+          found.folded().keySet(),
+          started,
+          registration ->
+              process = new NodeProcess(cluster, this, started, dice.fork(), registration, found));
+    }
   }
 
   /** As by kill -9: the page cache and the mark stay, and what the process had only queued goes. */
@@ -234,6 +266,7 @@ public final class Machine {
       process.died();
     }
     pauses.clear();
+    joined = false;
     loop = null;
     process = null;
   }

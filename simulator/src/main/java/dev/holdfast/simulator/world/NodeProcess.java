@@ -3,6 +3,7 @@ package dev.holdfast.simulator.world;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
@@ -129,7 +130,7 @@ public final class NodeProcess {
             cluster.story,
             cluster.witness,
             workers::onRead),
-        cluster.coordinator().connect(self.node(), loop, new Inbound()));
+        cluster.coordinator().connect(self, loop, new Inbound()));
   }
 
   private RuntimePorts runtimePorts() {
@@ -179,6 +180,10 @@ public final class NodeProcess {
   private final class Inbound implements FakeNetwork.Listener, FakeCoordinator.Hints {
     @Override
     public void onFrame(Frame frame) {
+      long ownRun = replicator().self().run();
+      if (Generation.numberOf(frame.from().run()) != Generation.numberOf(ownRun)) {
+        return; // R4. Real links refuse another generation when they open.
+      }
       socket(frame.from().node(), frame.lane())
           .post(() -> {
             cluster.story.whisper(

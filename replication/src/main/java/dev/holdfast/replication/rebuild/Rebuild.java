@@ -1,0 +1,149 @@
+package dev.holdfast.replication.rebuild;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.placement.Copysets;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+
+/**
+ * Works out a new coordinator's data from the nodes' reports (R3 to R5).
+ *
+ * <p>It chooses no logs and judges no disks. Each shard gets the newest record that any disk
+ * remembers, and then reopens by an ordinary takeover, as after a power cut (D4). That record may
+ * be older than the lost one. But if its voters are enough for T3, then R2 shows that no later
+ * voters were ever in charge without them. If they are not enough, the shard stays shut.
+ */
+public final class Rebuild {
+  /** Versions start again with each generation, but epochs only rise. */
+  private static final BinaryOperator<ShardRecord> NEWER =
+      BinaryOperator.maxBy(
+          Comparator.comparingLong(ShardRecord::epoch).thenComparingLong(ShardRecord::version));
+
+  /** Stands in for the zone of a lost node that no disk's roster has. */
+  private static final String UNKNOWN_ZONE = "unknown";
+
+  private final int shardCount;
+  private final int replicas;
+  private final Set<NodeId> declaredLost;
+  private final SortedMap<NodeId, DiskReport> reports = new TreeMap<>();
+  private final SortedMap<Integer, ShardRecord> newest = new TreeMap<>();
+  private final SortedMap<NodeId, Member> members = new TreeMap<>();
+
+  /**
+   * @param declaredLost the nodes that the operator says are switched off for good
+   */
+  public Rebuild(
+      int shardCount, int replicas, Collection<DiskReport> reports, Set<NodeId> declaredLost) {
+    this.shardCount = shardCount;
+    this.replicas = replicas;
+    this.declaredLost = declaredLost;
+    reports.forEach(report -> this.reports.put(report.self().node(), report));
+    for (DiskReport report : this.reports.values()) {
+      report.remembered().records().forEach(it -> newest.merge(it.shard(), it, NEWER));
+      report.remembered().members().forEach(it -> members.merge(it.node(), it, Rebuild::barredOf));
+    }
+    newest.values().stream()
+        .flatMap(ShardRecord::seats)
+        .forEach(seat ->
+            members.putIfAbsent(seat.node(), new Member(seat, UNKNOWN_ZONE, Member.State.ACTIVE)));
+    this.reports.values().forEach(this::admit);
+    declaredLost.forEach(
+        node -> members.computeIfPresent(node, (_, member) -> member.in(Member.State.BARRED)));
+  }
+
+  /** Why these reports are not enough, in words for an operator. More of them may change that. */
+  public Optional<String> obstacle() {
+    if (newest.isEmpty()) {
+      return Optional.of("none of the disks of %s holds a shard".formatted(reports.keySet()));
+    }
+    List<NodeId> alive = sorted(declaredLost, reports::containsKey);
+    if (!alive.isEmpty()) {
+      return Optional.of("%s cannot be declared lost while running".formatted(alive));
+    }
+    // R3: a node that is silent may hold a newer record, or still be serving under it.
+    List<NodeId> silent = sorted(members.keySet(), it -> !isBarred(it) && !reports.containsKey(it));
+    if (!silent.isEmpty()) {
+      return Optional.of("there is no report from %s".formatted(silent));
+    }
+    List<NodeId> strangers = sorted(declaredLost, node -> !members.containsKey(node));
+    if (!strangers.isEmpty()) {
+      return Optional.of("no disk has heard of %s".formatted(strangers));
+    }
+    return Optional.empty();
+  }
+
+  /** A generation that every disk which has reported can promise. */
+  public Generation nextGeneration(long token) {
+    long last = reports.values().stream().mapToLong(DiskReport::newestGeneration).max().orElse(0);
+    return new Generation(last + 1, token);
+  }
+
+  /** R3: only reports that came with the promise are sure to stay true. */
+  public boolean isPromised(Generation generation) {
+    return !generation.equals(Generation.FIRST)
+        && reports.values().stream().allMatch(report -> report.promised().equals(generation));
+  }
+
+  /** The new roster, in order of name. */
+  public List<Member> members() {
+    return List.copyOf(members.values());
+  }
+
+  /** Every shard's first record in a generation that has been promised, in order. */
+  public List<ShardRecord> records(Generation generation) {
+    Invariant.check(obstacle().isEmpty() && isPromised(generation), "the rebuild is not ready");
+    List<Member> living = members().stream().filter(it -> !isBarred(it.node())).toList();
+    // A shard that no disk remembers has lost every copy. It needs voters only for accept-loss.
+    return Copysets.place(living.size() < replicas ? members() : living, shardCount, replicas)
+        .stream()
+        .map(placed -> {
+          ShardRecord found = newest.get(placed.shard());
+          return found == null
+              ? placed.rebuilt(generation, _ -> false)
+              : found.rebuilt(generation, this::hasReported);
+        })
+        .toList();
+  }
+
+  private boolean hasReported(ReplicaId disk) {
+    DiskReport report = reports.get(disk.node());
+    return report != null && report.self().replica().equals(disk) && !isBarred(disk.node());
+  }
+
+  /** Any disk's word bars a node, since that is never undone. Only its own says that it drains. */
+  private void admit(DiskReport report) {
+    Member self = report.self();
+    boolean draining =
+        report.remembered().members().stream()
+            .anyMatch(it -> it.node().equals(self.node()) && it.state() == Member.State.DRAINING);
+    members.merge(
+        self.node(),
+        self.in(draining ? Member.State.DRAINING : Member.State.ACTIVE),
+        Rebuild::barredOf);
+  }
+
+  private boolean isBarred(NodeId node) {
+    Member member = members.get(node);
+    return member != null && member.state() == Member.State.BARRED;
+  }
+
+  private static Member barredOf(Member known, Member other) {
+    return known.state() == Member.State.BARRED ? known : other;
+  }
+
+  private static List<NodeId> sorted(Collection<NodeId> nodes, Predicate<NodeId> which) {
+    return nodes.stream().filter(which).sorted().toList();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.holdfast.server.cli;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.server.coordinator.Rebuilding;
+import dev.holdfast.server.security.Security;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "rebuild-coordinator",
+    description = {
+      "Make the coordinator's data again from the nodes' disks, when all of its own are lost.",
+      "First start every member of the coordinator on an empty folder, without holdfast init, and"
+          + " then restart every node. If this is refused or cut short, it may be run again."
+    })
+final class RebuildCoordinatorCommand implements Callable<Integer> {
+  private static final String CONFIRMATION = "--switched-off-for-good";
+
+  @Option(
+      names = "--coordinator",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "The new, empty coordinator's connect string.")
+  ConnectString coordinator;
+
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "NODE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Nodes that will never return. Their names are barred, as by declare-lost.")
+  List<String> lost = new ArrayList<>();
+
+  @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
+  boolean switchedOff;
+
+  @Option(names = "--wait", paramLabel = "TIME", description = "For the nodes to report.")
+  Duration patience = Duration.ofSeconds(30);
+
+  @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
+  @Nullable Path tls;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!lost.isEmpty() && !switchedOff) {
+      throw new IllegalArgumentException(
+          "a node that is only paused or cut off may hold confirmed writes that no other has."
+              + " Make sure that %s can never run again, and say so with %s"
+                  .formatted(String.join(" and ", lost), CONFIRMATION));
+    }
+    System.out.println(
+        describe(
+            Rebuilding.run(
+                coordinator.text(),
+                tls == null ? Security.OFF : Security.load(tls),
+                lost.stream().map(NodeId::new).collect(Collectors.toSet()),
+                patience)));
+    return 0;
+  }
+
+  static String describe(Rebuilding.Outcome outcome) {
+    var settings = outcome.settings();
+    var lines = new ArrayList<String>();
+    lines.add(
+        "Rebuilt cluster %s as generation %d. It has %s."
+            .formatted(settings.id(), settings.generation().number(), settings.shape()));
+    List<NodeId> barred =
+        outcome.members().stream()
+            .filter(member -> member.state() == Member.State.BARRED)
+            .map(Member::node)
+            .toList();
+    if (!barred.isEmpty()) {
+      lines.add("These nodes are barred: " + barred);
+    }
+    if (!outcome.withoutData().isEmpty()) {
+      lines.add("These nodes had no shard on their disks: " + outcome.withoutData());
+    }
+    lines.add("The nodes are joining. holdfast status shows any shard that stays shut, and why.");
+    return String.join("\n", lines);
+  }
+}

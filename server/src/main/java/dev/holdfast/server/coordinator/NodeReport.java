@@ -1,0 +1,32 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.rebuild.DiskReport;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's answer to a rebuild.
+ *
+ * @param settings those of the cluster that the disk last joined, or null if it has none
+ */
+public record NodeReport(DiskReport disk, Addresses addresses, @Nullable ClusterSettings settings) {
+  NodeId node() {
+    return disk.self().node();
+  }
+
+  static NodeReport read(Decoder in) {
+    return new NodeReport(
+        DiskReport.read(in), Addresses.read(in), in.flag() ? ClusterSettings.read(in) : null);
+  }
+
+  void write(Encoder out) {
+    disk.write(out);
+    addresses.write(out);
+    out.flag(settings != null);
+    if (settings != null) {
+      settings.write(out);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.rebuild.Rebuild;
+import dev.holdfast.server.coordinator.RebuildMailbox.Request;
+import dev.holdfast.server.security.Security;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+
+/**
+ * Carries out a {@link Rebuild} on an empty coordinator.
+ *
+ * <p>It asks the nodes twice. The first time they promise nothing, so a rebuild that is refused
+ * leaves them free to join the old coordinator, should that turn up. The settings are written last,
+ * and nothing counts without them, so it may be cut short anywhere and be run again.
+ */
+public final class Rebuilding {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final Connection connection;
+  private final Set<NodeId> declaredLost;
+  private final Duration patience;
+
+  /**
+   * What was rebuilt.
+   *
+   * @param withoutData the nodes that reported a disk with no shard on it
+   */
+  public record Outcome(ClusterSettings settings, List<Member> members, List<NodeId> withoutData) {}
+
+  /** Enough answers to one request. */
+  private record Answers(
+      Request request, ClusterSettings old, Rebuild plan, Map<NodeId, NodeReport> reports) {}
+
+  private Rebuilding(Connection connection, Set<NodeId> declaredLost, Duration patience) {
+    this.connection = connection;
+    this.declaredLost = declaredLost;
+    this.patience = patience;
+  }
+
+  /**
+   * @param patience how long to wait for the nodes' reports, each time that they are asked
+   * @throws IOException if it is refused. The message says why, in words for an operator.
+   */
+  public static Outcome run(
+      String servers, Security security, Set<NodeId> declaredLost, Duration patience)
+      throws IOException, InterruptedException {
+    Founding.makeChroot(servers, security);
+    try (var connection = new Connection(servers, security)) {
+      return new Rebuilding(connection, declaredLost, patience).run();
+    }
+  }
+
+  private Outcome run() throws IOException, InterruptedException {
+    Answers answers = gather(Request.of(Generation.FIRST));
+    while (!answers.plan().isPromised(answers.request().asked())) {
+      answers = gather(Request.of(answers.plan().nextGeneration(RebuildMailbox.randomId())));
+    }
+    return commit(answers);
+  }
+
+  private Answers gather(Request request) throws IOException, InterruptedException {
+    if (!connection.retry(znodes -> new RebuildMailbox(znodes).ask(request))) {
+      throw alreadyFounded();
+    }
+    var reports = new TreeMap<NodeId, NodeReport>();
+    long start = System.nanoTime();
+    while (true) {
+      if (!connection.retry(znodes -> collect(znodes, request, reports))) {
+        throw overtaken();
+      }
+      String obstacle =
+          reports.isEmpty()
+              ? "no node has reported"
+              : "none of the disks of %s holds a cluster".formatted(reports.keySet());
+      Optional<ClusterSettings> old = settingsOn(reports.values());
+      if (old.isPresent()) {
+        var disks = reports.values().stream().map(NodeReport::disk).toList();
+        var plan = new Rebuild(old.get().shards(), old.get().replicas(), disks, declaredLost);
+        if (plan.obstacle().isEmpty()) {
+          return new Answers(request, old.get(), plan, reports);
+        }
+        obstacle = plan.obstacle().get();
+      }
+      if (System.nanoTime() - start > patience.toNanos()) {
+        throw new IOException(
+            "nothing was rebuilt: "
+                + obstacle
+                + ". Each node must be started, or restarted, against this coordinator. Name any"
+                + " that can never run again with --lost");
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** Returns false if another rebuild has taken over. */
+  private static boolean collect(Znodes znodes, Request request, Map<NodeId, NodeReport> reports)
+      throws KeeperException, InterruptedException {
+    var mailbox = new RebuildMailbox(znodes);
+    if (mailbox.whileLatest(request).isEmpty()) {
+      return false;
+    }
+    mailbox.collect(request, reports);
+    return true;
+  }
+
+  private static Optional<ClusterSettings> settingsOn(Collection<NodeReport> reports)
+      throws IOException {
+    Map<String, Set<NodeId>> byCluster =
+        reports.stream()
+            .filter(report -> report.settings() != null)
+            .collect(
+                Collectors.groupingBy(
+                    report -> Objects.requireNonNull(report.settings()).id(),
+                    Collectors.mapping(NodeReport::node, Collectors.toCollection(TreeSet::new))));
+    if (byCluster.size() > 1) {
+      throw new IOException(
+          "nothing was rebuilt: the disks belong to different clusters: " + byCluster);
+    }
+    return reports.stream().map(NodeReport::settings).filter(Objects::nonNull).findFirst();
+  }
+
+  private Outcome commit(Answers answers) throws IOException, InterruptedException {
+    ClusterSettings settings = answers.old().in(answers.request().asked());
+    List<ShardRecord> records = answers.plan().records(settings.generation());
+    if (!connection.retry(znodes -> write(znodes, new Layout(settings), answers, records))) {
+      throw overtaken();
+    }
+    List<NodeId> withoutData =
+        answers.reports().values().stream()
+            .filter(report -> report.disk().remembered().records().isEmpty())
+            .map(NodeReport::node)
+            .toList();
+    return new Outcome(settings, answers.plan().members(), withoutData);
+  }
+
+  /** Returns whether the coordinator now holds this generation. It is safe to repeat. */
+  private static boolean write(
+      Znodes znodes, Layout layout, Answers answers, List<ShardRecord> records)
+      throws KeeperException, InterruptedException {
+    ClusterSettings settings = layout.settings();
+    znodes.commit(layout.skeleton().stream().map(Znodes::createEmpty).toList());
+    for (Member member : answers.plan().members()) {
+      NodeReport report = answers.reports().get(member.node());
+      new Registry(layout)
+          .carryOver(znodes, member, report == null ? Addresses.UNKNOWN : report.addresses());
+    }
+    new ShardRecords(layout).create(znodes, records);
+    var mailbox = new RebuildMailbox(znodes);
+    Optional<Op> unlessOvertaken = mailbox.whileLatest(answers.request());
+    if (unlessOvertaken.isEmpty()) {
+      return false;
+    }
+    znodes.commit(List.of(unlessOvertaken.get(), Znodes.create(Layout.SETTINGS, settings::write)));
+    if (!znodes.find(Layout.SETTINGS, ClusterSettings::read).equals(Optional.of(settings))) {
+      return false;
+    }
+    mailbox.clear();
+    return true;
+  }
+
+  private IOException alreadyFounded() throws InterruptedException {
+    var found = connection.retry(znodes -> znodes.read(Layout.SETTINGS, ClusterSettings::read));
+    return new IOException(
+        "nothing was rebuilt: the coordinator already holds cluster %s, in generation %d. A rebuild needs an empty one"
+            .formatted(found.id(), found.generation().number()));
+  }
+
+  private static IOException overtaken() {
+    return new IOException("another rebuild, or holdfast init, has overtaken this one");
+  }
+}
