@@ -29,6 +29,7 @@ public final class Cluster implements AutoCloseable {
   private final Process launcher;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final JsonNode model;
+  private final String connectString;
   private final Trust operator;
   private final List<Member> coordinators;
   private final Thread reaper = new Thread(this::killForGood);
@@ -43,6 +44,7 @@ public final class Cluster implements AutoCloseable {
             : Trust.NONE;
     description.required("nodes").forEach(it -> nodes.add(new Node(it, folder, operator)));
     model = description.required("nodes").required(0);
+    connectString = Json.text(description, "coordinator");
     coordinators =
         description
             .required("coordinators")
@@ -125,6 +127,11 @@ public final class Cluster implements AutoCloseable {
 
   public List<Member> coordinators() {
     return coordinators;
+  }
+
+  /** Returns what commands take as {@code --coordinator}. */
+  public String connectString() {
+    return connectString;
   }
 
   public List<Member> members() {

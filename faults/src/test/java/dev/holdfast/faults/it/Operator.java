@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the operator's commands, as real processes, against one node's admin port. */
@@ -19,14 +20,20 @@ record Operator(Node informant) {
   record Outcome(int exit, String output) {}
 
   Outcome run(String... arguments) {
-    var command = new ArrayList<>(List.of(Cluster.checkout().resolve("holdfast").toString()));
-    command.addAll(List.of(arguments));
+    var command = new ArrayList<>(List.of(arguments));
     command.add("--admin=" + informant.admin().address().getAuthority());
+    return run(command, () -> informant.askAdmin("/cluster").toString());
+  }
+
+  /** Runs a command that goes through no node. {@code state} explains one that does not end. */
+  static Outcome run(List<String> arguments, Supplier<String> state) {
+    var command = new ArrayList<>(List.of(Cluster.checkout().resolve("holdfast").toString()));
+    command.addAll(arguments);
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       if (!Time.await(Site.LIMIT, () -> !process.isAlive())) {
         process.destroyForcibly();
-        throw new AssertionError(command + " did not end: " + informant.askAdmin("/cluster"));
+        throw new AssertionError(command + " did not end: " + state.get());
       }
       return new Outcome(process.exitValue(), process.inputReader().readAllAsString());
     } catch (IOException e) {

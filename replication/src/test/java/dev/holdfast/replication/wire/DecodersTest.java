@@ -2,6 +2,7 @@ package dev.holdfast.replication.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
@@ -60,7 +61,9 @@ class DecodersTest {
           new LogRecord.Truncated(5, 300),
           new LogRecord.TrustChanged(5, Trust.LOST),
           new LogRecord.Installed(5, 300),
-          new LogRecord.Dropped(5));
+          new LogRecord.Dropped(5),
+          new LogRecord.RecordSeen(RECORD),
+          new LogRecord.RosterSeen(List.of(new Member(PEER.replica(), "z", Member.State.BARRED))));
 
   @Test
   void messagesSurviveARoundTripAndTheirMutantsAreRefusedCleanly() {

@@ -60,9 +60,20 @@ class ClusterCommandIT {
     assertThat(pidsOf(cluster)).hasSize(6).allMatch(pid -> ProcessHandle.of(pid).isEmpty());
 
     Files.delete(clusterFile());
-    ClusterFile again = awaitReady(launch());
+    Process second = launch();
+    ClusterFile again = awaitReady(second);
     assertThat(again.nodes().getLast().command()).isEqualTo(cluster.nodes().getLast().command());
     assertThat(get(show)).isEqualTo(before);
+
+    second.destroy();
+    second.waitFor();
+    for (ClusterFile.Coordinator member : again.coordinators()) {
+      Folders.deleteTree(Path.of(member.data()));
+    }
+    Files.delete(clusterFile());
+    awaitReady(launch());
+    assertThat(output()).contains("Rebuilt cluster");
+    assertThat(get(show)).as("after the coordinator's disks were lost").isEqualTo(before);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.holdfast.simulator.disk;
 
+import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.LogRecord;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that are beyond doubt on a disk: flushed in the store, or synced in the log that a
@@ -18,6 +20,7 @@ public final class Survivors {
     final long folded;
     final List<Long> epochs = new ArrayList<>();
     Trust trust = Trust.LOST;
+    @Nullable ShardRecord record;
 
     Shard(long folded) {
       this.folded = folded;
@@ -58,10 +61,17 @@ public final class Survivors {
     return shard(shard).trust;
   }
 
+  /** The newest record of the shard that the node has saved (R1). */
+  public @Nullable ShardRecord record(int shard) {
+    return shard(shard).record;
+  }
+
   void readOn(LogFile log) {
     for (byte[] record : log.between(offset, log.synced())) {
-      if (LogRecord.decode(record) instanceof LogRecord.OfCopy ofCopy) {
-        read(ofCopy);
+      switch (LogRecord.decode(record)) {
+        case LogRecord.OfCopy ofCopy -> read(ofCopy);
+        case LogRecord.RecordSeen(ShardRecord seen) -> shard(seen.shard()).record = seen;
+        case LogRecord.RosterSeen _ -> {}
       }
     }
     offset = Math.max(offset, log.synced());

@@ -170,9 +170,8 @@ final class Saboteur {
     return () -> cluster.coordinator().setState(victim.id(), Member.State.BARRED);
   }
 
-  /** Before its first nodes have saved anything, a cluster would simply be made again. */
   private Runnable loseCoordinator() {
-    if (cluster.coordinator().isLost() || !losses.isFounded()) {
+    if (cluster.coordinator().isLost() || !losses.claimCoordinator()) {
       return () -> {};
     }
     cluster.coordinator().lose();

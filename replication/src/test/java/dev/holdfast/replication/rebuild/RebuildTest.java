@@ -1,0 +1,116 @@
+package dev.holdfast.replication.rebuild;
+
+import static dev.holdfast.replication.cluster.Member.State.ACTIVE;
+import static dev.holdfast.replication.cluster.Member.State.BARRED;
+import static dev.holdfast.replication.cluster.Member.State.DRAINING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Remembered;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RebuildTest {
+  private static final Generation NEW = new Generation(2, 77);
+  private static final Member A = member("a", 1);
+  private static final Member B = member("b", 2);
+  private static final Member C = member("c", 3);
+  private static final Member D = member("d", 4);
+  private static final ShardRecord FIRST = ShardRecord.initial(0, seats(A, B, C));
+
+  @Test
+  void aRecordOfALaterGenerationWinsThoughItsVersionIsLower() {
+    ShardRecord old = FIRST.claimedBy(new Peer(A.node(), 1, 1)).planning(seats(A, B, D));
+    ShardRecord later = FIRST.rebuilt(new Generation(1, 5), _ -> true);
+
+    var rebuild = rebuild(report(A, old), report(B, later), report(C, old), report(D));
+
+    assertThat(rebuild.records(NEW).getFirst()).isEqualTo(FIRST.rebuilt(NEW, _ -> true));
+  }
+
+  @Test
+  void anAcceptedLossIsRememberedButExcusesNoOther() {
+    ShardRecord accepted = FIRST.acceptingLoss(seats(A, B, C));
+
+    ShardRecord rebuilt = rebuild(report(A, accepted), report(B), report(C)).records(NEW).get(0);
+
+    assertThat(rebuilt.lossAccepted()).isFalse();
+    assertThat(rebuilt.lossEpoch()).isEqualTo(accepted.lossEpoch());
+  }
+
+  @Test
+  void seatsAreEmptiedIfTheirDisksDidNotReportOrNoDiskKnowsTheShard() {
+    var reports = List.of(report(A, FIRST), report(member("b", 9)), report(D));
+
+    List<ShardRecord> records = new Rebuild(2, 3, reports, Set.of(C.node())).records(NEW);
+
+    assertThat(records.get(0).voters()).extracting(ReplicaId::disk).containsExactly(1L, 0L, 0L);
+    assertThat(records.get(1).voters()).extracting(ReplicaId::disk).containsExactly(0L, 0L, 0L);
+  }
+
+  @Test
+  void everyNodeThatAnyDiskKnowsMustReportOrBeDeclaredLost() {
+    var knowsD = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(D)));
+    var reports = List.of(knowsD, report(B));
+
+    assertThat(obstacle(reports)).isEqualTo("there is no report from [c, d]");
+    assertThat(obstacle(reports, "b", "c", "d")).contains("[b] cannot be declared lost");
+    assertThat(obstacle(reports, "c", "d", "typo")).isEqualTo("no disk has heard of [typo]");
+    assertThat(obstacle(reports, "c", "d")).isEmpty();
+    assertThat(obstacle(List.of(report(A)))).contains("holds a shard");
+  }
+
+  @Test
+  void anyDiskBarsANodeButOnlyItsOwnSaysThatItDrains() {
+    var roster = List.of(A.in(DRAINING), B.in(DRAINING), C.in(BARRED));
+    var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), roster));
+
+    assertThat(rebuild(knowing, report(B), report(C)).members())
+        .containsExactly(A.in(DRAINING), B, C.in(BARRED));
+  }
+
+  @Test
+  void aDiskPromisesOnlyAGenerationAfterAllThatItHasPromisedOrRunIn() {
+    var rival = new Generation(NEW.number(), 78);
+    var checkpoint = new Store.Checkpoint(NEW.floor() + 1, 0);
+    var hasRun = new FoundDisk(checkpoint, new TreeMap<>(), List.of(), 0, false);
+    DiskReport promised = DiskReport.answering(rival, A, NEW, FoundDisk.empty());
+    DiskReport ran = DiskReport.answering(rival, B, Generation.FIRST, hasRun);
+
+    for (DiskReport refusal : List.of(promised, ran)) {
+      assertThat(rebuild(refusal).isPromised(rival)).isFalse();
+      assertThat(rebuild(refusal).nextGeneration(1).number()).isEqualTo(NEW.number() + 1);
+    }
+  }
+
+  private static String obstacle(List<DiskReport> reports, String... lost) {
+    var names = Set.copyOf(Stream.of(lost).map(NodeId::new).toList());
+    return new Rebuild(1, 3, reports, names).obstacle().orElse("");
+  }
+
+  private static Rebuild rebuild(DiskReport... reports) {
+    return new Rebuild(1, 3, List.of(reports), Set.of());
+  }
+
+  private static DiskReport report(Member self, ShardRecord... records) {
+    return new DiskReport(self, NEW, new Remembered(1, List.of(records), List.of()));
+  }
+
+  private static List<ReplicaId> seats(Member... members) {
+    return Stream.of(members).map(Member::replica).toList();
+  }
+
+  private static Member member(String name, long disk) {
+    return new Member(new ReplicaId(new NodeId(name), disk), "zone-" + name, ACTIVE);
+  }
+}

@@ -1,0 +1,240 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.world.FakeCoordinator;
+import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.Rebuilder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator loses all its disks, and is rebuilt from those of the nodes (R1 to R5). */
+class RebuildStoriesTest extends Stories {
+  @Test
+  void aHoldThatOnlyOneSurvivorHasIsKeptThroughTwoRebuilds() {
+    givenReplicas(3);
+    coordinator().lose();
+    partition(c);
+    String first = hold(a, 14);
+    a.wipeDisk();
+    b.cutPower();
+    healLinks();
+
+    rebuildWithout();
+    assertThat(holder(c, 14)).isEqualTo(first);
+    String second = hold(a, 15);
+    itEndsWell();
+
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(List.of(holder(a, 14), holder(a, 15))).containsExactly(first, second);
+    assertThat(coordinator().generation().number()).isEqualTo(2);
+    itEndsWell();
+  }
+
+  @Test
+  void anEpochThatNoDiskHasHeardOfIsNotUsedAgain() {
+    givenReplicas(3);
+    loseCoordinator(a, b, c);
+    coordinator().overrule(record().claimedBy(b.node().orElseThrow().replicator().self()));
+    long unheardOf = record().epoch();
+    coordinator().lose();
+    heal();
+
+    rebuildWithout();
+    hold(a, 14);
+
+    assertThat(record().epoch()).isGreaterThan(unheardOf);
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeThatStillRunsHoldsTheRebuildUpAndARefusedRebuildBindsNobody() {
+    givenReplicas(3);
+    coordinator().lose();
+    Stream.of(b, c).forEach(this::restartToWait);
+    var rebuild = new Rebuilder(world.cluster, _ -> false);
+    step(rebuild);
+    step(rebuild);
+    assertThat(rebuild.obstacle()).contains("there is no report from [a]");
+
+    coordinator().turnUp();
+    pass(seconds(1));
+    hold(b, 14);
+    itEndsWell();
+  }
+
+  @Test
+  void aDiskThatHasPromisedRefusesTheOldCoordinatorAndTheRebuildCanBeRunAgain() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    coordinator().lose();
+    machines().forEach(this::restartToWait);
+    var cutShort = new Rebuilder(world.cluster, _ -> false);
+    step(cutShort);
+    cutShort.hear(a);
+    cutShort.hear(b);
+
+    coordinator().turnUp();
+    pass(seconds(1));
+    assertThat(machines()).filteredOn(Machine::isRunning).containsExactly(c);
+
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void anOwnerThatWasOnlyPausedAndIsDeclaredLostConfirmsNothingMore() {
+    givenReplicasAndSpares(3, 1);
+    String hold = hold(a, 14);
+    coordinator().lose();
+    a.pause();
+    rebuildWithout(a);
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    hold(b, 15);
+
+    a.resume();
+    assertUnanswered(ask(a, 15), read(a, 15));
+    a.destroy();
+    itEndsWell();
+  }
+
+  @Test
+  void aBarredNameIsStillBarredAndIsNotWaitedFor() {
+    givenReplicasAndSpares(3, 1);
+    c.destroy();
+    coordinator().setState(c.id(), Member.State.BARRED);
+    pass(seconds(1));
+    coordinator().lose();
+
+    rebuildWithout();
+
+    assertThat(coordinator().roster().isBarred(c.id())).isTrue();
+    itEndsWell();
+  }
+
+  @Test
+  void formerVotersWithStaleCopiesDoNotOutvoteThePresentOnes() {
+    givenReplicasAndSpares(3, 2);
+    b.kill();
+    move(a, c, d);
+    c.kill();
+    move(a, d, e);
+    String hold = hold(a, 14);
+    coordinator().lose();
+    a.destroy();
+
+    rebuildWithout(a);
+
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** Without R2, a and d would go on alone, and b and c would then pass for the whole shard. */
+  @Test
+  void theOldVotersAreNotDismissedBehindTheirBacks() {
+    givenReplicasAndSpares(3, 1);
+    loseCoordinator(b, c);
+    withhold(from(a).and(to(b).or(to(c))).and(any(Message.WithRecord.class)));
+    beginMove(a, b, d);
+    awaitNext(Moment.CHANGE_JOINT);
+    pass(seconds(1));
+    partition(a, d);
+    Errand hold = ask(a, 14);
+    pass(seconds(2));
+    assertThat(hold.outcome()).isEmpty();
+
+    coordinator().lose();
+    Stream.of(a, d).forEach(Machine::destroy);
+    heal();
+    rebuildWithout(a, d);
+
+    assertThat(holder(b, 14)).isNull();
+  }
+
+  @Test
+  void aChangeOfVotersThatWasUnderWayIsFinishedAfterwards() {
+    givenReplicasAndSpares(3, 1);
+    String hold = hold(a, 14);
+    beginMove(a, b, d);
+    await(() -> !status(a).record().next().isEmpty());
+    coordinator().lose();
+    pass(seconds(1));
+
+    rebuildWithout();
+    assertThat(record().next()).isNotEmpty();
+    await(() -> !record().isChanging());
+
+    assertThat(record().voters()).containsExactly(a.replica(), b.replica(), d.replica());
+    assertThat(holder(d, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void noMarkFromBeforeProvesADiskSoAllVotersMustAnswer() {
+    givenReplicas(3);
+    coordinator().lose();
+
+    partition(a);
+    rebuildWithout();
+
+    assertUnanswered(read(b, 14));
+    itEndsWell();
+  }
+
+  @Test
+  void withAMajorityGoneTheShardStaysShutEvenIfTheirDisksAreFoundAfterwards() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    coordinator().lose();
+    List<DataFolder> unmounted = List.of(a.folder().image(), b.folder().image());
+    Stream.of(a, b).forEach(Machine::wipeDisk);
+
+    rebuildWithout();
+    Stream.of(a, b).forEach(Machine::cutPower);
+    a.restoreDisk(unmounted.getFirst());
+    b.restoreDisk(unmounted.getLast());
+    Stream.of(a, b).forEach(Machine::start);
+    pass(seconds(1));
+    assertUnanswered(read(c, 14));
+
+    coordinator().overrule(record().acceptingLoss(List.of(a.replica(), b.replica(), c.replica())));
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  private FakeCoordinator coordinator() {
+    return world.cluster.coordinator();
+  }
+
+  /** Restarts all other nodes, and runs the command until the coordinator is back. */
+  private void rebuildWithout(Machine... lost) {
+    List<Machine> living = machines().stream().filter(it -> !List.of(lost).contains(it)).toList();
+    living.forEach(this::restartToWait);
+    var rebuild = new Rebuilder(world.cluster, List.of(lost)::contains);
+    step(rebuild);
+    step(rebuild);
+    assertThat(rebuild.obstacle()).isEmpty();
+    assertThat(coordinator().isLost()).isFalse();
+    await(() -> living.stream().allMatch(machine -> machine.node().isPresent()));
+  }
+
+  private void restartToWait(Machine machine) {
+    machine.kill();
+    machine.start();
+  }
+
+  private void step(Rebuilder rebuild) {
+    machines().forEach(rebuild::hear);
+    rebuild.advance();
+  }
+}
