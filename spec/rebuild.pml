@@ -172,7 +172,7 @@ inline copyDisk(to, from) {
 #define IS_OFF (declaredLost & BIT(n))
 #endif
 #define UNDER_WAY (asked == g && !G.record)
-#define MAY_REPORT (UNDER_WAY && runsIn[n] == NONE && !((reported | declaredLost) & BIT(n)))
+#define MAY_REPORT (UNDER_WAY && !((reported | declaredLost) & BIT(n)))
 
 /* What node n does in generation g. */
 inline nodeSteps(n) {
@@ -186,10 +186,9 @@ inline nodeSteps(n) {
        epochsClaimed = epochsClaimed | BIT(EPOCH(G.record));
        endTenure(g); G.node = n }
 
-  :: d_step { runsIn[n] == g -> stop(n) }
-
-  /* D1 and R3: it starts, and joins. R5: nothing proves a disk from an earlier generation. */
-  :: d_step { runsIn[n] == NONE && G.record && MAY_JOIN && !IS_OFF ->
+  /* D1 and R3: it restarts, and joins. R5: nothing proves a disk from an earlier generation. */
+  :: d_step { runsIn[n] != g && G.record && MAY_JOIN && !IS_OFF ->
+       stop(n);
 #ifndef WITHOUT_R5_NO_PROOF
        D.trust = (g > D.ranIn && D.trust == TRUSTED -> UNPROVEN : D.trust);
 #endif
@@ -200,14 +199,15 @@ inline nodeSteps(n) {
        fi;
        runsIn[n] = g; D.ranIn = g; learn(n) }
 
-  /* R3: it promises, and reports. */
+  /* R3: it restarts, promises, and reports. */
   :: d_step { MAY_REPORT ->
-       D.promised = g; reported = reported | BIT(n); present = present | BIT(n);
+       stop(n); D.promised = g; reported = reported | BIT(n); present = present | BIT(n);
        newest = (IS_NEWER -> REMEMBERED : newest) }
-  :: d_step { MAY_REPORT && unmounts > 0 -> unmounts--; reported = reported | BIT(n) }
+  :: d_step { MAY_REPORT && unmounts > 0 -> stop(n); unmounts--; reported = reported | BIT(n) }
 
-  /* Faults. */
-  :: d_step { g == 0 && losses > 0 && !(declaredLost & BIT(n)) ->
+  /* Faults. Until it is declared lost, a dead node is just one that takes no steps. */
+  :: d_step { g == asked && (G.record || newest) && losses > 0 && !(declaredLost & BIT(n)) &&
+              !(reported & BIT(n)) ->
        losses--; declaredLost = declaredLost | BIT(n);
 #ifndef ZOMBIES
        stop(n) }
@@ -291,7 +291,7 @@ end:
 
   :: d_step { G.owning && WAIVED(G.record) -> G.record = G.record + NEXT_VERSION - WAIVER_BIT }
 
-  /* A rebuild begins, whether or not the one before has finished, or the coordinator is lost. */
+  /* Another rebuild begins, whether or not the one before has finished, or the coordinator is lost. */
   :: d_step { g == asked + 1 -> asked = g; reported = 0; present = 0; newest = 0 }
 
   /* R4 and R5. It has no roster, and knows only the nodes that the newest record names. */
@@ -322,7 +322,7 @@ init {
   atomic {
     for (n : 0 .. NODES - 1) { D.saved = FIRST_RECORD; D.log = 1 }
     generations[0].record = FIRST_RECORD; generations[0].owning = true; generations[0].entries = 1;
-    released = 1; epochsClaimed = BIT(1);
+    asked = 1; released = 1; epochsClaimed = BIT(1);
     for (n : 1 .. REBUILDS) { generations[n].node = NONE }
     for (n : 0 .. REBUILDS) { run generation(n) }
   }

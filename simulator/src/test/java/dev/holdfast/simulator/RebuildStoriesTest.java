@@ -218,7 +218,8 @@ class RebuildStoriesTest extends Stories {
 
   /** Restarts all other nodes, and runs the command until the coordinator is back. */
   private void rebuildWithout(Machine... lost) {
-    List<Machine> living = machines().stream().filter(it -> !List.of(lost).contains(it)).toList();
+    List<Machine> living =
+        machines().stream().filter(it -> !it.isDestroyed() && !List.of(lost).contains(it)).toList();
     living.forEach(this::restartToWait);
     var rebuild = new Rebuilder(world.cluster, List.of(lost)::contains);
     step(rebuild);
