@@ -23,3 +23,4 @@ before its restart. A new ensemble is the same case with every copy empty, so th
 member warns if its mark shows that, and nodes refuse records and run numbers older than they have seen. After a power
 cut, a member that never returns blocks the rest until an operator names it with `--presume-lost`. An ensemble that
 Holdfast did not start has none of this protection.
+If no member's disk is left, the coordinator is [rebuilt from the nodes' disks](rebuilding-the-coordinator.md).

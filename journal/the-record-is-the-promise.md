@@ -27,3 +27,8 @@ a node that was removed from a shard and has restarted since: a deposed owner sh
 in which it is still a voter, and it would start a new copy and give that owner a majority. This is
 BookKeeper's bug in which a fence was deleted with its ledger. Keeping a tombstone would not survive
 an empty disk. So a node starts a copy only after reading that shard's record fresh.
+
+## Since then
+
+Nodes now do write their shards' records to disk, but only so that [a lost coordinator can be rebuilt](rebuilding-the-coordinator.md).
+A starting node still takes its promises from the coordinator.

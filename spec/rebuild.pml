@@ -21,7 +21,10 @@
 #ifndef SILENT_ROLLBACKS
 #define SILENT_ROLLBACKS 0
 #endif
-/* ZOMBIES: a node that is declared lost runs on. WAIVER: a loss has just been accepted (D4). */
+/*
+ * ZOMBIES: a node that is declared lost runs on. WAIVER: a loss has just been accepted (D4).
+ * UNDECIDED: a write may reach less than a majority.
+ */
 
 #define NODES 4
 #define NONE 255
@@ -225,6 +228,13 @@ inline nodeSteps(n) {
 #define ALL_HEED(m) (G.node != NONE && ((m) & BIT(G.node)) && (!((m) & 1) || HEEDS(0)) && \
   (!((m) & 2) || HEEDS(1)) && (!((m) & 4) || HEEDS(2)) && (!((m) & 8) || HEEDS(3)))
 
+#define IS_DURABLE(m) QUORUM((m) & ~EMPTIED(G.record), SETS(G.record))
+#ifdef UNDECIDED
+#define MAY_WRITE(m) true
+#else
+#define MAY_WRITE(m) IS_DURABLE(m)
+#endif
+
 /* What generation g's claimant or owner does with the nodes in m. */
 inline tenureSteps(m) {
   if
@@ -242,7 +252,7 @@ inline tenureSteps(m) {
        fi }
 
   /* T4, G2 and D3. The promise: whatever is released follows all that was ever released. */
-  :: d_step { G.owning && writes > 0 && !WAIVED(G.record) && ALL_HEED(m) &&
+  :: d_step { G.owning && writes > 0 && !WAIVED(G.record) && ALL_HEED(m) && MAY_WRITE(m) &&
               !((m & BIT(2)) && SETS(G.record) == NEW_SET) ->
        writes--; G.entries = G.entries | (EPOCH(G.record) << (4 * LENGTH(G.entries)));
        for (i : 0 .. NODES - 1) {
@@ -252,7 +262,7 @@ inline tenureSteps(m) {
          fi
        }
        if
-       :: QUORUM(m & ~EMPTIED(G.record), SETS(G.record)) ->
+       :: IS_DURABLE(m) ->
           assert(PREFIX(G.entries, LENGTH(released)) == released);
           released = G.entries
        :: else

@@ -3,7 +3,7 @@
  *
  * <p>A node drives one {@link dev.holdfast.replication.Replicator}, which acts through the {@code
  * port} package, and hands the runtime a {@link dev.holdfast.replication.Tenure} for each shard
- * that it comes to own. The rules that the comments cite (G, T, C and D) are in
+ * that it comes to own. The rules that the comments cite (G, T, C, D and R) are in
  * docs/architecture.md.
  */
 package dev.holdfast.replication;

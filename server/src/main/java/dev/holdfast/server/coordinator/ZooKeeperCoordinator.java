@@ -47,6 +47,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final List<ShardRecord> mapAtStart = new ArrayList<>();
 
   private volatile @Nullable NodeId joined;
+  private volatile boolean holdsCluster = true;
 
   /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
   public interface Reporter {
@@ -181,6 +182,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     hints.offer(List.copyOf(mapAtStart));
     mapAtStart.clear();
     connection.keep(hints::followBulletins);
+    connection.keep(this::watchForLoss);
     connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
   }
 
@@ -216,8 +218,9 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return connection.ask(z -> registry.setState(z, node, state).map(Registrant::member));
   }
 
+  /** An ensemble that has lost this generation's data is of no more use than one that is down. */
   public boolean isConnected() {
-    return connection.isConnected();
+    return connection.isConnected() && holdsCluster;
   }
 
   /** Whether every shard has been claimed by the latest run of some node. This reads them all. */
@@ -236,6 +239,19 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void close() {
     connection.close();
+  }
+
+  private void watchForLoss(Znodes znodes, Watch watch)
+      throws KeeperException, InterruptedException {
+    while (true) {
+      holdsCluster = znodes.exists(layout.shards(), watch);
+      if (!holdsCluster) {
+        LOG.error(
+            "The coordinator no longer holds this cluster's data, so no shard can change owner."
+                + " See \"Rebuilding the coordinator\" in the runbook");
+      }
+      watch.await();
+    }
   }
 
   private Optional<Addresses> addressesOf(NodeId node) {

@@ -1,0 +1,146 @@
+package dev.holdfast.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.rebuild.DiskReport;
+import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.server.security.Security;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.ZKUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The rebuild's dealings with a real ZooKeeper. {@code RebuildTest} has its decisions. */
+class RebuildingTest extends CoordinatorFixture {
+  private static final List<String> NAMES = List.of("n0", "n1", "n2");
+  private static final Duration PATIENT = Duration.ofSeconds(100);
+
+  private final List<Future<ClusterSettings>> waiting = new CopyOnWriteArrayList<>();
+  private final List<Generation> promises = new CopyOnWriteArrayList<>();
+  private volatile boolean slowToPromise;
+  private ClusterSettings old = new ClusterSettings("old", 4, 3, 3, "monday", Generation.FIRST);
+
+  @AfterEach
+  void stopWaiting() {
+    waiting.forEach(node -> node.cancel(true));
+  }
+
+  @Test
+  void theSettingsComeBackAndNodesJoinWithRunsAndEpochsThatWereNeverUsed() throws Exception {
+    // A report of this many records does not fit in one znode.
+    old = new ClusterSettings("old", 25_000, 3, 3, "monday", Generation.FIRST);
+    NAMES.forEach(name -> awaitRebuild(name, old));
+
+    ClusterSettings rebuilt = rebuild(PATIENT).settings();
+
+    assertThat(rebuilt).isEqualTo(old.in(promises.getLast()));
+    assertThat(waiting.getFirst().get()).isEqualTo(rebuilt);
+    String servers = ensemble.connectString();
+    Registration joined = join(servers, TestNode.applicant("n0", 7, Set.of())).registration;
+    assertThat(joined.records()).hasSize(old.shards());
+    assertThat(joined.records().getLast().epoch()).isEqualTo(1_000_000_000);
+    assertThat(joined.self().run()).isEqualTo(1_000_000_001);
+    assertThat(join("new").registration.self().run()).isEqualTo(1_000_000_001);
+    assertThatThrownBy(() -> join(servers, TestNode.applicant("unheard-of", 7, Set.of())))
+        .hasMessageContaining("took no part in the rebuild");
+  }
+
+  @Test
+  void aRefusedRebuildAsksForNoPromise() {
+    Stream.of("n0", "n1").forEach(name -> awaitRebuild(name, old));
+    eventually()
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> rebuild(Duration.ofMillis(500)))
+                .hasMessageContaining("no report from [n2]"));
+
+    awaitRebuild("n2", ClusterSettings.ofNewCluster(4, 3, 3));
+    assertThatThrownBy(() -> rebuild(PATIENT)).hasMessageContaining("different clusters");
+    assertThat(promises).isEmpty();
+  }
+
+  @Test
+  void ofTwoRebuildsAtOnceOnlyTheLaterCanFinish() throws Exception {
+    slowToPromise = true;
+    NAMES.forEach(name -> awaitRebuild(name, old));
+    var earlier = meanwhile(() -> rebuild(PATIENT));
+    eventually().until(() -> promises.size() == NAMES.size());
+
+    var later = meanwhile(() -> rebuild(PATIENT));
+    assertThatThrownBy(earlier::get).hasMessageContaining("has overtaken this one");
+    slowToPromise = false;
+
+    assertThat(later.get().settings().generation().number()).isEqualTo(2);
+    assertThatThrownBy(() -> rebuild(PATIENT)).hasMessageContaining("already holds cluster old");
+  }
+
+  @Test
+  void aRunningNodeCountsACoordinatorWithoutItsDataAsOutOfReach() throws Exception {
+    ZooKeeperCoordinator node = form(4, 3).getFirst().coordinator;
+    assertThat(node.isConnected()).isTrue();
+
+    try (var vandal = new Connection(ensemble.connectString(), Security.OFF)) {
+      vandal.retry(znodes -> {
+        ZKUtil.deleteRecursive(znodes.zooKeeper(), new Layout(node.settings()).shards());
+        return node;
+      });
+    }
+
+    eventually().until(() -> !node.isConnected());
+  }
+
+  private Rebuilding.Outcome rebuild(Duration patience) throws IOException, InterruptedException {
+    return Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), patience);
+  }
+
+  /** Starts a node whose disk has every shard of a cluster of three. */
+  private void awaitRebuild(String name, ClusterSettings settings) {
+    List<ReplicaId> voters = NAMES.stream().map(RebuildingTest::diskOf).toList();
+    List<ShardRecord> records =
+        IntStream.range(0, settings.shards())
+            .mapToObj(i -> ShardRecord.initial(i, voters))
+            .toList();
+    var self = new Member(diskOf(name), "z", Member.State.ACTIVE);
+    var reporter =
+        new ZooKeeperCoordinator.Reporter() {
+          private Generation promised = Generation.FIRST;
+
+          @Override
+          public NodeReport report(Generation asked) {
+            if (asked.number() > promised.number()) {
+              promised = asked;
+              promises.add(asked);
+              eventually().until(() -> !slowToPromise);
+            }
+            var disk = new DiskReport(self, promised, new Remembered(7, records, List.of()));
+            return new NodeReport(
+                disk, TestNode.applicant(name, 7, Set.of()).addresses(), settings);
+          }
+        };
+    String servers = ensemble.connectString();
+    waiting.add(
+        meanwhile(() -> {
+          try (var it =
+              ZooKeeperCoordinator.connect(servers, Security.OFF, Runnable::run, reporter)) {
+            return it.settings();
+          }
+        }));
+  }
+
+  private static ReplicaId diskOf(String name) {
+    return new ReplicaId(new NodeId(name), TestNode.applicant(name, 0, Set.of()).disk());
+  }
+}
