@@ -11,6 +11,13 @@ groups:
           summary: "{{ $value }} shards have no owner that serves them."
           runbook: docs/runbook.md#holdfastshardsshut
 
+      - alert: HoldfastLossAccepted
+        expr: sum by (job) (increase(holdfast_accepted_losses_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "An operator has accepted a loss, and the application's data needs reconciling."
+          runbook: docs/runbook.md#holdfastlossaccepted
+
       - alert: HoldfastRequestsUnanswered
         expr: sum by (job) (rate(holdfast_unavailable_requests_total[1m])) > 0
         for: 2m

@@ -34,6 +34,7 @@ were only weighed, or tried and thrown away.
 - [Every answer under a client's key is kept](kept-refusals.md): why no header can mark a repeat, and a refusal in 66 bytes.
 - [Detours](detours.md): reaching an owner through one of its voters.
 - [Outboxes and timers](outboxes-and-timers.md): one paged index for calls, messages and timers.
+- [Message numbers that survive a loss](message-numbers-after-a-loss.md): numbering by tenure, and ids that never repeat.
 - [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
 - [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
@@ -48,6 +49,7 @@ were only weighed, or tried and thrown away.
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
+- [Damaged backups, and losses after a restore](damaged-backups-and-later-losses.md): a checksum over every byte, and remembering which shards have opened.
 
 ## The fleet
 

@@ -11,6 +11,9 @@ different moments and either order breaks.
 - **The sender is later.** It has forgotten a message that the restored receiver never got. The receiver waits for that number for
   ever, and so does everything behind it.
 
+Messages have since been [numbered by tenure](message-numbers-after-a-loss.md), so later ones would no longer stick or be dropped. The
+money would still be doubled or lost, so the cut is still needed.
+
 ## Options
 
 These were weighed, not measured.
@@ -38,7 +41,8 @@ twice on each replica.
 
 **A cluster is made for its backup.** The first idea was to seal the shards of any empty cluster. But one client's write, or one message
 from a restored shard, makes a shard not empty, and a mistyped port would aim the command at production. Now the backup's id is in the
-cluster's settings, and a shard serves only if its own head has that id, which is the restore's last entry.
+cluster's settings, and a shard serves only if its own head has that id, which is the restore's last entry. That alone left a shard sealed
+for good once it had lost every copy: see [losses after a restore](damaged-backups-and-later-losses.md).
 
 **Epochs start again, and outbox rows are filed by epoch.** A new cluster's first call would have overwritten the old one's first
 unanswered call: a charge lost without a trace. Raising the new records' epochs would have touched recovery, which treats epoch 0 specially.

@@ -38,6 +38,16 @@ public interface Context {
   Instant now();
 
   /**
+   * Returns a name that changes whenever this object's state may have gone back in time, which
+   * happens only when an operator restores a backup or accepts a loss. It is empty until then, and
+   * afterwards has up to 40 letters, digits and dots. No name is ever used again.
+   *
+   * <p>Counters go back with the state, while clients and services remember the numbers that they
+   * were given. So an id that must never be given out twice needs this name beside the number.
+   */
+  String timeline();
+
+  /**
    * Deletes this object as the turn ends, at about the same cost whatever its size. The next turn
    * finds it as if new, with a new instance. Like any change, this is saved with its turn or not at
    * all, and nobody hears of it before.

@@ -90,9 +90,9 @@ final class Seats {
     return block == null ? SeatState.FREE : block.get(seat % SEATS_PER_BLOCK);
   }
 
-  /** Returns the id of the hold that has the seat, unless it is free. */
-  Optional<String> holder(int seat) {
-    return state(seat) == SeatState.FREE ? Optional.empty() : lastHeldAt.get(seat).map(Hold::idOf);
+  /** Returns the {@code heldAt} of the hold that has the seat, unless it is free. */
+  Optional<Long> holder(int seat) {
+    return state(seat) == SeatState.FREE ? Optional.empty() : lastHeldAt.get(seat);
   }
 
   int count(SeatState state) {

@@ -24,6 +24,7 @@ final class Show {
   record Settings(int seats, Duration holdTime) {}
 
   private final String id;
+  private final String timeline;
   private final Cell<Settings> settings;
   private final Seats seats;
   private final OrderedMap<Long, Hold> holds; // by heldAt
@@ -34,6 +35,7 @@ final class Show {
 
   Show(Context self, Payments.Provider provider) {
     id = self.id();
+    timeline = self.timeline();
     settings = self.cell("settings", Settings.class);
     seats = new Seats(self);
     holds = self.map("holds", Long.class, Hold.class);
@@ -70,7 +72,7 @@ final class Show {
     if (!seats.areFree(request.seats())) {
       return refuse(Reply.problem(409, "seat_taken", "A seat is taken, so none was held."));
     }
-    Hold hold = Hold.of(request, mark(request.seats(), SeatState.HELD));
+    Hold hold = Hold.of(request, mark(request.seats(), SeatState.HELD), timeline);
     holds.put(hold.heldAt(), hold);
     seats.assign(hold);
     payments.charge(hold); // the answer is a later turn: charged
@@ -171,7 +173,8 @@ final class Show {
     if (!seats.exist(seat)) {
       return refuse(Reply.notFound("The show has no such seat."));
     }
-    return Reply.ok(Replies.Seat.of(seats.state(seat), seats.holder(seat), feed.version()));
+    Optional<String> holder = seats.holder(seat).flatMap(holds::get).map(Hold::id);
+    return Reply.ok(Replies.Seat.of(seats.state(seat), holder, feed.version()));
   }
 
   private Reply ifCreated(Function<Settings, Reply> then) {
@@ -188,7 +191,7 @@ final class Show {
   }
 
   private Optional<Hold> find(String holdId) {
-    return Hold.heldAtOf(holdId).flatMap(holds::get);
+    return Hold.find(holdId, holds::get);
   }
 
   private Reply describe(Hold hold) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,9 +51,22 @@ class RequestsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"h", "7", "x7", "h07", "h+7", "h99999999999999999999"})
+  @ValueSource(
+      strings = {"h", "7", "x7", "h07", "h+7", "h99999999999999999999", "-7", "h-7", "h7-", "h7-4"})
   void aHoldHasOnlyOneName(String id) {
-    assertThat(Hold.heldAtOf(id)).isEmpty();
-    assertThat(Hold.heldAtOf(Hold.idOf(7))).contains(7L);
+    assertThat(find(id, "")).isEmpty();
+    assertThat(find("h7", "")).contains("h7");
+  }
+
+  @Test
+  void theIdOfALostHoldDoesNotNameTheHoldThatHasItsVersionNow() {
+    assertThat(find("h7", "4")).isEmpty();
+    assertThat(find("h7-3", "4")).isEmpty();
+    assertThat(find("h7-4", "4")).contains("h7-4");
+  }
+
+  private static Optional<String> find(String id, String timeline) {
+    var hold = new Hold("ann", new int[] {1}, null, Hold.State.HELD, 7, null, null, timeline);
+    return Hold.find(id, heldAt -> Optional.of(hold).filter(_ -> heldAt == 7)).map(Hold::id);
   }
 }

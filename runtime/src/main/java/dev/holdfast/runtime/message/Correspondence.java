@@ -8,6 +8,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.forward.Envelope;
 import dev.holdfast.runtime.forward.Envelope.Kind;
+import dev.holdfast.runtime.forward.MessageNumber;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.Turn;
@@ -19,10 +20,11 @@ import java.util.function.Function;
  * The messages that one instance declares it sends and handles.
  *
  * <p>A question's payload is the name of the asker's handler, and then the question. Its answer is
- * a message back to that handler, which holds the question again, and then the answer. So the asker
- * stores nothing while it waits.
+ * a message back to that handler, which holds the question's number, the question again, and then
+ * the answer. So the asker need not store the question while it waits.
  */
-public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox) {
+public record Correspondence(
+    Turn turn, Instance instance, MessageOutbox outbox, AskedQuestions askedQuestions) {
   private record Handler(Consumer<Envelope> body) {}
 
   /** Declares the handler of a message. */
@@ -45,7 +47,7 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
           String asker = in.text();
           byte[] asked = in.bytes();
           byte[] answer = answers.encode(handler.apply(questions.decode(asked)));
-          byte[] payload = new Encoder().bytes(asked).bytes(answer).toBytes();
+          byte[] payload = got.number().write(new Encoder()).bytes(asked).bytes(answer).toBytes();
           outbox.post(turn, got.sender(), Kind.ANSWER, asker, payload);
         });
   }
@@ -66,7 +68,9 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
         signed,
         got -> {
           var in = new Decoder(got.payload());
-          handler.accept(questions.decode(in.bytes()), answers.decode(in.bytes()));
+          if (askedQuestions.contains(turn, MessageNumber.read(in))) {
+            handler.accept(questions.decode(in.bytes()), answers.decode(in.bytes()));
+          }
         });
     return sender(
         question.receiverType(),
@@ -88,8 +92,13 @@ public record Correspondence(Turn turn, Instance instance, MessageOutbox outbox)
   private <M> Sender<M> sender(String type, Kind kind, String name, Function<M, byte[]> encoder) {
     ObjectAddress.requireName(name);
     instance.sendsTo(outbox::isFull);
-    return (to, message) ->
-        outbox.post(turn, new ObjectAddress(type, to), kind, name, encoder.apply(message));
+    return (to, message) -> {
+      MessageNumber number =
+          outbox.post(turn, new ObjectAddress(type, to), kind, name, encoder.apply(message));
+      if (kind == Kind.QUESTION) {
+        askedQuestions.add(turn, number);
+      }
+    };
   }
 
   private void register(Kind kind, String name, Consumer<Envelope> handler) {

@@ -105,8 +105,9 @@ public final class MessageOutbox {
     return index.size() >= host.limits().messageBacklog();
   }
 
-  /** Within a turn of the sender: numbers a message, and adds it. */
-  void post(Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
+  /** Within a turn of the sender: adds a message, and returns its number. */
+  MessageNumber post(
+      Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
     if (payload.length > PAYLOAD_BYTES_MAX) {
       throw new IllegalArgumentException("a message may have " + PAYLOAD_BYTES_MAX + " bytes");
     }
@@ -116,6 +117,7 @@ public final class MessageOutbox {
         new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace()).encode();
     turn.state().writeUnread(key, envelope);
     turn.emit(index.changed(key, envelope));
+    return number;
   }
 
   private long nanos() {

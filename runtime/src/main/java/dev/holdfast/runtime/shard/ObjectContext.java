@@ -43,7 +43,7 @@ final class ObjectContext implements Context {
     this.shard = shard;
     this.turn = turn;
     this.instance = instance;
-    messages = new Correspondence(turn, instance, shard.messages());
+    messages = new Correspondence(turn, instance, shard.messages(), shard.askedQuestions());
     schemas = new SchemaTable(turn.state(), turn.address());
   }
 
@@ -56,6 +56,11 @@ final class ObjectContext implements Context {
   public Instant now() {
     turn.state().requireTurn();
     return Instant.ofEpochMilli(turn.wallMillis());
+  }
+
+  @Override
+  public String timeline() {
+    return shard.timeline();
   }
 
   @Override

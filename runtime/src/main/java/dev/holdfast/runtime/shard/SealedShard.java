@@ -40,9 +40,7 @@ public final class SealedShard {
 
   /** Logs that all the data is there, after which any owner serves it. Returns that position. */
   public long finish(Origin origin) {
-    lastEntry = load(origin.toEntry());
-    finished = true;
-    return lastEntry;
+    return finishWith(origin.toEntry());
   }
 
   /** Returns whether the tenure is over. */
@@ -55,6 +53,11 @@ public final class SealedShard {
     return tenure.durable() >= position;
   }
 
+  /** Opens the shard without the backup. Whatever part of that it still has is deleted. */
+  void finishEmpty(Origin origin) {
+    finishWith(origin.toEmptyingEntry());
+  }
+
   void advanced() {
     if (!restored && tenure.folded() >= lastEntry) {
       restored = true;
@@ -64,5 +67,11 @@ public final class SealedShard {
 
   void fence() {
     fenced = true;
+  }
+
+  private long finishWith(byte[] entry) {
+    lastEntry = load(entry);
+    finished = true;
+    return lastEntry;
   }
 }

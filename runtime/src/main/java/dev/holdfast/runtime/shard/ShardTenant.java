@@ -10,6 +10,7 @@ import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.listing.Clerk;
+import dev.holdfast.runtime.message.AskedQuestions;
 import dev.holdfast.runtime.message.DeliveryEvent;
 import dev.holdfast.runtime.message.Inbox;
 import dev.holdfast.runtime.message.MessageOutbox;
@@ -143,6 +144,14 @@ public final class ShardTenant {
 
   Lineage lineageOf(Life life) {
     return new Lineage(application.build(), lossEpoch, life.number());
+  }
+
+  String timeline() {
+    return origin.timeline(lossEpoch);
+  }
+
+  AskedQuestions askedQuestions() {
+    return new AskedQuestions(origin.epochs() + lossEpoch);
   }
 
   ShardTimers timers() {

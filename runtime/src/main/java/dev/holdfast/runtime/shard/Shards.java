@@ -21,8 +21,6 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
-import dev.holdfast.runtime.state.Head;
-import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Residents;
 import java.util.Collections;
@@ -49,7 +47,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
-  private String backup = "";
+  private @Nullable RestoreRegistry restores;
 
   /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
   public Shards(
@@ -152,8 +150,8 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   /** Serves only shards that have been restored from a backup. Call it before the node starts. */
-  public void requireRestoreOf(String backupId) {
-    backup = backupId;
+  public void requireRestore(RestoreRegistry registry) {
+    restores = registry;
   }
 
   /** Returns the shards that this node owns, and that wait for that backup's data. */
@@ -164,6 +162,14 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Returns the shards that this node is serving. */
   public List<Integer> served() {
     return List.copyOf(served.keySet());
+  }
+
+  /** Returns those of them that were restored, and have since lost all of the backup's data. */
+  public List<Integer> emptied() {
+    return served.entrySet().stream()
+        .filter(shard -> shard.getValue().origin().emptied())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns how much is held now. */
@@ -193,9 +199,9 @@ public final class Shards implements Tenant.Factory, Reception {
     return residents;
   }
 
-  /** Whether a shard with this head has yet to be given its part of a backup. */
-  boolean awaitsRestore(Head head) {
-    return !Origin.of(head).backup().equals(backup);
+  /** Returns null unless the cluster was made for a backup. */
+  @Nullable RestoreRegistry restores() {
+    return restores;
   }
 
   void onSealed(int shard, SealedShard seal) {

@@ -4,7 +4,9 @@ import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.runtime.state.ShardStore;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +73,26 @@ final class Tenancy implements Tenant {
     if (fenced) {
       return;
     }
-    if (node.awaitsRestore(head)) {
-      seal = new SealedShard(tenure, this::readHead);
-      node.onSealed(store.shard(), seal);
-    } else {
-      tenant = new ShardTenant(tenure, store, head, node);
-      node.onServing(store.shard(), tenant);
+    RestoreRegistry restores = node.restores();
+    if (restores != null) {
+      Origin origin = Origin.of(head);
+      if (!origin.backup().equals(restores.backup())) {
+        restores.find(store.shard(), this::seal);
+        return;
+      }
+      restores.save(store.shard(), origin);
     }
+    tenant = new ShardTenant(tenure, store, head, node);
+    node.onServing(store.shard(), tenant);
+  }
+
+  /** A shard that was restored once, and has no origin now, has lost it to an accepted loss. */
+  private void seal(Optional<Origin> restoredBefore) {
+    if (fenced) {
+      return;
+    }
+    var sealed = new SealedShard(tenure, this::readHead);
+    seal = sealed;
+    restoredBefore.ifPresentOrElse(sealed::finishEmpty, () -> node.onSealed(store.shard(), sealed));
   }
 }

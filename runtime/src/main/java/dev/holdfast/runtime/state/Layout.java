@@ -28,6 +28,9 @@ public final class Layout {
   public static final Key RESTRICTIONS = space(7);
   public static final Key OBJECTS = space(1);
 
+  /** Is above every key of a shard. */
+  public static final Key END = space(0xFF);
+
   /** The parts of one object's keys. */
   public enum Part {
     /** name: the value. */
@@ -42,6 +45,8 @@ public final class Layout {
     SCHEMAS('S'),
     /** number, and then one of the first three parts: those, after a deletion. */
     LATER_LIVES('L'),
+    /** the ordinal after which a timeline began: the number of the last question asked in it. */
+    ASKED('q'),
     /** sender: the highest number accepted from it, and the places of its parked messages. */
     INBOX('i'),
     /** sender, place in the queue: the envelope. */

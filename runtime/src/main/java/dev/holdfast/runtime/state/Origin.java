@@ -2,33 +2,65 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 
 /**
- * The backup that a shard was restored from, as its head records it.
+ * The restore that a shard came from, as its head records it.
  *
- * @param backup its id, or empty for a shard that began empty
+ * @param backup the backup's id, or empty for a shard that began empty
+ * @param cluster the id of the cluster that it was restored into, or empty likewise
  * @param epochs how many the shard had been through in earlier clusters
+ * @param emptied whether an accepted loss has since taken all of the backup's data
  */
-public record Origin(String backup, long epochs) {
+public record Origin(String backup, String cluster, long epochs, boolean emptied) {
+  private static final Origin NONE = new Origin("", "", 0, false);
+
   /** Reads a shard's origin. */
   public static Origin of(Head head) {
-    return head.recordOf(Layout.HEAD)
-        .map(in -> new Origin(in.text(), in.number()))
-        .orElse(new Origin("", 0));
+    return head.recordOf(Layout.HEAD).map(Origin::read).orElse(NONE);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public static Origin read(Decoder in) {
+    return new Origin(in.text(), in.text(), in.number(), in.flag());
+  }
+
+  /** Writes what {@link #read} reads, and returns {@code out}. */
+  public Encoder write(Encoder out) {
+    return out.text(backup).text(cluster).number(epochs).flag(emptied);
   }
 
   /**
    * Numbers a tenure among all that the shard's data has had. A new cluster's epochs begin at 1
-   * again, and rows that were filed under those alone would overwrite the restored ones.
+   * again. Under those alone, new rows would overwrite the restored ones, and new messages would be
+   * taken for repeats.
    */
   public long ordinalOf(Tenure tenure) {
     return epochs + tenure.epoch();
   }
 
+  /**
+   * Names the shard's history since it last went back in time, given the epoch of its last accepted
+   * loss or 0. The cluster's id tells two restores of one backup apart.
+   */
+  public String timeline(long lossEpoch) {
+    String loss = lossEpoch == 0 ? "" : Long.toString(lossEpoch);
+    return cluster.isEmpty() || loss.isEmpty() ? cluster + loss : cluster + "." + loss;
+  }
+
   /** Returns the log entry that records this origin. */
   public byte[] toEntry() {
-    byte[] record = new Encoder().text(backup).number(epochs).toBytes();
-    return new Changes().put(Layout.headOf(Layout.HEAD).bytes(), record).toBytes();
+    return putInto(new Changes()).toBytes();
+  }
+
+  /** Returns the log entry that deletes all of a shard's keys, and records that it was emptied. */
+  public byte[] toEmptyingEntry() {
+    var entry = new Changes().deleteRange(Layout.HEAD.bytes(), Layout.END.bytes());
+    return new Origin(backup, cluster, epochs, true).putInto(entry).toBytes();
+  }
+
+  private Changes putInto(Changes entry) {
+    return entry.put(Layout.headOf(Layout.HEAD).bytes(), write(new Encoder()).toBytes());
   }
 }

@@ -83,6 +83,23 @@ class MessagesAfterLossTest {
     assertThat(rig.diary("x")).containsExactly("kept=4", "a=1", "bb=2");
   }
 
+  /** The questions are still in the outbox here, which stands for their being under way. */
+  @Test
+  void onlyTheQuestionsThatTheAskerRemembersAreAnswered() {
+    askWithoutSending("kept");
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
+    askWithoutSending("lost");
+    loseWritesSince(savepoint);
+    askWithoutSending("kept too");
+    savepoint = rig.store.savepoint(ROWS_OF_X);
+    askWithoutSending("lost too");
+
+    loseWritesSince(savepoint);
+    ask("new");
+
+    assertThat(rig.diary("x")).containsExactly("kept=4", "kept too=8", "new=3");
+  }
+
   @Test
   void anAnswerToALifeThatWasLostDoesNotHoldUpLaterAnswers() {
     Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
@@ -121,7 +138,7 @@ class MessagesAfterLossTest {
   private void loseWritesSince(Runnable savepoint) {
     rig.log.fence();
     savepoint.run();
-    rig.takeOver(rig.b);
+    rig.acceptLoss(rig.b);
   }
 
   private void send(String... notes) {
@@ -132,5 +149,11 @@ class MessagesAfterLossTest {
   private void ask(String... texts) {
     rig.turn("x", thing -> Arrays.stream(texts).forEach(text -> thing.lengths.send("y", text)));
     rig.passMillis(100);
+  }
+
+  /** Outboxes are held as for a backup, until the tenure ends. */
+  private void askWithoutSending(String text) {
+    rig.owner().shards.cut();
+    ask(text);
   }
 }

@@ -213,6 +213,12 @@ public final class Rig implements Clock {
     settle();
   }
 
+  /** A takeover after an operator has accepted a loss. The test sets the store back itself. */
+  public void acceptLoss(Site successor) {
+    record = record.acceptingLoss(record.voters()).recovered();
+    takeOver(successor);
+  }
+
   public void restartOutsider() {
     sites.remove(outsider);
     outsider = new Site("outsider", outsider.self.run() + 1);

@@ -2,6 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.server.admin.ShardHealth.Diagnosis;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.Map;
  * @param underReplicatedShards not known to have all their replicas up and caught up
  * @param unservedShards not known to have an owner that is serving, with a majority behind it
  * @param troubles the worst first
+ * @param shardsWithAcceptedLoss those that have ever gone on after an accepted loss (D4)
  */
 public record ClusterHealth(
     List<Node> nodes,
@@ -25,7 +27,8 @@ public record ClusterHealth(
     int shards,
     int underReplicatedShards,
     int unservedShards,
-    List<Trouble> troubles) {
+    List<Trouble> troubles,
+    List<Integer> shardsWithAcceptedLoss) {
 
   /**
    * One node.
@@ -64,7 +67,12 @@ public record ClusterHealth(
         survey.shardCount(),
         unknown + troubles.stream().mapToInt(it -> it.shards().size()).sum(),
         unknown + troubles.stream().filter(Trouble::shut).mapToInt(it -> it.shards().size()).sum(),
-        troubles);
+        troubles,
+        survey.shards().stream()
+            .map(ShardHealth::record)
+            .filter(record -> record.lossEpoch() > 0)
+            .map(ShardRecord::shard)
+            .toList());
   }
 
   private static List<Node> nodes(Survey survey) {

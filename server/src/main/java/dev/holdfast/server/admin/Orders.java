@@ -6,10 +6,13 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.metrics.Metrics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,13 +33,22 @@ public final class Orders {
 
   private final Census census;
   private final ZooKeeperCoordinator coordinator;
+  private final LongAdder acceptedLosses = new LongAdder();
 
-  /** The shards whose loss has been accepted. */
-  public record Accepted(List<Integer> shards) {}
+  /**
+   * The shards whose loss has been accepted.
+   *
+   * @param empty those of them of which no node that answered has any copy
+   */
+  public record Accepted(List<Integer> shards, List<Integer> empty) {}
 
-  public Orders(Census census, ZooKeeperCoordinator coordinator) {
+  public Orders(Census census, ZooKeeperCoordinator coordinator, Metrics metrics) {
     this.census = census;
     this.coordinator = coordinator;
+    metrics.counter(
+        "accepted_losses",
+        "Shards whose loss an operator has accepted through this node.",
+        acceptedLosses::sum);
   }
 
   CompletableFuture<Response> drain(String name) {
@@ -88,6 +100,7 @@ public final class Orders {
   private CompletableFuture<Response> acceptLoss(Survey survey) {
     var survivors = new Survivors(survey);
     var proposals = new ArrayList<ShardRecord>();
+    var withoutCopy = new HashSet<Integer>();
     for (ShardHealth shard : survey.shards()) {
       if (shard.is(Condition.MAJORITY_LOST)) {
         var voters = survivors.votersFor(shard);
@@ -95,6 +108,9 @@ public final class Orders {
           return refuse("Too few nodes are left to make a majority. Add a node first.");
         }
         proposals.add(shard.record().acceptingLoss(voters.get()));
+        if (shard.reports().values().stream().allMatch(it -> it.end().position() == 0)) {
+          withoutCopy.add(shard.record().shard());
+        }
       }
     }
     var outcomes = proposals.stream().map(coordinator::write).toList();
@@ -107,8 +123,16 @@ public final class Orders {
                   .filter(ShardRecord::lossAccepted)
                   .map(ShardRecord::shard)
                   .toList();
-          log.warn("An operator has accepted the loss of writes to shards {}", accepted);
-          return Inspector.ok(new Accepted(accepted));
+          List<Integer> empty = accepted.stream().filter(withoutCopy::contains).toList();
+          acceptedLosses.add(accepted.size());
+          if (!accepted.isEmpty()) {
+            log.warn(
+                "An operator has accepted the loss of writes to shards {}, and of messages to and"
+                    + " from their objects. No copy is left of {}",
+                accepted,
+                empty);
+          }
+          return Inspector.ok(new Accepted(accepted, empty));
         });
   }
 

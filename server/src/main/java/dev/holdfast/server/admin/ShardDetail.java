@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code GET /shards/N}.
  *
+ * @param lossEpoch the last epoch that began with an accepted loss (D4), or 0
  * @param owner of the newest epoch, whether or not it is serving
  * @param trouble null at full strength
  */
 public record ShardDetail(
     int shard,
     long epoch,
+    long lossEpoch,
     @Nullable String owner,
     List<Replica> replicas,
     ClusterHealth.@Nullable Trouble trouble) {
@@ -51,6 +53,7 @@ public record ShardDetail(
     return new ShardDetail(
         record.shard(),
         record.epoch(),
+        record.lossEpoch(),
         owner == null ? null : owner.node().name(),
         replicas,
         shard

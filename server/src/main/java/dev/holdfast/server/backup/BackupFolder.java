@@ -1,14 +1,19 @@
 package dev.holdfast.server.backup;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.disk.Folders;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,18 +21,30 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup on disk: {@code backup.json}, and in {@code shards/} a file for each shard. Such a file
- * is a run of chunks, each a length and then that many bytes of puts.
+ * A backup on disk. {@code shards/} has a file for each shard, which is a run of chunks, each a
+ * length and then that many bytes of puts. {@code backup.json} has their checksums, and {@code
+ * backup.json.sha256} has its own, so no byte of the folder goes unchecked.
  */
 public record BackupFolder(Path path) {
   private static final String MANIFEST = "backup.json";
+  private static final String CHECKSUM = MANIFEST + ".sha256";
   private static final String SHARDS = "shards";
+
+  /** Far more than any chunk has. It keeps a damaged length from exhausting the heap. */
+  private static final int CHUNK_BYTES_MAX = 4 * Tenure.ENTRY_BYTES_MAX;
+
+  /** A shard whose file was found sound, with what it takes to notice any later change. */
+  public record Verified(Manifest.Shard shard, List<Long> chunkChecksums) {}
 
   /** Gives one shard's chunks in order, and then null. */
   public interface Source {
@@ -72,59 +89,120 @@ public record BackupFolder(Path path) {
   /** Makes the folder a backup. */
   public void finish(Manifest manifest) throws IOException {
     Folders.sync(path.resolve(SHARDS));
-    Folders.publish(path, MANIFEST, ByteBuffer.wrap(Json.write(manifest)));
+    byte[] json = Json.write(manifest);
+    Folders.publish(path, CHECKSUM, ByteBuffer.wrap(checksumFileFor(json)));
+    Folders.publish(path, MANIFEST, ByteBuffer.wrap(json));
   }
 
+  /** Fails unless the manifest is exactly what was written, and the folder has just its files. */
   public Manifest manifest() throws IOException {
     Path file = path.resolve(MANIFEST);
     if (Files.notExists(file)) {
       throw new IOException(path + " is not a finished backup: it has no " + MANIFEST);
     }
-    Manifest manifest;
-    try {
-      manifest = Json.read(Files.readAllBytes(file), Manifest.class);
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + " is damaged", e);
+    requireOnly(path, Set.of(MANIFEST, CHECKSUM, SHARDS));
+    byte[] json = Files.readAllBytes(file);
+    if (!Arrays.equals(Files.readAllBytes(path.resolve(CHECKSUM)), checksumFileFor(json))) {
+      throw new DamagedBackupException(file, "its checksum is not the one in " + CHECKSUM);
     }
+    Manifest manifest = Json.read(json, Manifest.class);
     if (manifest.format() != Manifest.FORMAT) {
       throw new IOException(
           "%s has format %d, and this version reads only %d"
               .formatted(path, manifest.format(), Manifest.FORMAT));
     }
-    List<Manifest.Shard> shards = manifest.shards();
-    if (shards == null
-        || IntStream.range(0, shards.size()).anyMatch(i -> shards.get(i).shard() != i)) {
-      throw new IOException(file + " is damaged: it lacks a shard");
-    }
+    requireOnly(
+        path.resolve(SHARDS),
+        manifest.shards().stream().map(it -> Integer.toString(it.shard())).collect(toSet()));
     return manifest;
   }
 
   /** Fails unless a shard's file is exactly what was written. */
-  public void verify(Manifest.Shard shard) throws IOException {
+  public Verified verify(Manifest.Shard shard) throws IOException, InterruptedException {
     Path file = fileOf(shard.shard());
+    if (Files.size(file) != shard.bytes()) {
+      throw new DamagedBackupException(
+          file, "it has %d bytes, not %d".formatted(Files.size(file), shard.bytes()));
+    }
     MessageDigest digest = sha256();
+    var checksums = new ArrayList<Long>();
     try (var in = new DigestInputStream(Files.newInputStream(file), digest)) {
-      in.transferTo(OutputStream.nullOutputStream());
+      split(shard, in, chunk -> checksums.add(checksumOf(chunk)));
     }
     if (!hex(digest).equals(shard.sha256())) {
-      throw new IOException(file + " is damaged: its checksum is not the one in " + MANIFEST);
+      throw new DamagedBackupException(file, "its checksum is not the one in " + MANIFEST);
+    }
+    return new Verified(shard, checksums);
+  }
+
+  /**
+   * Reads a shard's file, and gives out no chunk that has changed since it was verified. The keys
+   * of a damaged chunk would stay in the shard, even if a later run loaded a sound copy.
+   */
+  public void read(Verified verified, Sink chunks) throws IOException, InterruptedException {
+    Path file = fileOf(verified.shard.shard());
+    Iterator<Long> checksums = verified.chunkChecksums.iterator();
+    try (var in = Files.newInputStream(file)) {
+      split(
+          verified.shard,
+          in,
+          chunk -> {
+            if (!checksums.hasNext() || checksums.next() != checksumOf(chunk)) {
+              throw new DamagedBackupException(file, "it has changed since it was checked");
+            }
+            chunks.accept(chunk);
+          });
     }
   }
 
-  /** Reads a file that has been {@linkplain #verify verified}. */
-  public void read(Manifest.Shard shard, Sink chunks) throws IOException, InterruptedException {
-    try (var in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(fileOf(shard.shard()))))) {
+  private void split(Manifest.Shard shard, InputStream bytes, Sink chunks)
+      throws IOException, InterruptedException {
+    var in = new DataInputStream(new BufferedInputStream(bytes));
+    try {
       for (long left = shard.bytes(); left > 0; ) {
-        byte[] chunk = in.readNBytes(in.readInt());
-        left -= Integer.BYTES + chunk.length;
+        int length = in.readInt();
+        left -= Integer.BYTES + (long) length;
+        if (length < 0 || length > CHUNK_BYTES_MAX || left < 0) {
+          throw new DamagedBackupException(fileOf(shard.shard()), "a chunk's length is wrong");
+        }
+        var chunk = new byte[length];
+        in.readFully(chunk);
         chunks.accept(chunk);
+      }
+    } catch (EOFException _) {
+      throw new DamagedBackupException(fileOf(shard.shard()), "it ends too soon");
+    }
+  }
+
+  /** A file too many may mean that two backups were copied into one folder. */
+  private void requireOnly(Path folder, Set<String> names) throws IOException {
+    for (Path found : Folders.list(folder)) {
+      if (!names.contains(found.getFileName().toString())) {
+        throw new DamagedBackupException(path, path.relativize(found) + " is no part of it");
+      }
+    }
+    for (Path expected : names.stream().sorted().map(folder::resolve).toList()) {
+      if (Files.notExists(expected)) {
+        throw new DamagedBackupException(path, "it has no " + path.relativize(expected));
       }
     }
   }
 
   private Path fileOf(int shard) {
     return path.resolve(SHARDS).resolve(Integer.toString(shard));
+  }
+
+  /** In the format of {@code sha256sum}. */
+  private static byte[] checksumFileFor(byte[] manifest) {
+    MessageDigest digest = sha256();
+    digest.update(manifest);
+    return (hex(digest) + "  " + MANIFEST + "\n").getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private static long checksumOf(byte[] chunk) {
+    var checksum = new CRC32C();
+    checksum.update(chunk);
+    return checksum.getValue();
   }
 
   private static String hex(MessageDigest digest) {

@@ -6,6 +6,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.SealedShard;
 import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.runtime.state.Origin;
+import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,23 +17,28 @@ public final class Imports {
   private final Loop loop;
   private final Shards shards;
   private final String backup;
+  private final String cluster;
 
   /**
    * How far a restore has got with the shards that one node owns.
    *
    * @param backup the one that the cluster was made for, or empty
+   * @param emptied the open shards that have lost all of its data since they were restored
    */
-  public record Standing(String backup, List<Integer> sealed, List<Integer> open) {}
+  public record Standing(
+      String backup, List<Integer> sealed, List<Integer> open, List<Integer> emptied) {}
 
-  public Imports(Loop loop, Shards shards, String backup) {
+  public Imports(Loop loop, Shards shards, ClusterSettings settings) {
     this.loop = loop;
     this.shards = shards;
-    this.backup = backup;
+    backup = settings.backup();
+    cluster = settings.id();
   }
 
   public CompletableFuture<Standing> standing() {
-    return loop.ask(
-        () -> new Standing(backup, List.copyOf(shards.sealed().keySet()), shards.served()));
+    return loop.ask(() ->
+        new Standing(
+            backup, List.copyOf(shards.sealed().keySet()), shards.served(), shards.emptied()));
   }
 
   /** Adds keys to a sealed shard. */
@@ -43,7 +49,7 @@ public final class Imports {
 
   /** Opens a sealed shard, which had been through {@code epochs} when it was backed up. */
   public CompletableFuture<Void> open(String id, int shard, long epochs) {
-    return write(id, shard, sealed -> sealed.finish(new Origin(backup, epochs)));
+    return write(id, shard, sealed -> sealed.finish(new Origin(backup, cluster, epochs, false)));
   }
 
   private CompletableFuture<Void> write(String id, int shard, ToLongFunction<SealedShard> entry) {

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record Manifest(
     int format, String id, String cluster, String began, String pinned, List<Shard> shards) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   /**
    * One shard's file.

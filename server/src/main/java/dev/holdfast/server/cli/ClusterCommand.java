@@ -2,6 +2,7 @@ package dev.holdfast.server.cli;
 
 import dev.holdfast.server.cli.operate.RestoreCommand;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,11 +96,18 @@ final class ClusterCommand implements Callable<Integer> {
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start();
+        InetSocketAddress admin = Ports.onLoopback(shape.portOf(1) + 1);
+        String invitation = "";
         if (restore != null) {
-          RestoreCommand.restore(restore, Ports.onLoopback(shape.portOf(1) + 1), credentials);
+          RestoreCommand.restore(restore, admin, credentials);
         }
-        String invitation =
-            demo ? LarkfieldDemo.openShow(running.nodes().getFirst().http(), credentials) : "";
+        if (!shape.backup().isEmpty() && RestoreCommand.isUnfinished(admin, credentials)) {
+          invitation =
+              "Some shards still wait for backup %s. Run holdfast restore to load them.%n"
+                  .formatted(shape.backup());
+        } else if (demo) {
+          invitation = LarkfieldDemo.openShow(running.nodes().getFirst().http(), credentials);
+        }
         folder.publish(running);
         System.out.println(running.describe());
         System.out.println("Logs and cluster.json are in " + folder.path() + ". Ctrl-C stops it.");

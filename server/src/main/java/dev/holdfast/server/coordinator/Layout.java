@@ -14,6 +14,7 @@ import java.util.List;
  *             /founders      the nodes that the shards were first placed on
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
+ *             /restored/N    the origin of each shard that has been restored from a backup
  *             /sessions/NAME ephemeral
  *             /publisher     ephemeral; the node that writes the three below
  *             /news          the latest issue: what has changed since the one before
@@ -32,7 +33,8 @@ record Layout(ClusterSettings settings) {
 
   /** What must exist before any node registers, parents first. */
   List<String> skeleton() {
-    return List.of(base(), barrier(), nodes(), shards(), index(), sessions(), issues(), pages());
+    return List.of(
+        base(), barrier(), nodes(), shards(), index(), restored(), sessions(), issues(), pages());
   }
 
   String barrier() {
@@ -65,6 +67,10 @@ record Layout(ClusterSettings settings) {
 
   String index(NodeId node, int shard) {
     return index(node) + "/" + shard;
+  }
+
+  String restored(int shard) {
+    return restored() + "/" + shard;
   }
 
   String sessions() {
@@ -114,6 +120,10 @@ record Layout(ClusterSettings settings) {
 
   private String index() {
     return base() + "/index";
+  }
+
+  private String restored() {
+    return base() + "/restored";
   }
 
   private String issues() {

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.runtime.shard.RestoreRegistry;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -216,6 +217,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    */
   public CompletableFuture<Optional<Member>> setState(NodeId node, Member.State state) {
     return connection.ask(z -> registry.setState(z, node, state).map(Registrant::member));
+  }
+
+  /** Makes this node's view of which shards have been restored from the cluster's backup. */
+  public RestoreRegistry newRestoreRegistry() {
+    return new RestoredShards(connection, layout, loop);
   }
 
   /** An ensemble that has lost this generation's data is of no more use than one that is down. */

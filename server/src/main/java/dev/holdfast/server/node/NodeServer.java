@@ -152,8 +152,9 @@ public final class NodeServer implements AutoCloseable {
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
     new Instruments(metrics).watch(coordinator, config.data());
-    String backup = coordinator.settings().backup();
-    loop.execute(() -> node.shards().requireRestoreOf(backup));
+    if (!coordinator.settings().backup().isEmpty()) {
+      loop.execute(() -> node.shards().requireRestore(coordinator.newRestoreRegistry()));
+    }
     var exports = keep(new Exports(loop, node.shards(), assembly.data().store()::pin));
     assembly.servePeers(engine, new ShardMonitor(metrics));
     joined = node.replicator();
@@ -168,8 +169,9 @@ public final class NodeServer implements AutoCloseable {
     var inspector =
         new Inspector(
             blueprint, node.replicator().map(), engine.census(), engine.lookout(), coordinator);
-    var orders = new Orders(engine.census(), coordinator);
-    var desk = new Desk(inspector, orders, exports, new Imports(loop, node.shards(), backup));
+    var orders = new Orders(engine.census(), coordinator, metrics);
+    var imports = new Imports(loop, node.shards(), coordinator.settings());
+    var desk = new Desk(inspector, orders, exports, imports);
     running = new Running(http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }

@@ -71,6 +71,12 @@ class BackupIT {
     assertThat(cluster.command("restore", backup.toString())).contains(file + " is damaged");
     Files.write(file, whole);
 
+    Path manifest = backup.resolve("backup.json");
+    String json = Files.readString(manifest);
+    Files.writeString(manifest, json.replaceFirst("\"bytes\":[0-9]+", "\"bytes\":0"));
+    assertThat(cluster.command("restore", backup.toString())).contains(manifest + " is damaged");
+    Files.writeString(manifest, json);
+
     assertThat(cluster.admin(0, "POST", "/restore/any/shards/0", "junk").statusCode())
         .isEqualTo(400);
     await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));

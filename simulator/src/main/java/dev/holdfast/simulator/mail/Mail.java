@@ -27,8 +27,12 @@ public final class Mail implements Application {
   private long lastSerial;
   private String failing = "";
 
-  /** A note, a question or an answer. */
-  public record Letter(String from, String to, long serial) {}
+  /**
+   * A note, a question or an answer.
+   *
+   * @param question the serial number of the question that it answers, or 0
+   */
+  public record Letter(String from, String to, long serial, long question) {}
 
   /** What a mailbox has sent and received, in the order of its turns. */
   public record Contents(List<Letter> sent, List<Letter> received) {}
@@ -73,7 +77,7 @@ public final class Mail implements Application {
     Reply send(Sender<Letter> sender, Request request) {
       String to = request.path("to");
       for (long left = request.query("count", 1, 1, 100); left > 0; left--) {
-        sender.send(to, write(to));
+        sender.send(to, write(to, 0));
       }
       return Reply.noContent();
     }
@@ -84,11 +88,11 @@ public final class Mail implements Application {
 
     private Letter answer(Letter question) {
       receive(question);
-      return write(question.from());
+      return write(question.from(), question.serial());
     }
 
-    private Letter write(String to) {
-      var letter = new Letter(id, to, ++lastSerial);
+    private Letter write(String to, long question) {
+      var letter = new Letter(id, to, ++lastSerial, question);
       sent.put(lines.next(), letter);
       return letter;
     }

@@ -38,7 +38,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
 
   @Mixin Report report;
 
-  private record Outcome(List<String> barred, List<Integer> shards) {}
+  private record Outcome(List<String> barred, List<Integer> shards, List<Integer> empty) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -53,19 +53,38 @@ public final class AcceptLossCommand implements Callable<Integer> {
     while (admin.health().nodes().stream().anyMatch(this::isYetToBeBarred)) {
       Thread.sleep(POLL);
     }
-    List<Integer> shards =
+    Orders.Accepted loss =
         Json.read(
-                admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class)
-            .shards();
-    if (shards.isEmpty()) {
+            admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class);
+    if (loss.shards().isEmpty()) {
       showShut();
     }
-    report.result(
-        new Outcome(names, shards),
-        shards.isEmpty()
-            ? "No shard is shut for a lost majority, so no loss was accepted."
-            : "The loss is accepted for " + StatusText.shards(shards));
+    report.result(new Outcome(names, loss.shards(), loss.empty()), describe(loss));
     return 0;
+  }
+
+  private static String describe(Orders.Accepted loss) {
+    if (loss.shards().isEmpty()) {
+      return "No shard is shut for a lost majority, so no loss was accepted.";
+    }
+    return """
+    The loss is accepted for %s
+    %s
+
+    Nothing records which writes are gone. For the objects in those shards:
+      - Messages and questions that they had handled may be undone, and never sent again.
+      - Others may have handled messages, and services calls, that they no longer know of.
+      - Timers, calls' answers and clients' repeated requests may take effect a second time.
+    Whatever is sent from now on arrives once and in order. To reconcile the rest, see
+    %s\
+    """
+        .formatted(
+            StatusText.shards(loss.shards()),
+            loss.empty().isEmpty()
+                ? "Each goes on from the best copy left."
+                : "No copy is left of %s%nThose start empty."
+                    .formatted(StatusText.shards(loss.empty())),
+            StatusText.AFTER_A_LOSS);
   }
 
   private boolean isYetToBeBarred(ClusterHealth.Node node) {

@@ -43,13 +43,17 @@ public final class InspectCommand implements Callable<Integer> {
     ClusterHealth.Trouble trouble = shard.trouble();
     report.result(
         shard,
-        "%s in epoch %d, owned by %s.\n\n%s\n%s"
+        "%s in epoch %d, owned by %s.%s\n\n%s\n%s"
             .formatted(
                 isShard
                     ? "Shard " + number + " is"
                     : subject + " is in shard " + number + ", which is",
                 shard.epoch(),
                 Objects.requireNonNullElse(shard.owner(), "nobody"),
+                shard.lossEpoch() == 0
+                    ? ""
+                    : "\nA loss was accepted in epoch %d, so earlier writes may be missing."
+                        .formatted(shard.lossEpoch()),
                 table,
                 trouble == null ? "It is at full strength." : StatusText.of(trouble)));
     return 0;

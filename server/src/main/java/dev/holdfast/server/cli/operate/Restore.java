@@ -3,13 +3,19 @@ package dev.holdfast.server.cli.operate;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.DamagedBackupException;
 import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
@@ -25,12 +31,15 @@ final class Restore {
   private final Manifest manifest;
   private final Report report;
   private final Progress progress;
+  private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
+  private final Set<Integer> emptied = new ConcurrentSkipListSet<>();
   private volatile long movedAtNanos;
   private volatile String lastFailure = "No node owns them.";
 
   private record Errand(Roll.Entry owner, Manifest.Shard shard) {}
 
-  private record Restored(String id, String cluster, String began, int shards, long bytes) {}
+  private record Restored(
+      String id, String cluster, String began, int shards, long bytes, List<Integer> emptied) {}
 
   Restore(AdminPort admin, BackupFolder folder, Report report) throws IOException {
     this.admin = admin;
@@ -40,7 +49,8 @@ final class Restore {
     progress = new Progress(report, manifest.shards().size());
   }
 
-  void run() throws IOException, InterruptedException {
+  /** Returns whether every shard has the backup's data, and none has lost it since. */
+  boolean run() throws IOException, InterruptedException {
     Roll nodes = admin.nodesUp();
     int shards = manifest.shards().size();
     String awaited = admin.get("/restore", Imports.Standing.class).backup();
@@ -52,7 +62,10 @@ final class Restore {
     report.progress(
         "Checking the %s of backup %s."
             .formatted(Progress.size(manifest.totalBytes()), manifest.id()));
-    Together.each(manifest.shards(), Runtime.getRuntime().availableProcessors(), folder::verify);
+    Together.each(
+        manifest.shards(),
+        Runtime.getRuntime().availableProcessors(),
+        shard -> verified.put(shard.shard(), folder.verify(shard)));
 
     report.progress("Loading %d shards.".formatted(shards));
     movedAtNanos = System.nanoTime();
@@ -65,11 +78,20 @@ final class Restore {
       Together.each(errands, AT_ONCE, this::load);
       Thread.sleep(PAUSE);
     }
+    List<Integer> lost = List.copyOf(emptied);
     report.result(
         new Restored(
-            manifest.id(), nodes.cluster(), manifest.began(), shards, manifest.totalBytes()),
-        "Cluster %s is serving all %d shards, with every write that was saved before %s."
-            .formatted(nodes.cluster(), shards, manifest.began()));
+            manifest.id(), nodes.cluster(), manifest.began(), shards, manifest.totalBytes(), lost),
+        lost.isEmpty()
+            ? "Cluster %s is serving all %d shards, with every write that was saved before %s."
+                .formatted(nodes.cluster(), shards, manifest.began())
+            : """
+            Cluster %s is serving all %d shards, but the backup's data is gone from %s
+            They were restored, and then reopened empty after an accepted loss. A restore never
+            overwrites a shard that has served. To get that data back, restore into a new cluster.\
+            """
+                .formatted(nodes.cluster(), shards, StatusText.shards(lost)));
+    return lost.isEmpty();
   }
 
   private List<Errand> survey() throws InterruptedException {
@@ -80,6 +102,7 @@ final class Restore {
           AT_ONCE,
           node -> {
             var standing = Json.read(admin.askAt(node, "GET", "/restore"), Imports.Standing.class);
+            emptied.addAll(standing.emptied());
             standing.open().forEach(progress::finished);
             standing
                 .sealed()
@@ -92,11 +115,11 @@ final class Restore {
     return errands.stream().sorted(Comparator.comparingInt(it -> it.shard.shard())).toList();
   }
 
-  private void load(Errand errand) throws InterruptedException {
+  private void load(Errand errand) throws DamagedBackupException, InterruptedException {
     String path = "/restore/" + manifest.id() + "/shards/" + errand.shard.shard();
     try {
       folder.read(
-          errand.shard,
+          Objects.requireNonNull(verified.get(errand.shard.shard())),
           chunk -> {
             admin.askAt(errand.owner, "POST", path, chunk);
             progress.moved(chunk.length);
@@ -104,6 +127,8 @@ final class Restore {
       admin.askAt(errand.owner, "POST", path + "/open/" + errand.shard.epochs());
       progress.finished(errand.shard.shard());
       movedAtNanos = System.nanoTime();
+    } catch (DamagedBackupException damage) {
+      throw damage;
     } catch (IOException failure) {
       note(failure);
     }

@@ -1,9 +1,13 @@
 package dev.holdfast.server.cli.operate;
 
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.Imports;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,9 @@ import picocli.CommandLine.Parameters;
       "A shard serves nobody until all its data is there. If this is interrupted, run it again."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  private static final int LOOKS_MAX = 50;
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
   @Parameters(paramLabel = "DIR", description = "What holdfast backup wrote.")
   Path dir;
 
@@ -30,15 +37,41 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Does what the command does, for the launcher of a local cluster. */
   public static void restore(Path backup, InetSocketAddress adminPort, @Nullable Path tls)
       throws IOException, InterruptedException {
-    var admin = new AdminPort();
-    admin.addresses = List.of(adminPort);
-    admin.tls = tls;
-    new Restore(admin, new BackupFolder(backup), new Report()).run();
+    new Restore(adminAt(adminPort, tls), new BackupFolder(backup), new Report()).run();
+  }
+
+  /** For the same launcher: returns whether any shard is still waiting for a restore. */
+  public static boolean isUnfinished(InetSocketAddress adminPort, @Nullable Path tls)
+      throws IOException, InterruptedException {
+    AdminPort admin = adminAt(adminPort, tls);
+    // A shard that has only just been claimed is neither sealed nor open yet.
+    for (int looks = 0; looks < LOOKS_MAX; looks++) {
+      Roll roll = admin.nodesUp();
+      int open = 0;
+      for (Roll.Entry node : roll.nodes()) {
+        var standing = Json.read(admin.askAt(node, "GET", "/restore"), Imports.Standing.class);
+        if (!standing.sealed().isEmpty()) {
+          return true;
+        }
+        open += standing.open().size();
+      }
+      if (open >= roll.shards()) {
+        break;
+      }
+      Thread.sleep(PAUSE);
+    }
+    return false;
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new Restore(admin, new BackupFolder(dir), report).run();
-    return 0;
+    return new Restore(admin, new BackupFolder(dir), report).run() ? 0 : 1;
+  }
+
+  private static AdminPort adminAt(InetSocketAddress address, @Nullable Path tls) {
+    var admin = new AdminPort();
+    admin.addresses = List.of(address);
+    admin.tls = tls;
+    return admin;
   }
 }

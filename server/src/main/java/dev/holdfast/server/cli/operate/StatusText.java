@@ -9,6 +9,8 @@ import java.util.List;
 
 /** A cluster's health, for people. */
 final class StatusText {
+  static final String AFTER_A_LOSS = "docs/runbook.md#holdfastlossaccepted";
+
   private static final int SHARDS_SHOWN_MAX = 12;
 
   private StatusText() {}
@@ -24,6 +26,11 @@ final class StatusText {
       text.append(
           "The coordinator is out of reach. Owners go on serving; takeovers and repair wait for"
               + " it.\n");
+    }
+    if (!health.shardsWithAcceptedLoss().isEmpty()) {
+      text.append(
+          "A loss was accepted in the past for %s. See %s\n"
+              .formatted(shards(health.shardsWithAcceptedLoss()), AFTER_A_LOSS));
     }
     health.troubles().forEach(trouble -> text.append('\n').append(of(trouble)));
     return text.toString();
