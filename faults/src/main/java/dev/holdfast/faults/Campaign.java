@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 final class Campaign {
   private static final Duration PROGRESS_GAP = Duration.ofSeconds(10);
 
+  /** The share of the faults after which every node is upgraded. */
+  private static final double UPGRADED_BY = 0.75;
+
   private final int faultsWanted;
   private final long operationsWanted;
   private final List<Rig> rigs = new CopyOnWriteArrayList<>();
@@ -32,12 +35,12 @@ final class Campaign {
     long start = Time.now();
     while (!Time.await(PROGRESS_GAP, () -> runs.stream().allMatch(CompletableFuture::isDone))) {
       progress.printf(
-          "%4d s  %,d of %,d faults, %,d of %,d operations%s%n",
+          "%4d s  %,d of %,d faults, %,d operations%s%s%n",
           (Time.now() - start) / Time.SECOND,
           faults(),
           faultsWanted,
           operations(),
-          operationsWanted,
+          operationsWanted > 0 ? " of %,d".formatted(operationsWanted) : "",
           isOver() ? "; auditing and judging" : "");
     }
     return runs.stream().map(CompletableFuture::join).toList();
@@ -48,15 +51,24 @@ final class Campaign {
       rigs.add(rig);
       while (!isOver()) {
         // Faults on a cluster that has not recovered could destroy more than the promises allow.
-        if (!rig.nemesis().playNext()) {
+        if (!rig.upgrade(upgradeShare()) || !rig.nemesis().playNext()) {
           cutShort = true;
         }
+      }
+      // A short run may have had all its faults before the last node's turn came.
+      if (!cutShort && !rig.upgrade(1)) {
+        cutShort = true;
       }
       return rig.finish();
     } catch (RuntimeException e) {
       cutShort = true;
       throw e;
     }
+  }
+
+  /** Spreads an upgrade over the faults, so that some strike before and after it. */
+  private double upgradeShare() {
+    return (double) faults() / faultsWanted / UPGRADED_BY;
   }
 
   private boolean isOver() {
@@ -68,6 +80,6 @@ final class Campaign {
   }
 
   private long operations() {
-    return rigs.stream().mapToLong(rig -> rig.workload().answered()).sum();
+    return rigs.stream().mapToLong(rig -> rig.load().answered()).sum();
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.faults;
 
 import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Plant;
+import dev.holdfast.faults.cluster.Shell;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.history.History;
 import dev.holdfast.faults.http.Trust;
@@ -18,8 +19,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -41,12 +44,29 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     sortOptions = false)
 public final class Main implements Callable<Integer> {
+  /** The names of the {@link Application}s. */
+  private enum Choice {
+    LARKFIELD,
+    NOTEBOOKS
+  }
+
   @Spec private CommandSpec spec;
 
-  @Option(names = "--faults", description = "Go on until this many faults have struck.")
+  @Option(
+      names = "--applications",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "What to check, in turn. Notebooks has deletion, listing, questions and an upgrade, and"
+              + " goes through the Java and TypeScript clients.")
+  private List<Choice> applications = List.of(Choice.values());
+
+  @Option(
+      names = "--faults",
+      description = "Go on until this many faults have struck each application.")
   private int faults = 30;
 
-  @Option(names = "--operations", description = "And until this many operations are answered.")
+  @Option(names = "--operations", description = "And until Larkfield has answered this many.")
   private long operations = 100_000;
 
   @Option(names = "--clusters", description = "Clusters to run side by side.")
@@ -61,8 +81,14 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--coordinators", description = "Members of each cluster's coordinator.")
   private int coordinators = 3;
 
-  @Option(names = "--rate", description = "Operations a second on each cluster.")
+  @Option(names = "--rate", description = "Operations a second on each cluster of Larkfield.")
   private int rate = 2000;
+
+  @Option(names = "--notebooks-rate", description = "And on each cluster of Notebooks.")
+  private int notebooksRate = 300;
+
+  @Option(names = "--no-upgrade", description = "Keep Notebooks on its first jar.")
+  private boolean noUpgrade;
 
   @Option(names = "--hot-percent", description = "The hot show's share of them.")
   private int hotPercent = 35;
@@ -144,6 +170,12 @@ public final class Main implements Callable<Integer> {
     if (clusters < 1 || replicas < 3 || nodes < replicas) {
       throw refusal("it takes a cluster, three replicas, and a node for each replica");
     }
+    if (notebooksRate < 1) {
+      throw refusal("--notebooks-rate must be positive");
+    }
+    if (applications.contains(Choice.NOTEBOOKS) && !Shell.has("node")) {
+      throw refusal("Notebooks needs Node for the TypeScript client: try --applications larkfield");
+    }
     Workload.Size size = size();
     Path root = newFolder();
     boolean shim = Shim.isAvailable();
@@ -167,19 +199,28 @@ public final class Main implements Callable<Integer> {
       plant(plant, checkout);
     }
     out().printf("Seed %d. The records go to %s%n", seed, root);
-    return conclude(
-        new Campaign(faults, operations)
-            .run(
-                clusters,
-                i ->
-                    new Rig(
-                        checkout,
-                        root.resolve("run" + (i + 1)),
-                        options,
-                        size,
-                        new Nemesis.Plan(
-                            seed + i, episodes, possible, Duration.ofSeconds(repairGraceSeconds))),
-                out()));
+    Duration repairGrace = Duration.ofSeconds(repairGraceSeconds);
+    var reports = new ArrayList<Report>();
+    for (Choice choice : applications.stream().distinct().toList()) {
+      String name = choice.name().toLowerCase(Locale.ROOT);
+      out().printf("Checking %s%n", name);
+      Application application =
+          switch (choice) {
+            case LARKFIELD -> new Application.Larkfield(size);
+            case NOTEBOOKS -> new Application.Notebooks(notebooksRate, !noUpgrade);
+          };
+      IntFunction<Rig> starter =
+          i ->
+              new Rig(
+                  checkout,
+                  root.resolve(name + (i + 1)),
+                  options,
+                  application,
+                  new Nemesis.Plan(seed + i, episodes, possible, repairGrace));
+      var campaign = new Campaign(faults, choice == Choice.LARKFIELD ? operations : 0);
+      reports.addAll(campaign.run(clusters, starter, out()));
+    }
+    return conclude(reports);
   }
 
   @Command(

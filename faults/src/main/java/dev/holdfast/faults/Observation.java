@@ -25,7 +25,7 @@ record Observation(
     try (var recorder = new Recorder(history);
         var provider = new Provider(providerAddress);
         var workload = new Workload(size, doors, provider, recorder)) {
-      out.printf("The load is on. The hot show is %s%n", workload.aimAtHotShow().name());
+      out.printf("The load is on. The hot show is %s%n", workload.aimAtHottest().name());
       long start = Time.now();
       for (long end = Time.after(length); Time.now() < end; Time.sleep(PROBE_GAP)) {
         probe(workload, names, recorder);
@@ -39,10 +39,10 @@ record Observation(
   /** The faults are unknown, so each outage of the hot show is timed from when it was noticed. */
   private static void probe(Workload workload, List<String> nodes, Recorder recorder) {
     long start = Time.now();
-    if (!workload.isServed(workload.aimAtHotShow(), nodes)) {
+    if (!workload.isServed(workload.aimAtHottest(), nodes)) {
       boolean back =
           Time.await(
-              Workload.RECOVERY_LIMIT, () -> workload.isServed(workload.aimAtHotShow(), nodes));
+              Workload.RECOVERY_LIMIT, () -> workload.isServed(workload.aimAtHottest(), nodes));
       recorder.note(new Recovery(start, Time.now(), back ? "" : "no node serves the hot show"));
     }
   }

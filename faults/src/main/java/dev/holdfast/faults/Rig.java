@@ -1,13 +1,13 @@
 package dev.holdfast.faults;
 
 import dev.holdfast.faults.cluster.Cluster;
+import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.cluster.PortBlock;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.history.History;
 import dev.holdfast.faults.history.Recorder;
 import dev.holdfast.faults.http.Provider;
-import dev.holdfast.faults.load.Door;
-import dev.holdfast.faults.load.Workload;
+import dev.holdfast.faults.load.Load;
 import dev.holdfast.faults.nemesis.Nemesis;
 import dev.holdfast.faults.nemesis.Scene;
 import dev.holdfast.faults.report.Report;
@@ -17,11 +17,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** One cluster on this machine under recorded load, with a nemesis ready to strike it. */
 public final class Rig implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final History history;
+  private final Optional<Path> nextJar;
   private final Scene scene;
   private final Nemesis nemesis;
 
@@ -32,8 +34,13 @@ public final class Rig implements AutoCloseable {
    * @param options for that command
    */
   public Rig(
-      Path checkout, Path folder, List<String> options, Workload.Size size, Nemesis.Plan plan) {
+      Path checkout,
+      Path folder,
+      List<String> options,
+      Application application,
+      Nemesis.Plan plan) {
     history = new History(folder.resolve("record"));
+    nextJar = application.nextJar();
     try {
       var recorder = new Recorder(history);
       closers.push(recorder::close);
@@ -42,18 +49,14 @@ public final class Rig implements AutoCloseable {
       var provider = new Provider(URI.create("http://127.0.0.1:" + ports.spare()));
       closers.push(provider::close);
       var command = new ArrayList<>(options);
-      command.addAll(List.of("--payments", provider.address().toString()));
+      command.addAll(application.clusterOptions(provider.address()));
       Cluster cluster = Cluster.start(checkout, folder.resolve("cluster"), ports.base(), command);
       closers.push(cluster::close);
       Shim shim =
           plan.harms().stream().anyMatch(it -> it.needsShim()) ? cluster.installShim() : null;
-      List<Door> doors =
-          cluster.nodes().stream()
-              .map(node -> new Door(node.name(), node.http().address(), node.http().trust()))
-              .toList();
-      var workload = new Workload(size, doors, provider, recorder);
-      closers.push(workload::close);
-      scene = new Scene(cluster, shim, provider, workload, recorder);
+      Load load = application.startLoad(cluster, provider, recorder);
+      closers.push(load::close);
+      scene = new Scene(cluster, shim, provider, load, recorder);
       nemesis = new Nemesis(scene, plan);
     } catch (RuntimeException e) {
       close();
@@ -65,13 +68,28 @@ public final class Rig implements AutoCloseable {
     return nemesis;
   }
 
-  public Workload workload() {
-    return scene.workload();
+  public Load load() {
+    return scene.load();
+  }
+
+  /**
+   * Upgrades nodes, one at a time, until this share of them runs the application's next jar. It
+   * does nothing if there is no such jar, and returns whether the cluster recovered.
+   */
+  public boolean upgrade(double share) {
+    List<Node> nodes = scene.cluster().nodes();
+    long wanted = (long) Math.clamp(share * nodes.size(), 0, nodes.size());
+    return nextJar.stream()
+        .allMatch(jar ->
+            nodes.stream()
+                .limit(wanted)
+                .filter(node -> !node.hasApplication(jar))
+                .allMatch(node -> nemesis.upgrade(node, jar)));
   }
 
   /** Audits the cluster, stops it, and judges the record. Disks are kept only as evidence. */
   public Report finish() {
-    scene.workload().finish();
+    scene.load().finish();
     close();
     Report report = Report.of(history);
     if (report.broken().isEmpty()) {

@@ -24,7 +24,7 @@ public final class Findings {
     return kept.values().stream().flatMap(List::stream).sorted(BY_TIME).toList();
   }
 
-  synchronized void add(Promise promise, String explanation, Event... evidence) {
+  public synchronized void add(Promise promise, String explanation, Event... evidence) {
     counts.merge(promise, 1L, Long::sum);
     List<Violation> few = kept.computeIfAbsent(promise, _ -> new ArrayList<>());
     few.add(new Violation(promise, explanation, List.of(evidence)));
@@ -35,7 +35,7 @@ public final class Findings {
   }
 
   /** Runs a step that reads an event. What cannot be read is a violation, and no reason to stop. */
-  void reading(Event event, Runnable step) {
+  public void reading(Event event, Runnable step) {
     try {
       step.run();
     } catch (JacksonException | IllegalArgumentException e) {

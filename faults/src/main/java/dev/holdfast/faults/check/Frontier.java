@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** The highest version of one object that anyone at all had seen, at each moment. */
-final class Frontier {
+public final class Frontier {
   /** Someone knew of a version by a time. */
-  record Sighting(long time, int version, Event event) {}
+  public record Sighting(long time, int version, Event event) {}
 
   private final List<Sighting> advances = new ArrayList<>();
 
-  Frontier(List<Sighting> sightings) {
+  public Frontier(List<Sighting> sightings) {
     for (Sighting next :
         sightings.stream().sorted(Comparator.comparingLong(Sighting::time)).toList()) {
       if (advances.isEmpty() || next.version() > advances.getLast().version()) {
@@ -25,6 +25,12 @@ final class Frontier {
   /** Returns a sighting from before a time, of a higher version than the one given. */
   Optional<Sighting> beyond(int version, long time) {
     return firstOf(version + 1).filter(sighting -> sighting.time() < time);
+  }
+
+  /** Returns the sighting of the highest version from before a time. */
+  public Optional<Sighting> before(long time) {
+    int earlier = Search.count(advances.size(), i -> advances.get(i).time() < time);
+    return earlier > 0 ? Optional.of(advances.get(earlier - 1)) : Optional.empty();
   }
 
   /** Returns the first sighting of this version or a later one. */

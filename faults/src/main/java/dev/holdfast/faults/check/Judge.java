@@ -4,6 +4,7 @@ import dev.holdfast.faults.Json;
 import dev.holdfast.faults.check.Asked.Route;
 import dev.holdfast.faults.check.Frontier.Sighting;
 import dev.holdfast.faults.check.TicketCheck.Ticket;
+import dev.holdfast.faults.check.notebooks.NotebookJudge;
 import dev.holdfast.faults.history.Event;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
@@ -13,6 +14,7 @@ import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.Event.Shut;
+import dev.holdfast.faults.history.Event.Upgraded;
 import dev.holdfast.faults.http.MapMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ public final class Judge {
   private final List<Fault> faults = new ArrayList<>();
   private final List<Shut> shutTimes = new ArrayList<>();
   private final Findings findings = new Findings();
+  private long upgradedAt = Long.MAX_VALUE;
 
   /** Takes the file of faults, and judges what it says by itself. */
   public Judge(List<Event> faultLog) {
@@ -32,6 +35,7 @@ public final class Judge {
       switch (event) {
         case Fault fault -> faults.add(fault);
         case Shut shut -> shutTimes.add(shut);
+        case Upgraded it -> upgradedAt = it.start();
         case Misconduct it -> findings.add(Promise.SERVICE, it.process() + " " + it.what(), it);
         case Recovery it when !it.missing().isEmpty() ->
             findings.add(Promise.SERVICE, "service did not return: " + it.missing(), it);
@@ -46,6 +50,10 @@ public final class Judge {
 
   public void judge(List<Event> season) {
     new Trial().run(season);
+  }
+
+  public void judgeNotebooks(List<Event> season) {
+    new NotebookJudge(shutTimes, upgradedAt, findings).judge(season);
   }
 
   /** The judging of one season. */

@@ -3,11 +3,11 @@ package dev.holdfast.faults.check;
 import java.util.function.IntPredicate;
 
 /** Binary search by index. */
-final class Search {
+public final class Search {
   private Search() {}
 
   /** Counts the indexes below {@code size} that pass a test which, once it fails, keeps failing. */
-  static int count(int size, IntPredicate test) {
+  public static int count(int size, IntPredicate test) {
     int low = 0;
     int high = size;
     while (low < high) {

@@ -30,6 +30,7 @@ public final class Cluster implements AutoCloseable {
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final JsonNode model;
   private final String connectString;
+  private final Optional<Path> credentials;
   private final Trust operator;
   private final List<Member> coordinators;
   private final Thread reaper = new Thread(this::killForGood);
@@ -38,10 +39,8 @@ public final class Cluster implements AutoCloseable {
   private Cluster(Path folder, Process launcher, JsonNode description) {
     this.folder = folder;
     this.launcher = launcher;
-    operator =
-        description.has("tls")
-            ? Trust.ofOperatorIn(Path.of(Json.text(description, "tls")))
-            : Trust.NONE;
+    credentials = description.optional("tls").map(it -> Path.of(it.stringValue()));
+    operator = credentials.map(Trust::ofOperatorIn).orElse(Trust.NONE);
     description.required("nodes").forEach(it -> nodes.add(new Node(it, folder, operator)));
     model = description.required("nodes").required(0);
     connectString = Json.text(description, "coordinator");
@@ -115,6 +114,11 @@ public final class Cluster implements AutoCloseable {
 
   public Path folder() {
     return folder;
+  }
+
+  /** Returns the certificate that clients must trust, if the cluster uses TLS. */
+  public Optional<Path> authority() {
+    return credentials.map(it -> it.resolve("ca.pem"));
   }
 
   public Process launcher() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** One process of a cluster, as {@code cluster.json} describes it: a node, or a coordinator. */
@@ -20,7 +21,7 @@ public sealed class Member permits Node {
   private final String name;
   private final Path data;
   private final Path run;
-  private final List<String> command;
+  private volatile List<String> command;
   private final Path log;
   private volatile Map<String, String> environment = Map.of();
   private volatile Optional<ProcessHandle> process;
@@ -118,6 +119,11 @@ public sealed class Member permits Node {
   /** Forbids further starts, or a nemesis would revive what an interrupted run has just killed. */
   synchronized void retire() {
     retired = true;
+  }
+
+  /** Adds options to later starts. A repeated option overrides the earlier one. */
+  synchronized void addOptions(String... options) {
+    command = Stream.concat(command.stream(), Stream.of(options)).toList();
   }
 
   void setEnvironment(Map<String, String> environment) {

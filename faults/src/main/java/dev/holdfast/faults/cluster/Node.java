@@ -39,6 +39,15 @@ public final class Node extends Member {
     return admin.send(Call.get(path), ADMIN_PATIENCE).join();
   }
 
+  /** Makes the node run another jar from its next start on. */
+  public void setApplication(Path jar) {
+    addOptions("--app", jar.toString());
+  }
+
+  public boolean hasApplication(Path jar) {
+    return command().contains(jar.toString());
+  }
+
   public boolean isReady() {
     return askAdmin("/health/ready").status() == 200;
   }

@@ -22,6 +22,11 @@ public final class Shell {
     return succeeds("kill -s \"$1\" $$", name);
   }
 
+  /** Returns whether a program is on the path. */
+  public static boolean has(String program) {
+    return succeeds("command -v \"$1\"", program);
+  }
+
   static boolean succeeds(String script, String... arguments) {
     var command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
     command.addAll(List.of(arguments));

@@ -60,6 +60,35 @@ public sealed interface Event {
       implements Event {}
 
   /**
+   * One call of a real client's {@code send} or {@code list}, with however many attempts the client
+   * made, and what it told its caller.
+   *
+   * @param key the idempotency key that the caller chose, or empty if the client made one up
+   * @param repeat whether the caller said that the request may have been sent before
+   * @param status that of a refusal, or else 0
+   */
+  record Invocation(
+      long start,
+      long end,
+      String client,
+      Operation operation,
+      String notebook,
+      String key,
+      boolean repeat,
+      String request,
+      Outcome outcome,
+      int status,
+      String response)
+      implements Event {}
+
+  /** A feed's message that a real client passed on at {@code end}, of a watch begun at start. */
+  record Update(long start, long end, String client, String notebook, long watcher, String message)
+      implements Event {}
+
+  /** The time from which no node ran the application's first jar any more. */
+  record Upgraded(long start) implements Event {}
+
+  /**
    * A fault.
    *
    * @param victims the names of those that it struck, with commas between

@@ -17,6 +17,9 @@ import java.util.zip.GZIPInputStream;
  * deal only with each other, so that a run of any length can be judged one file at a time.
  */
 public record History(Path folder) {
+  /** The one season of a run of Notebooks, whose listings cover all its objects at once. */
+  public static final String NOTEBOOKS = "notebooks";
+
   static final String SUFFIX = ".tsv.gz";
 
   /** Returns the file of faults. It is plain text, so that faults from outside can be added. */
@@ -38,6 +41,10 @@ public record History(Path folder) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public boolean isOfNotebooks() {
+    return Files.exists(folder.resolve(NOTEBOOKS + SUFFIX));
   }
 
   public static List<Event> read(Path season) {

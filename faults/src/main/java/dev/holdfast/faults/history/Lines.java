@@ -79,6 +79,8 @@ final class Lines {
       case "int" -> Integer.valueOf(text);
       case "boolean" -> Boolean.valueOf(text);
       case "byte[]" -> HexFormat.of().parseHex(text);
+      case "Operation" -> Operation.valueOf(text);
+      case "Outcome" -> Outcome.valueOf(text);
       default -> text;
     };
   }

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** A show as its buyers know it. What they remember steers the load, and is never evidence. */
-public final class Show {
+final class Show {
   /** Each kind of show brings out a different failure. */
   enum Kind {
     /** Always has writes in flight, for a fault to cut off. */
@@ -44,7 +44,7 @@ public final class Show {
     this.seats = seats;
   }
 
-  public String name() {
+  String name() {
     return name;
   }
 

@@ -1,5 +1,7 @@
 package dev.holdfast.faults.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.holdfast.faults.Json;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.history.Event.Payment;
@@ -14,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -23,7 +24,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** All the outside parties of one cluster, at work: buyers, watchers and the provider. */
-public final class Workload implements AutoCloseable {
+public final class Workload implements Load {
   /**
    * The size of the load.
    *
@@ -53,11 +54,9 @@ public final class Workload implements AutoCloseable {
   private final String prefix = Long.toString(Time.now() / 1000, 36);
   private final List<Season> seasons = new CopyOnWriteArrayList<>();
   private final Map<String, Show> showsByName = new ConcurrentHashMap<>();
-  private final Semaphore slots = new Semaphore(OPERATIONS_IN_FLIGHT_MAX);
   private final AtomicLong answered = new AtomicLong();
-  private final Thread pacer;
+  private final Pacer pacer;
   private volatile Show aim;
-  private volatile boolean stopping;
 
   /** Creates the first shows, and starts the load. */
   public Workload(Size size, List<Door> doors, Provider provider, Recorder recorder) {
@@ -70,26 +69,28 @@ public final class Workload implements AutoCloseable {
     provider.setListener(this::record);
     aim = openSeason().hot();
     audience.admit(size.watchers());
-    pacer = Thread.ofPlatform().daemon().name("pacer").start(this::pace);
+    pacer = new Pacer(size.rate(), OPERATIONS_IN_FLIGHT_MAX, this::operate);
   }
 
-  /** Returns how many operations have had a definite answer. */
+  @Override
   public long answered() {
     return answered.get();
   }
 
-  /** Chooses the show that the next faults are aimed at, and keeps some of the load on it. */
-  public Show aim(RandomGenerator random) {
+  @Override
+  public Target aim(RandomGenerator random) {
     List<Show> shows = seasons.getLast().shows();
     return aimAt(shows.get(random.nextInt(3) == 0 ? 0 : random.nextInt(shows.size())));
   }
 
-  public Show aimAtHotShow() {
+  @Override
+  public Target aimAtHottest() {
     return aimAt(seasons.getLast().hot());
   }
 
-  /** Returns whether a show answers a request for a hold through any of these nodes. */
-  public boolean isServed(Show show, List<String> nodes) {
+  @Override
+  public boolean isServed(Target target, List<String> nodes) {
+    Show show = requireNonNull(showsByName.get(target.name()));
     var attempts =
         doors.all().stream()
             .filter(door -> nodes.contains(door.name()))
@@ -103,7 +104,7 @@ public final class Workload implements AutoCloseable {
     return served.getAsBoolean();
   }
 
-  /** Returns a show and a node through which it does not answer, if there is such a pair. */
+  @Override
   public Optional<String> missingService() {
     for (Show show : seasons.getLast().shows()) {
       for (Door door : doors.all()) {
@@ -115,16 +116,11 @@ public final class Workload implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Stops the load, lets all come to rest, and records the final state. */
+  @Override
   public void finish() {
-    stopping = true;
+    pacer.stop();
     audience.keep();
-    Time.await(
-        RECOVERY_LIMIT.multipliedBy(2),
-        () ->
-            !pacer.isAlive()
-                && slots.availablePermits() == OPERATIONS_IN_FLIGHT_MAX
-                && doors.areIdle());
+    Time.await(RECOVERY_LIMIT.multipliedBy(2), () -> pacer.isIdle() && doors.areIdle());
     var versions = new ConcurrentHashMap<Show, Integer>();
     try (var auditors = Executors.newFixedThreadPool(AUDITORS)) {
       seasons.stream()
@@ -138,43 +134,23 @@ public final class Workload implements AutoCloseable {
 
   @Override
   public void close() {
-    stopping = true;
+    pacer.stop();
     audience.dismiss(Map.of());
     doors.all().forEach(Door::close);
   }
 
-  private Show aimAt(Show show) {
+  private Target aimAt(Show show) {
     aim = show;
-    return show;
-  }
-
-  private void pace() {
-    var opening = CompletableFuture.completedFuture(seasons.getLast());
-    long origin = Time.now();
-    for (long begun = 0; !stopping; Time.sleep(Duration.ofMillis(1))) {
-      for (long due = (Time.now() - origin) * size.rate() / Time.SECOND; begun < due; begun++) {
-        if (slots.tryAcquire()) {
-          Thread.startVirtualThread(this::operate);
-        }
-      }
-      if (opening.isDone() && answered() / size.seasonOperations() >= seasons.size()) {
-        opening = CompletableFuture.supplyAsync(this::openSeason, Thread::startVirtualThread);
-      }
-    }
-    opening.join();
+    return new Target("show", show.name());
   }
 
   private void operate() {
-    try {
-      if (buyers.visit(someShow())) {
-        answered.incrementAndGet();
-      }
-    } finally {
-      slots.release();
+    if (buyers.visit(someShow()) && answered.incrementAndGet() % size.seasonOperations() == 0) {
+      openSeason();
     }
   }
 
-  private Season openSeason() {
+  private synchronized Season openSeason() {
     var season = new Season("%s-%04d".formatted(prefix, seasons.size()), size.hotSeats());
     for (Show show : season.shows()) {
       showsByName.put(show.name(), show);

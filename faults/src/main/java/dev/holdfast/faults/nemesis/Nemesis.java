@@ -1,9 +1,13 @@
 package dev.holdfast.faults.nemesis;
 
 import dev.holdfast.faults.Time;
-import dev.holdfast.faults.load.Show;
+import dev.holdfast.faults.cluster.Node;
+import dev.holdfast.faults.history.Event.Upgraded;
+import dev.holdfast.faults.load.Load.Target;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Plays episodes against one cluster, one after another. */
 public final class Nemesis {
@@ -16,6 +20,8 @@ public final class Nemesis {
   public record Plan(long seed, List<Episode> episodes, List<Harm> harms, Duration repairGrace) {}
 
   private static final Duration CALM = Duration.ofMillis(300);
+  private static final Duration BALANCING_LIMIT = Duration.ofSeconds(10);
+  private static final Duration UPGRADE_DWELL = Duration.ofSeconds(1);
 
   private final Scene scene;
   private final Dealer dealer;
@@ -25,7 +31,7 @@ public final class Nemesis {
   public Nemesis(Scene scene, Plan plan) {
     this.scene = scene;
     dealer = new Dealer(plan);
-    ward = new Ward(scene.cluster(), scene.workload(), scene.recorder());
+    ward = new Ward(scene.cluster(), scene.load(), scene.recorder());
     arsenal = new Arsenal(scene, ward, dealer.random());
   }
 
@@ -40,12 +46,45 @@ public final class Nemesis {
   }
 
   public boolean play(Episode episode) {
-    Show show =
+    Target target =
         episode == Episode.MID_SNAPSHOT
-            ? scene.workload().aimAtHotShow()
-            : scene.workload().aim(dealer.random());
+            ? scene.load().aimAtHottest()
+            : scene.load().aim(dealer.random());
     Time.sleep(CALM);
-    new Plot(scene, arsenal, ward, dealer, show).play(episode);
+    new Plot(scene, arsenal, ward, dealer, target).play(episode);
+    return ward.awaitRecovery();
+  }
+
+  /**
+   * Restarts a node on another jar, and returns whether the cluster recovered. While other nodes
+   * still run the old jar, the upgraded one then fails, so that the old code takes over objects
+   * that the new code has written.
+   */
+  public boolean upgrade(Node node, Path jar) {
+    arsenal.begin("upgrade of " + node);
+    try (var _ = arsenal.inflict(dealer.oneOf(Harm.TERMINATE, Harm.KILL), node)) {
+      node.setApplication(jar);
+    }
+    if (scene.cluster().nodes().stream().allMatch(it -> it.hasApplication(jar))) {
+      scene.recorder().note(new Upgraded(Time.now()));
+      boolean recovered = ward.awaitRecovery();
+      Time.sleep(UPGRADE_DWELL);
+      return recovered;
+    }
+    if (!ward.awaitRecovery()) {
+      return false;
+    }
+    // The number of draws depends on timing, so they must not come from the plan's seed.
+    Time.await(
+        BALANCING_LIMIT,
+        () -> {
+          Target target = scene.load().aim(ThreadLocalRandom.current());
+          return scene.cluster().placement(target.type(), target.name()).owner() == node;
+        });
+    Time.sleep(UPGRADE_DWELL);
+    try (var _ = arsenal.inflict(dealer.oneOf(Harm.KILL, Harm.PARTITION), node)) {
+      Time.sleep(UPGRADE_DWELL.multipliedBy(2));
+    }
     return ward.awaitRecovery();
   }
 }

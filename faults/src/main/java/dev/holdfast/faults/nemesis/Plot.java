@@ -14,7 +14,7 @@ import dev.holdfast.faults.cluster.Member;
 import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.cluster.Placement;
 import dev.holdfast.faults.history.Event.Shut;
-import dev.holdfast.faults.load.Show;
+import dev.holdfast.faults.load.Load.Target;
 import dev.holdfast.faults.load.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** One {@link Episode}, played against the replicas of one show. */
+/** One {@link Episode}, played against the replicas of one object. */
 final class Plot {
   private static final Duration SHUT_TIME = Duration.ofMillis(2500);
   private static final Duration CUE_LIMIT = Duration.ofSeconds(5);
@@ -35,20 +35,20 @@ final class Plot {
   private final Ward ward;
   private final Dealer dealer;
   private final RandomGenerator random;
-  private final Show show;
+  private final Target target;
   private final Placement placement;
   private final Node owner;
   private final List<Node> followers;
 
-  Plot(Scene scene, Arsenal arsenal, Ward ward, Dealer dealer, Show show) {
+  Plot(Scene scene, Arsenal arsenal, Ward ward, Dealer dealer, Target target) {
     this.scene = scene;
     this.arsenal = arsenal;
     this.ward = ward;
     this.dealer = dealer;
-    this.show = show;
+    this.target = target;
     cluster = scene.cluster();
     random = dealer.random();
-    placement = cluster.placement("show", show.name());
+    placement = cluster.placement(target.type(), target.name());
     owner = placement.owner();
     followers = shuffled(placement.followers());
   }
@@ -56,7 +56,7 @@ final class Plot {
   void play(Episode episode) {
     arsenal.begin(
         "%s: %s has owner %s and followers %s"
-            .formatted(Harm.words(episode), show.name(), owner, followers));
+            .formatted(Harm.words(episode), target.name(), owner, followers));
     switch (episode) {
       case ALONE -> alone();
       case OVERLAP -> overlap();
@@ -77,7 +77,7 @@ final class Plot {
   private void alone() {
     Member victim = dealer.oneOf(List.of(owner, owner, owner, followers.getFirst(), coordinator()));
     try (var _ = arsenal.inflict(dealer.harmFor(victim, mayDestroy(victim)), victim)) {
-      ward.awaitService(show, allBut(victim));
+      ward.awaitService(target, allBut(victim));
       linger(500, 2000);
     }
   }
@@ -142,7 +142,7 @@ final class Plot {
   private void zombie() {
     Wound pause = arsenal.inflict(PAUSE, owner);
     try (var _ = dealer.has(PARTITION) ? arsenal.inflict(PARTITION, owner) : Wound.NONE) {
-      ward.awaitService(show, allBut(owner));
+      ward.awaitService(target, allBut(owner));
       linger(700, 1200);
       pause.close();
       linger(300, 1200);
@@ -153,7 +153,7 @@ final class Plot {
     Wound pause = arsenal.inflict(PAUSE, owner);
     try (var _ =
         dealer.has(PARTITION) ? arsenal.cutOff(owner, cluster.coordinators()) : Wound.NONE) {
-      ward.awaitService(show, allBut(owner));
+      ward.awaitService(target, allBut(owner));
       List<Node> successor = List.of(awaitClaimant());
       try (var _ = dealer.has(PARTITION) ? arsenal.cutOff(owner, successor) : Wound.NONE) {
         linger(300, 800);
@@ -180,7 +180,7 @@ final class Plot {
     if (old) {
       forgetful.forEach(arsenal::backUp);
     }
-    ward.awaitService(show, List.of(owner));
+    ward.awaitService(target, List.of(owner));
     linger(500, 1000);
     try (var _ = arsenal.inflict(KILL, owner)) {
       forgetful.stream()
@@ -203,7 +203,7 @@ final class Plot {
   private void noCoordinator() {
     try (var _ = arsenal.inflict(dealer.oneOf(KILL, PAUSE, PARTITION), cluster.coordinators())) {
       linger(1000, 8000);
-      ward.awaitService(show, cluster.nodes());
+      ward.awaitService(target, cluster.nodes());
     }
   }
 
@@ -211,7 +211,7 @@ final class Plot {
     Node victim = dealer.oneOf(placement.replicas());
     try (var _ = arsenal.inflict(dealer.damage(), victim)) {
       if (ward.awaitRecovery()) {
-        Node present = cluster.placement("show", show.name()).owner();
+        Node present = cluster.placement(target.type(), target.name()).owner();
         try (var _ = present == victim ? Wound.NONE : arsenal.inflict(PAUSE, present)) {
           linger(1500, 2500);
         }
@@ -224,7 +224,7 @@ final class Plot {
     try (var _ = arsenal.inflict(dealer.outage())) {
       linger(500, 1500);
       try (var _ = arsenal.inflict(dealer.oneOf(KILL, PAUSE, PARTITION), owner)) {
-        ward.awaitService(show, allBut(owner));
+        ward.awaitService(target, allBut(owner));
         linger(500, 1500);
       }
     }
@@ -238,16 +238,16 @@ final class Plot {
     Time.sleep(SHUT_TIME);
     long end = Time.now();
     cluster
-        .placement(informant, "show", show.name())
+        .placement(informant, target.type(), target.name())
         .filter(now -> Set.copyOf(now.replicas()).equals(Set.copyOf(placement.replicas())))
-        .ifPresent(_ -> scene.recorder().note(new Shut(start, end, show.name(), why)));
+        .ifPresent(_ -> scene.recorder().note(new Shut(start, end, target.name(), why)));
   }
 
-  /** Returns the follower that has claimed the show, the moment that it says so. */
+  /** Returns the follower that has claimed the target, the moment that it says so. */
   private Node awaitClaimant() {
     for (long deadline = Time.after(CUE_LIMIT); Time.now() < deadline; linger(1, 5)) {
       for (Node follower : followers) {
-        Optional<Placement> seen = cluster.placement(follower, "show", show.name());
+        Optional<Placement> seen = cluster.placement(follower, target.type(), target.name());
         if (seen.isPresent() && seen.get().owner() != owner) {
           return seen.get().owner();
         }

@@ -8,7 +8,8 @@ import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.history.Event.Misconduct;
 import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.Recorder;
-import dev.holdfast.faults.load.Show;
+import dev.holdfast.faults.load.Load;
+import dev.holdfast.faults.load.Load.Target;
 import dev.holdfast.faults.load.Workload;
 import java.util.HashSet;
 import java.util.List;
@@ -19,14 +20,14 @@ import java.util.function.Supplier;
 /** Plays the operator: restarts what has stopped, and records whether service comes back. */
 final class Ward {
   private final Cluster cluster;
-  private final Workload workload;
+  private final Load load;
   private final Recorder recorder;
   private final Set<Member> excused = new HashSet<>();
   private final Set<Member> damaged = new HashSet<>();
 
-  Ward(Cluster cluster, Workload workload, Recorder recorder) {
+  Ward(Cluster cluster, Load load, Recorder recorder) {
     this.cluster = cluster;
-    this.workload = workload;
+    this.load = load;
     this.recorder = recorder;
   }
 
@@ -52,18 +53,20 @@ final class Ward {
     recorder.note(new Misconduct(Time.now(), member.name(), what));
   }
 
-  /** Waits, with a fault still in force, until a show takes writes through one of these nodes. */
-  void awaitService(Show show, List<Node> through) {
+  /**
+   * Waits, with a fault still in force, until an object takes writes through one of these nodes.
+   */
+  void awaitService(Target target, List<Node> through) {
     List<String> names = through.stream().map(Node::name).toList();
     await(() ->
-        workload.isServed(show, names)
+        load.isServed(target, names)
             ? Optional.empty()
-            : Optional.of(show.name() + " has a sound majority, and is silent through " + names));
+            : Optional.of(target.name() + " has a sound majority, and is silent through " + names));
   }
 
   /** Waits until all is as it was before any fault, and returns whether it came to be. */
   boolean awaitRecovery() {
-    boolean recovered = await(() -> missingStrength().or(workload::missingService));
+    boolean recovered = await(() -> missingStrength().or(load::missingService));
     excused.clear();
     return recovered;
   }

@@ -6,11 +6,14 @@ import dev.holdfast.faults.history.Event;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
+import dev.holdfast.faults.history.Event.Invocation;
 import dev.holdfast.faults.history.Event.Misconduct;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.Event.Shut;
+import dev.holdfast.faults.history.Event.Update;
+import dev.holdfast.faults.history.Event.Upgraded;
 import dev.holdfast.faults.http.MapMessage;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -62,6 +65,23 @@ final class Explainer {
                   .formatted(it.watcher(), it.node(), timeOfDay(it.end()), describe(it.message()));
           case Hangup it ->
               " to %s watcher %d was on %s".formatted(timeOfDay(it.end()), it.watcher(), it.node());
+          case Invocation it ->
+              " %s: %s %s %s%s; at %s: %s %s"
+                  .formatted(
+                      it.client(),
+                      it.operation(),
+                      it.notebook(),
+                      it.request(),
+                      it.key().isEmpty()
+                          ? ""
+                          : " (key " + it.key() + (it.repeat() ? ", a repeat)" : ")"),
+                      timeOfDay(it.end()),
+                      it.outcome(),
+                      shorten(it.response()));
+          case Update it ->
+              " watcher %d began with %s; at %s it got %s"
+                  .formatted(it.watcher(), it.client(), timeOfDay(it.end()), shorten(it.message()));
+          case Upgraded _ -> " the last node was upgraded";
           case Fault it ->
               " to %s %s of %s (%s)"
                   .formatted(timeOfDay(it.end()), it.kind(), it.victims(), it.episode());

@@ -34,7 +34,11 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
     history.seasons().parallelStream()
         .map(History::read)
         .forEach(season -> {
-          judge.judge(season);
+          if (history.isOfNotebooks()) {
+            judge.judgeNotebooks(season);
+          } else {
+            judge.judge(season);
+          }
           tally.add(season);
         });
     if (tally.latencies.isEmpty()) {
@@ -63,17 +67,14 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
         all(log, Recovery.class).stream().mapToLong(it -> it.end() - it.start()).max().orElse(0);
     return """
     %s
-      %,d operations in %,d attempts: %,d holds granted, %,d outcomes unknown
+      %s
       %,d calls to the provider, %,d messages to watchers
       %,d faults: %s
-      %,d times a show had to be silent; the longest wait for service at full strength was %.1f s
+      %,d times an object had to be silent; the longest wait for service at full strength was %.1f s
     """
         .formatted(
             history.folder(),
-            tally.operations,
-            tally.attempts,
-            tally.holds,
-            tally.unknownOutcomes,
+            history.isOfNotebooks() ? tally.ofNotebooks() : tally.ofLarkfield(),
             tally.payments,
             tally.pushes,
             faults.size(),

@@ -2,6 +2,7 @@ package dev.holdfast.faults.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.faults.Application;
 import dev.holdfast.faults.Rig;
 import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Shim;
@@ -60,7 +61,7 @@ class UnderLoadIT {
             Cluster.checkout(),
             Site.freshFolder(name).getParent(),
             List.of("--nodes=3", Site.NO_REHEARSAL),
-            LOAD,
+            new Application.Larkfield(LOAD),
             plan)) {
       for (Episode episode : episodes) {
         if (!rig.nemesis().play(episode)) {

@@ -1,0 +1,59 @@
+package dev.holdfast.notebooks;
+
+import dev.holdfast.notebooks.Archive.Kind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of the second jar. Each has its components in another order than the first jar's, and
+ * most have lost one and gained one. Components of the same type trade places, so that a value
+ * which is read by position is wrong, and not merely unreadable.
+ */
+final class Records {
+  static final int VERSION = 2;
+
+  private Records() {}
+
+  record Note(
+      String token, String text, String title, long revision, long amount, String writtenByV2) {
+    static Note of(String token, String title, String text, long amount, long revision) {
+      return new Note(token, text, title, revision, amount, token);
+    }
+  }
+
+  record Cover(String writtenByV2, boolean hidden, long changes, long notes, String token) {
+    static Cover of(String token, boolean hidden, long notes, long changes) {
+      return new Cover(token, hidden, changes, notes, token);
+    }
+  }
+
+  record Page(List<Note> notes, long total, Cover cover, int madeBy) {
+    static Page of(int madeBy, Cover cover, List<Note> notes) {
+      return new Page(notes, notes.stream().mapToLong(Note::amount).sum(), cover, madeBy);
+    }
+  }
+
+  record Change(@Nullable Note note, Cover cover) {
+    static Change of(Cover cover, @Nullable Note note) {
+      return new Change(note, cover);
+    }
+  }
+
+  record Entry(Kind kind, String token, long madeBy, long serial, List<Note> notes, int added) {
+    static Entry of(Kind kind, String token, long serial, List<Note> notes) {
+      return new Entry(kind, token, VERSION, serial, notes, -2);
+    }
+  }
+
+  record Receipt(long added, long serial, Note note) {
+    static Receipt of(long serial, Note note) {
+      return new Receipt(-2, serial, note);
+    }
+  }
+
+  record PrintJob(long added, Note note, String notebook) {
+    static PrintJob of(String notebook, Note note) {
+      return new PrintJob(-2, note, notebook);
+    }
+  }
+}

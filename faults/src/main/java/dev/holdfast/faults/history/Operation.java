@@ -1,0 +1,28 @@
+package dev.holdfast.faults.history;
+
+/** The routes of the Notebooks application. */
+public enum Operation {
+  WRITE("POST", "/notebooks/{id}/notes"),
+  SET_VISIBILITY("PUT", "/notebooks/{id}/visibility"),
+  DELETE("DELETE", "/notebooks/{id}"),
+  FLUSH("POST", "/notebooks/{id}/flush"),
+  READ("GET", "/notebooks/{id}"),
+  READ_ARCHIVE("GET", "/archives/{id}"),
+  LIST("GET", "/notebooks");
+
+  private final String method;
+  private final String path;
+
+  Operation(String method, String path) {
+    this.method = method;
+    this.path = path;
+  }
+
+  public String method() {
+    return method;
+  }
+
+  public String path() {
+    return path;
+  }
+}

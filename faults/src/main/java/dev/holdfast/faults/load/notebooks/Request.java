@@ -1,0 +1,52 @@
+package dev.holdfast.faults.load.notebooks;
+
+import dev.holdfast.faults.history.Operation;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client is asked to send.
+ *
+ * @param after the number of entries to skip in an archive
+ * @param key an idempotency key, or empty to have the client make one up
+ */
+record Request(
+    Operation operation,
+    String notebook,
+    @Nullable Map<String, Object> body,
+    long after,
+    String key,
+    boolean repeat,
+    Duration patience) {
+  /**
+   * Shorter than most takeovers, so that calls end as {@code NotRun} and {@code OutcomeUnknown}.
+   */
+  static final Duration IMPATIENT = Duration.ofMillis(800);
+
+  static final Duration PATIENT = Duration.ofSeconds(15);
+
+  static Request read(Operation operation, String notebook) {
+    return new Request(operation, notebook, null, 0, "", false, PATIENT);
+  }
+
+  static Request readArchive(String notebook, long after) {
+    return new Request(Operation.READ_ARCHIVE, notebook, null, after, "", false, PATIENT);
+  }
+
+  static Request change(Operation operation, String notebook, Map<String, Object> body) {
+    return new Request(operation, notebook, body, 0, "", false, PATIENT);
+  }
+
+  Request withKey(String newKey, boolean asRepeat) {
+    return new Request(operation, notebook, body, after, newKey, asRepeat, patience);
+  }
+
+  Request withPatience(Duration time) {
+    return new Request(operation, notebook, body, after, key, repeat, time);
+  }
+
+  String path() {
+    return operation.path().replace("{id}", notebook) + (after == 0 ? "" : "?after=" + after);
+  }
+}
