@@ -60,8 +60,8 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * One call of a real client's {@code send} or {@code list}, with however many attempts the client
-   * made, and what it told its caller.
+   * One request or listing through a real client, with however many attempts the client made, and
+   * what it told its caller.
    *
    * @param key the idempotency key that the caller chose, or empty if the client made one up
    * @param repeat whether the caller said that the request may have been sent before
