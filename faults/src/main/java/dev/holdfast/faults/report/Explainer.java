@@ -71,7 +71,7 @@ final class Explainer {
                       it.client(),
                       it.operation(),
                       it.notebook(),
-                      it.request(),
+                      shorten(it.request()),
                       it.key().isEmpty()
                           ? ""
                           : " (key " + it.key() + (it.repeat() ? ", a repeat)" : ")"),

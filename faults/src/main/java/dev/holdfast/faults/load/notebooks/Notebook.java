@@ -4,6 +4,7 @@ import dev.holdfast.faults.history.Operation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -102,7 +103,7 @@ final class Notebook {
   private Request change(Operation operation, Map<String, Object> fields) {
     var body = new LinkedHashMap<String, Object>();
     body.put("token", newToken());
-    body.putAll(fields);
+    body.putAll(new TreeMap<>(fields));
     return Request.change(operation, name, body);
   }
 }
