@@ -1,5 +1,6 @@
 package dev.holdfast.notebooks;
 
+import dev.holdfast.api.Retired;
 import dev.holdfast.notebooks.Archive.Kind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class Records {
 
   private Records() {}
 
+  @Retired("writtenByV1")
   record Note(
       String token, String text, String title, long revision, long amount, String writtenByV2) {
     static Note of(String token, String title, String text, long amount, long revision) {
@@ -21,6 +23,7 @@ final class Records {
     }
   }
 
+  @Retired("writtenByV1")
   record Cover(String writtenByV2, boolean hidden, long changes, long notes, String token) {
     static Cover of(String token, boolean hidden, long notes, long changes) {
       return new Cover(token, hidden, changes, notes, token);
@@ -39,18 +42,21 @@ final class Records {
     }
   }
 
+  @Retired("removed")
   record Entry(Kind kind, String token, long madeBy, long serial, List<Note> notes, int added) {
     static Entry of(Kind kind, String token, long serial, List<Note> notes) {
       return new Entry(kind, token, VERSION, serial, notes, -2);
     }
   }
 
+  @Retired("removed")
   record Receipt(long added, long serial, Note note) {
     static Receipt of(long serial, Note note) {
       return new Receipt(-2, serial, note);
     }
   }
 
+  @Retired("removed")
   record PrintJob(long added, Note note, String notebook) {
     static PrintJob of(String notebook, Note note) {
       return new PrintJob(-2, note, notebook);
