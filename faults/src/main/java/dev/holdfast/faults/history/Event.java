@@ -64,7 +64,6 @@ public sealed interface Event {
    * what it told its caller.
    *
    * @param key the idempotency key that the caller chose, or empty if the client made one up
-   * @param repeat whether the caller said that the request may have been sent before
    * @param status that of a refusal, or else 0
    */
   record Invocation(
@@ -74,7 +73,6 @@ public sealed interface Event {
       Operation operation,
       String notebook,
       String key,
-      boolean repeat,
       String request,
       Outcome outcome,
       int status,

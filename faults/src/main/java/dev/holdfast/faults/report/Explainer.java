@@ -72,9 +72,7 @@ final class Explainer {
                       it.operation(),
                       it.notebook(),
                       shorten(it.request()),
-                      it.key().isEmpty()
-                          ? ""
-                          : " (key " + it.key() + (it.repeat() ? ", a repeat)" : ")"),
+                      it.key().isEmpty() ? "" : " (key " + it.key() + ")",
                       timeOfDay(it.end()),
                       it.outcome(),
                       shorten(it.response()));

@@ -31,7 +31,7 @@ final class ChangeCheck {
                     attempt,
                     () ->
                         saved.ifPresentOrElse(
-                            state -> checkSaved(attempt, attempts, state),
+                            state -> checkSaved(attempt, state),
                             () -> checkUnsaved(attempt, attempts)));
           }
           // A change must come after all that had been seen when it was first asked for.
@@ -42,14 +42,12 @@ final class ChangeCheck {
         });
   }
 
-  private void checkSaved(Invocation attempt, Attempts attempts, State state) {
-    if (attempt.outcome() == Outcome.SUCCEEDED && attempts.operation() != Operation.DELETE) {
+  private void checkSaved(Invocation attempt, State state) {
+    if (attempt.outcome() == Outcome.SUCCEEDED && attempt.operation() != Operation.DELETE) {
       notebook.requireChange(Json.parse(attempt.response()), state, Promise.VALUES, attempt);
     } else if (attempt.outcome() == Outcome.REFUSED && !Attempts.isConfirmation(attempt)) {
       dossier.report(Promise.OUTCOMES, "this was refused, and yet it took effect", attempt);
-    } else if (deniesRunning(attempt)
-        // A client knows of an earlier invocation only if it is told that this is a repeat.
-        && (attempt.repeat() || attempts.all().stream().allMatch(ChangeCheck::deniesRunning))) {
+    } else if (attempt.outcome() == Outcome.NOT_RUN || attempt.outcome() == Outcome.THREW) {
       dossier.report(Promise.OUTCOMES, "this was said not to have run, but took effect", attempt);
     }
   }
@@ -81,9 +79,5 @@ final class ChangeCheck {
         dossier.report(Promise.AT_MOST_ONCE, "one key got two answers", later, first);
       }
     }
-  }
-
-  private static boolean deniesRunning(Invocation attempt) {
-    return attempt.outcome() == Outcome.NOT_RUN || attempt.outcome() == Outcome.THREW;
   }
 }

@@ -91,7 +91,6 @@ final class Clients implements AutoCloseable {
             request.operation(),
             request.notebook(),
             request.key(),
-            request.repeat(),
             request.body() == null ? "" : Json.write(request.body()),
             result.outcome(),
             result.status(),

@@ -79,9 +79,6 @@ final class JavaDriver implements Driver {
     if (request.after() != 0) {
       call = call.query("after", request.after());
     }
-    if (request.key().isEmpty()) {
-      return call;
-    }
-    return request.repeat() ? call.repeating(request.key()) : call.key(request.key());
+    return request.key().isEmpty() ? call : call.key(request.key());
   }
 }

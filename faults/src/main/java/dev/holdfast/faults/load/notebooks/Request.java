@@ -17,7 +17,6 @@ record Request(
     @Nullable Map<String, Object> body,
     long after,
     String key,
-    boolean repeat,
     Duration patience) {
   /**
    * Shorter than most takeovers, so that calls end as {@code NotRun} and {@code OutcomeUnknown}.
@@ -27,23 +26,23 @@ record Request(
   static final Duration PATIENT = Duration.ofSeconds(15);
 
   static Request read(Operation operation, String notebook) {
-    return new Request(operation, notebook, null, 0, "", false, PATIENT);
+    return new Request(operation, notebook, null, 0, "", PATIENT);
   }
 
   static Request readArchive(String notebook, long after) {
-    return new Request(Operation.READ_ARCHIVE, notebook, null, after, "", false, PATIENT);
+    return new Request(Operation.READ_ARCHIVE, notebook, null, after, "", PATIENT);
   }
 
   static Request change(Operation operation, String notebook, Map<String, Object> body) {
-    return new Request(operation, notebook, body, 0, "", false, PATIENT);
+    return new Request(operation, notebook, body, 0, "", PATIENT);
   }
 
-  Request withKey(String newKey, boolean asRepeat) {
-    return new Request(operation, notebook, body, after, newKey, asRepeat, patience);
+  Request withKey(String newKey) {
+    return new Request(operation, notebook, body, after, newKey, patience);
   }
 
   Request withPatience(Duration time) {
-    return new Request(operation, notebook, body, after, key, repeat, time);
+    return new Request(operation, notebook, body, after, key, time);
   }
 
   String path() {

@@ -70,7 +70,6 @@ final class TypeScriptDriver implements Driver {
     fields.put("path", request.path());
     fields.put("body", request.body());
     fields.put("key", request.key());
-    fields.put("repeat", request.repeat());
     fields.put("patienceMillis", request.patience().toMillis());
     long id = ids.incrementAndGet();
     var answer = new CompletableFuture<JsonNode>();

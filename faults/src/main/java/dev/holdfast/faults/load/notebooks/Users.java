@@ -35,8 +35,8 @@ final class Users {
     } else if (dice < 48) {
       // Two keys that differ only outside ASCII must be refused, or else kept apart.
       String stem = notebook.newToken();
-      clients.send(driver, notebook.someChange().withKey(stem + "\u00e9", false));
-      clients.send(driver, notebook.someChange().withKey(stem + "\u00e8", false));
+      clients.send(driver, notebook.someChange().withKey(stem + "\u00e9"));
+      clients.send(driver, notebook.someChange().withKey(stem + "\u00e8"));
     } else {
       change(driver, random.nextBoolean() ? underOwnKey(notebook) : notebook.someChange());
     }
@@ -46,10 +46,9 @@ final class Users {
     var random = ThreadLocalRandom.current();
     Driver.Result result = clients.send(driver, withSomePatience(request));
     if (result.outcome() == Outcome.UNKNOWN && random.nextInt(4) > 0) {
-      clients.send(driver, withSomePatience(request.withKey(result.body().asString(), true)));
+      clients.send(driver, withSomePatience(request.withKey(result.body().asString())));
     }
-    // What was not run is left alone, so that the record can show that it never ran.
-    if (!request.key().isEmpty() && result.outcome() != Outcome.NOT_RUN) {
+    if (!request.key().isEmpty()) {
       past.set(random.nextInt(past.length()), new Sent(driver, request));
     }
   }
@@ -61,18 +60,16 @@ final class Users {
     first.join();
   }
 
-  /** Half of these do not say that they are repeats, as when a browser resends by itself. */
+  /** By now the notebook may have room for what it refused, or may have been deleted. */
   private void sendAgain() {
-    var random = ThreadLocalRandom.current();
-    Sent old = past.get(random.nextInt(past.length()));
+    Sent old = past.get(ThreadLocalRandom.current().nextInt(past.length()));
     if (old != null) {
-      Request again = old.request().withKey(old.request().key(), random.nextBoolean());
-      clients.send(old.driver(), withSomePatience(again));
+      clients.send(old.driver(), withSomePatience(old.request()));
     }
   }
 
   private static Request underOwnKey(Notebook notebook) {
-    return notebook.someChange().withKey(notebook.newToken(), false);
+    return notebook.someChange().withKey(notebook.newToken());
   }
 
   private static Request withSomePatience(Request request) {

@@ -33,8 +33,8 @@ async function outcomeOf(call) {
 }
 
 const commands = {
-  async send({ id, method, path, body, key, repeat, patienceMillis }) {
-    const options = key === "" ? {} : { key, repeat };
+  async send({ id, method, path, body, key, patienceMillis }) {
+    const options = key === "" ? {} : { key };
     tell(id, await outcomeOf(() => client(patienceMillis).send(method, path, body ?? undefined, options)));
   },
 

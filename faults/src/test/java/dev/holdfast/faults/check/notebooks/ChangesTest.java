@@ -54,18 +54,17 @@ class ChangesTest {
   }
 
   @Test
-  void notRunSpeaksForEarlierInvocationsOnlyIfTheClientWasToldOfThem() {
+  void aRepeatOfASavedChangeIsNeverNotRun() {
     assertThat(new Story().invoke(800, WRITE, draft("t4", "b"), NOT_RUN, 0, "''").broken())
-        .isEmpty();
-    assertThat(new Story().repeat(800, draft("t4", "b"), NOT_RUN, 0, "''").broken())
         .containsExactly(OUTCOMES);
   }
 
   @Test
   void aRepeatGetsTheFirstAnswer() {
-    assertThat(new Story().repeat(800, draft("t3", "b"), SUCCEEDED, 0, change(C3, N3)).broken())
+    assertThat(
+            new Story().invoke(800, WRITE, draft("t3", "b"), SUCCEEDED, 0, change(C3, N3)).broken())
         .isEmpty();
-    assertThat(new Story().repeat(800, draft("t3", "b"), REFUSED, 409, "{}").broken())
+    assertThat(new Story().invoke(800, WRITE, draft("t3", "b"), REFUSED, 409, "{}").broken())
         .containsExactly(AT_MOST_ONCE, OUTCOMES);
   }
 

@@ -113,11 +113,7 @@ final class Story {
 
   Story invoke(
       long at, Operation operation, String request, Outcome outcome, int status, String response) {
-    return add(invocation(at, operation, false, request, outcome, status, response));
-  }
-
-  Story repeat(long at, String draft, Outcome outcome, int status, String response) {
-    return add(invocation(at, WRITE, true, draft, outcome, status, response));
+    return add(invocation(at, operation, request, outcome, status, response));
   }
 
   /** Changes what the client said of the invocation that began at this time. */
@@ -182,7 +178,7 @@ final class Story {
 
   List<Event> events() {
     var all = new ArrayList<>(season);
-    all.add(invocation(9000, READ_ARCHIVE, false, "", SUCCEEDED, 0, "[" + archive + "]"));
+    all.add(invocation(9000, READ_ARCHIVE, "", SUCCEEDED, 0, "[" + archive + "]"));
     return all;
   }
 
@@ -197,25 +193,9 @@ final class Story {
   }
 
   private static Invocation invocation(
-      long at,
-      Operation operation,
-      boolean repeat,
-      String request,
-      Outcome outcome,
-      int status,
-      String response) {
+      long at, Operation operation, String request, Outcome outcome, int status, String response) {
     return new Invocation(
-        at,
-        at + 10,
-        "java",
-        operation,
-        "n",
-        "",
-        repeat,
-        json(request),
-        outcome,
-        status,
-        json(response));
+        at, at + 10, "java", operation, "n", "", json(request), outcome, status, json(response));
   }
 
   private static String json(String text) {
