@@ -92,5 +92,6 @@ were only weighed, or tried and thrown away.
 - [The last durable mark](the-last-durable-mark.md): one seed in 10,000, in which two nodes waited for each other.
 - [The model](the-model.md): one bug, and one rule that is stronger than it need be.
 - [The history check](history-check.md): judging real processes from outside, and the verdicts on changed fault tests.
+- [Notebooks](notebooks.md): checking deletion, listing, questions, upgrades and both clients under faults.
 - [Separate machines](separate-machines.md): clocks, cold memory and power cuts.
 - [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
