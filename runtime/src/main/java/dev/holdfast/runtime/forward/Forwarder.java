@@ -65,7 +65,7 @@ public final class Forwarder {
   /**
    * Carries an errand, and reports its outcome exactly once, perhaps inline. That is {@code
    * REFUSED} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
-   * NOT_OWNER}.
+   * NOT_OWNER} or {@code BACKLOGGED}.
    */
   public void carry(Errand errand, Consumer<Outcome> done) {
     int shard = errand.object().shard(map);

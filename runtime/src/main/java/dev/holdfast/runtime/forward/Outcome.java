@@ -27,7 +27,9 @@ public sealed interface Outcome {
     /** It was not run, as the node does not serve that shard in that epoch. */
     NOT_OWNER,
     /** It may or may not take effect. */
-    UNKNOWN
+    UNKNOWN,
+    /** It was not run, as it might add to a full outbox. The object still has time for reads. */
+    BACKLOGGED
   }
 
   /** Reads an outcome from a peer. */

@@ -96,7 +96,8 @@ final class Route {
         forwarder.crowds().onAnswered(pending.errand.object());
       }
       // "Not run" is true of this attempt, but the caller would take it to be true of all.
-      finish(pending, outcome == Miss.REFUSED && pending.repeated ? Miss.UNKNOWN : outcome);
+      Miss refusal = pending.repeated ? Miss.UNKNOWN : Miss.REFUSED;
+      finish(pending, outcome == Miss.REFUSED || outcome == Miss.BACKLOGGED ? refusal : outcome);
     }
   }
 

@@ -35,7 +35,7 @@ public record RequestEvent(
       return;
     }
     if (!request.readOnly() && turn.instance().isBacklogged()) {
-      turn.emit(this::refused);
+      turn.emit(() -> done.accept(Outcome.Miss.BACKLOGGED));
     } else {
       answer(turn, handle(turn));
     }

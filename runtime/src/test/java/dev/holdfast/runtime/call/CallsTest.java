@@ -104,6 +104,20 @@ class CallsTest {
   }
 
   @Test
+  void writesThatAreRefusedForABacklogDoNotGetReadsTurnedAway() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withBacklog(1000));
+    rig.service = call -> call.answer(500, "down");
+    call("x", 1000);
+
+    for (int i = 0; i < 200; i++) {
+      for (Rig.Site door : List.of(rig.a, rig.outsider)) {
+        assertThat(door.send(rig.post("x", thing -> thing.count.next())).status).isEqualTo(429);
+        assertThat(door.send(rig.get("x", thing -> thing.count.get())).status).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void onceANodesWindowsAreFullFurtherCallsWaitOnDiskAndAreAllSentLater() {
     rig =
         new Rig(
