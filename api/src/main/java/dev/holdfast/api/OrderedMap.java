@@ -24,15 +24,18 @@ public interface OrderedMap<K, V> {
   /** Removes {@code key}, if it is there. */
   void remove(K key);
 
-  /** Returns the first {@code limit} entries, or all if there are fewer. */
+  /**
+   * Returns the first {@code limit} entries, or all if there are fewer. They are all in memory at
+   * once, so go through large values with {@link #entries}.
+   */
   List<Map.Entry<K, V>> first(int limit);
 
   /** Returns the first {@code limit} entries with keys above {@code key}, or all if fewer. */
   List<Map.Entry<K, V>> after(K key, int limit);
 
   /**
-   * Returns every entry, reading a page at a time. The iteration must end within the turn, and need
-   * not show changes that are made during it.
+   * Returns every entry, reading about a megabyte at a time. The iteration must end within the
+   * turn, and need not show changes that are made during it.
    */
   Iterable<Map.Entry<K, V>> entries();
 }

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link Lister} for one shard. It reads only the store, which holds nothing that can be
@@ -26,6 +28,22 @@ import java.util.function.Consumer;
  */
 public final class Clerk {
   private static final int WAITING_MAX = 64;
+
+  /**
+   * Deleted objects leave rows behind, so there is no telling how far the next id lies. A page ends
+   * after this many scans of the store, however few ids it has.
+   */
+  static final int SCANS_PER_PAGE_MAX = 256;
+
+  private static final int ROWS_PER_SCAN = 128;
+
+  /**
+   * The answer to a question.
+   *
+   * @param lastId the last object that was looked at, or null if the shard has no more
+   * @param scans how many that took
+   */
+  record Found(List<String> ids, @Nullable String lastId, int scans) {}
 
   private final ObjectHost host;
   private final ArrayDeque<Question> waiting = new ArrayDeque<>(0);
@@ -82,26 +100,37 @@ public final class Clerk {
     }
   }
 
-  /** Leaps from one object to the next, so that a large one costs no more than a small one. */
-  private static List<String> find(Turn turn, PageQuery query) {
+  /** Each scan leaps past the rows in which the last ended, so a large object costs only one. */
+  private static Found find(Turn turn, PageQuery query) {
     Key type = Layout.OBJECTS.name(query.type());
     Key from = query.afterId().isEmpty() ? type : type.name(query.afterId()).end();
     var ids = new ArrayList<String>();
-    while (ids.size() < query.limit()) {
-      List<Map.Entry<Key, byte[]>> next = turn.state().scan(from, type.end(), 1);
-      if (next.isEmpty()) {
-        break;
+    String decided = query.afterId(); // Every object up to this one is listed, or has no state.
+    String current = decided;
+    for (int scans = 1; scans <= SCANS_PER_PAGE_MAX; scans++) {
+      Rows rows = turn.state().scan(from, type.end(), ROWS_PER_SCAN);
+      int part = 0;
+      for (Map.Entry<Key, byte[]> row : rows.list()) {
+        Decoder key = row.getKey().after(type);
+        String id = key.text();
+        part = key.tag();
+        if (!id.equals(current)) {
+          decided = current;
+          current = id;
+        }
+        if (!id.equals(decided) && Layout.Part.isOwnState(part)) {
+          decided = id;
+          ids.add(id);
+          if (ids.size() == query.limit()) {
+            return new Found(ids, id, scans);
+          }
+        }
       }
-      Decoder key = next.getFirst().getKey().after(type);
-      String id = key.text();
-      int part = key.tag();
-      if (Layout.Part.isOwnState(part)) {
-        ids.add(id);
-        from = type.name(id).end();
-      } else {
-        from = type.name(id).tag(part).end();
+      if (!rows.isFull()) {
+        return new Found(ids, null, scans);
       }
+      from = (current.equals(decided) ? type.name(current) : type.name(current).tag(part)).end();
     }
-    return ids;
+    return new Found(ids, decided, SCANS_PER_PAGE_MAX);
   }
 }

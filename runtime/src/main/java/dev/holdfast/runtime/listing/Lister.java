@@ -8,7 +8,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,6 +23,7 @@ public final class Lister {
   private final Consumer<Response> done;
   private final List<String> ids = new ArrayList<>();
   private int shardsAsked;
+  private int scans;
 
   private record Page(List<String> ids, @Nullable String next) {}
 
@@ -38,7 +38,8 @@ public final class Lister {
   /** Goes on from where {@code query} says, until the page is full or there are no more. */
   public void fill(PageQuery query) {
     boolean more = query.shard() < map.shardCount();
-    if (!more || query.limit() == 0 || shardsAsked++ == SHARDS_PER_PAGE_MAX) {
+    boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX || scans >= Clerk.SCANS_PER_PAGE_MAX;
+    if (!more || query.limit() == 0 || isSpent) {
       done.accept(new Response(200, Json.write(new Page(ids, more ? query.cursor() : null))));
     } else {
       desk.accept(query.toRequest(clerkOf(query.shard())), answer -> onAnswer(query, answer));
@@ -50,12 +51,13 @@ public final class Lister {
       done.accept(answer.retryable() ? answer : Problems.HANDLER_FAILED);
       return;
     }
-    String[] found = Json.read(answer.body(), String[].class);
-    Collections.addAll(ids, found);
-    int left = query.limit() - found.length;
+    var found = Json.read(answer.body(), Clerk.Found.class);
+    ids.addAll(found.ids());
+    scans += found.scans();
+    int left = query.limit() - found.ids().size();
     fill(
-        left == 0
-            ? new PageQuery(query.type(), query.shard(), ids.getLast(), 0)
+        found.lastId() != null
+            ? new PageQuery(query.type(), query.shard(), found.lastId(), left)
             : new PageQuery(query.type(), query.shard() + 1, "", left));
   }
 

@@ -31,7 +31,11 @@ public record AskedQuestions(long since) {
       return true;
     }
     Key prefix = prefixOf(turn);
-    return turn.state().scan(prefix, prefix.number(question.tenure()), Integer.MAX_VALUE).stream()
+    return turn
+        .state()
+        .scan(prefix, prefix.number(question.tenure()), Integer.MAX_VALUE)
+        .list()
+        .stream()
         .map(Map.Entry::getValue)
         .anyMatch(last -> !question.isAfter(MessageNumber.read(new Decoder(last))));
   }

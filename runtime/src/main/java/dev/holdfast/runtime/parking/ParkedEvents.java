@@ -87,7 +87,7 @@ public record ParkedEvents(ObjectHost host, BiFunction<Turn, Notice, Runnable> u
   /** The next event gets a turn of its own, under its own label, in case it kills the node. */
   private void retryFrom(Turn turn, Key from) {
     ObjectAddress object = turn.address();
-    for (var row : turn.state().scan(from, Layout.PARKED.address(object).end(), 1)) {
+    for (var row : turn.state().scan(from, Layout.PARKED.address(object).end(), 1).list()) {
       var next = new Retry(row.getKey(), Notice.decode(row.getValue()).label());
       turn.emit(() -> host.deliver(object, next));
     }

@@ -5,7 +5,6 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.List;
-import java.util.Map;
 
 /**
  * An object from one deletion to the next. Each life keeps its state under a prefix of its own, so
@@ -62,12 +61,11 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     state.write(Part.SCHEMAS.of(object), null);
     for (Part part : List.of(Part.CELL, Part.MAP, Part.TIMER)) {
       Key prefix = prefixOf(part);
-      List<Map.Entry<Key, byte[]>> first =
-          state.scan(prefix, prefix.end(), SINGLE_DELETIONS_MAX + 1);
-      if (first.size() > SINGLE_DELETIONS_MAX) {
+      Rows first = state.scan(prefix, prefix.end(), SINGLE_DELETIONS_MAX + 1);
+      if (first.isFull()) {
         state.abandon(prefix);
       } else {
-        first.forEach(row -> state.write(row.getKey(), null));
+        first.list().forEach(row -> state.write(row.getKey(), null));
       }
     }
   }

@@ -2,9 +2,7 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.guard.Guard;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -80,8 +78,7 @@ public final class ObjectState {
       // Nearly every one is new, and is about to be written, so its absence is not worth keeping.
       requestKeyReads++;
     } else {
-      overlay.keep(key, stored);
-      overlay.trimTo(cacheBytesMax);
+      overlay.cache(key, stored, cacheBytesMax);
     }
     return stored;
   }
@@ -92,8 +89,8 @@ public final class ObjectState {
     return known == null ? null : known.value();
   }
 
-  /** Returns the first {@code limit} keys from {@code from} up to but not {@code to}. */
-  public List<Map.Entry<Key, byte[]>> scan(Key from, Key to, int limit) {
+  /** Returns the first keys from {@code from} up to but not {@code to}: {@code limit} at most. */
+  public Rows scan(Key from, Key to, int limit) {
     requireTurn();
     var newer = new TreeMap<Key, Version>();
     overlay.unfolded(from, to, (key, value) -> newer.put(key, new Version(key, value)));
@@ -102,18 +99,18 @@ public final class ObjectState {
         newer.put(key, new Version(key, value));
       }
     });
-    var rows = new ArrayList<Map.Entry<Key, byte[]>>();
+    var rows = new Rows(limit);
     store.scan(
         from,
         to,
         (key, value) -> {
           storeBytesRead += KEPT_VALUE_OVERHEAD_BYTES + value.length;
           newer.putIfAbsent(key, new Version(key, value));
-          takeRows(newer, key, rows, limit);
-          return rows.size() < limit;
+          takeRows(newer, key, rows);
+          return !rows.isFull();
         });
     requireUnfenced();
-    takeRows(newer, to, rows, limit);
+    takeRows(newer, to, rows);
     return rows;
   }
 
@@ -219,12 +216,11 @@ public final class ObjectState {
     return version != null ? version : overlay.get(key);
   }
 
-  private static void takeRows(
-      SortedMap<Key, Version> versions, Key through, List<Map.Entry<Key, byte[]>> rows, int limit) {
-    while (rows.size() < limit && !versions.isEmpty() && !through.isBelow(versions.firstKey())) {
+  private static void takeRows(SortedMap<Key, Version> versions, Key through, Rows rows) {
+    while (!rows.isFull() && !versions.isEmpty() && !through.isBelow(versions.firstKey())) {
       Version next = versions.pollFirstEntry().getValue();
       if (next.value() != null) {
-        rows.add(Map.entry(next.key(), next.value()));
+        rows.add(next.key(), next.value());
       }
     }
   }

@@ -51,8 +51,15 @@ final class Overlay {
     writes.forEachReadable(this::keep);
   }
 
-  /** Keeps a key's newest value. */
-  void keep(Key key, byte @Nullable [] value) {
+  /** Keeps what the store has just given, unless writes that it lacks have taken the room. */
+  void cache(Key key, byte @Nullable [] value, long bytesMax) {
+    if (young.usedBytes() <= bytesMax) {
+      keep(key, value);
+    }
+    trimTo(bytesMax);
+  }
+
+  private void keep(Key key, byte @Nullable [] value) {
     young.put(key, (int) hash.of(key), value);
   }
 

@@ -4,11 +4,15 @@ import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Schema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered map: one stored key for each of its own, under a common prefix. */
 public final class StoredMap<K, V> implements OrderedMap<K, V> {
@@ -74,25 +78,16 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
 
   @Override
   public Iterable<Map.Entry<K, V>> entries() {
-    return () ->
-        Stream.iterate(first(PAGE_ENTRIES), page -> !page.isEmpty(), this::pageAfter)
-            .flatMap(List::stream)
-            .iterator();
-  }
-
-  private List<Map.Entry<K, V>> pageAfter(List<Map.Entry<K, V>> page) {
-    return page.size() < PAGE_ENTRIES ? List.of() : after(page.getLast().getKey(), PAGE_ENTRIES);
+    return () -> new Walk(prefix, Long.MAX_VALUE);
   }
 
   private List<Map.Entry<K, V>> from(Key start, int limit) {
     if (limit < 0) {
       throw new IllegalArgumentException("a limit cannot be negative: " + limit);
     }
-    checkKeys();
-    return state.scan(start, prefix.end(), limit).stream()
-        .map(row ->
-            Map.entry(keyReader.apply(row.getKey().after(prefix)), values.decode(row.getValue())))
-        .toList();
+    var entries = new ArrayList<Map.Entry<K, V>>();
+    new Walk(start, limit).forEachRemaining(entries::add);
+    return Collections.unmodifiableList(entries);
   }
 
   /** With another type of key, the map would seem to have lost its entries. */
@@ -100,6 +95,39 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
     if (!keysChecked) {
       schemas.usedBy(keysName).forEach(stored -> keySchema.requireReadable(stored, keysName));
       keysChecked = true;
+    }
+  }
+
+  /** Holds one page of stored rows at a time, and decodes each only when it is asked for. */
+  private final class Walk implements Iterator<Map.Entry<K, V>> {
+    private Iterator<Map.Entry<Key, byte[]>> page = Collections.emptyIterator();
+    private @Nullable Key nextPage;
+    private long unread;
+
+    Walk(Key start, long limit) {
+      checkKeys();
+      nextPage = start;
+      unread = limit;
+    }
+
+    @Override
+    public boolean hasNext() {
+      if (!page.hasNext() && nextPage != null && unread > 0) {
+        Rows rows = state.scan(nextPage, prefix.end(), (int) Math.min(unread, PAGE_ENTRIES));
+        nextPage = rows.isFull() ? rows.list().getLast().getKey().successor() : null;
+        unread -= rows.list().size();
+        page = rows.list().iterator();
+      }
+      return page.hasNext();
+    }
+
+    @Override
+    public Map.Entry<K, V> next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      Map.Entry<Key, byte[]> row = page.next();
+      return Map.entry(keyReader.apply(row.getKey().after(prefix)), values.decode(row.getValue()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class Writes {
   private byte[] @Nullable [] values = new byte[0][];
   private boolean[] readable = new boolean[0];
   private int count;
+  private long heldBytes;
   private List<Key> abandoned = List.of();
   private @Nullable Map<Key, Integer> index;
 
@@ -40,6 +42,7 @@ final class Writes {
   void put(Key key, byte @Nullable [] value) {
     int at = indexOf(key);
     if (at != ABSENT) {
+      hold(lengthOf(value) - lengthOf(values[at]));
       values[at] = value;
       return;
     }
@@ -79,7 +82,7 @@ final class Writes {
   byte[] toEntry(int bytesMax) {
     long bytes = entryBytes();
     if (bytes > bytesMax) {
-      throw new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
+      throw tooLarge(bytesMax, bytes);
     }
     var entry = new Changes((int) bytes);
     for (int i = 0; i < count; i++) {
@@ -105,9 +108,11 @@ final class Writes {
     }
     abandoned = List.of();
     count = 0;
+    heldBytes = 0;
   }
 
   private void append(Key key, byte @Nullable [] value, boolean isReadable) {
+    hold(key.length() + lengthOf(value));
     if (count == keys.length) {
       resize(Math.max(UNINDEXED_MAX, 2 * count));
     }
@@ -122,6 +127,22 @@ final class Writes {
         index.put(keys[i], i);
       }
     }
+  }
+
+  /** Fails a turn that is far too large to be saved, before its writes have filled the heap. */
+  private void hold(long moreBytes) {
+    if (heldBytes + moreBytes > 2L * Tenure.ENTRY_BYTES_MAX) {
+      throw tooLarge(Tenure.ENTRY_BYTES_MAX, heldBytes + moreBytes);
+    }
+    heldBytes += moreBytes;
+  }
+
+  private static IllegalStateException tooLarge(int bytesMax, long bytes) {
+    return new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
+  }
+
+  private static int lengthOf(byte @Nullable [] value) {
+    return value == null ? 0 : value.length;
   }
 
   private int indexOf(Key key) {

@@ -12,6 +12,11 @@ import java.util.TreeMap;
 public final class MemoryStore implements StoreReader, Changes.Visitor {
   public final List<Key> scannedFrom = new ArrayList<>();
   public int gets;
+  public int rowsScanned;
+
+  /** The most bytes of values that any one scan has read. */
+  public long scanBytesMax;
+
   public boolean broken;
   private final TreeMap<Key, byte[]> rows = new TreeMap<>();
 
@@ -45,7 +50,11 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
     scannedFrom.add(new Key(from));
+    long bytes = 0;
     for (Map.Entry<Key, byte[]> row : rows.subMap(new Key(from), new Key(to)).entrySet()) {
+      rowsScanned++;
+      bytes += row.getValue().length;
+      scanBytesMax = Math.max(scanBytesMax, bytes);
       if (!cursor.visit(row.getKey().bytes(), row.getValue())) {
         return;
       }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ final class Generation {
   private static final long BYTES_MAX =
       Math.min(HeapBudget.ofThisProcess().bytes(HeapBudget.Share.STORE_GENERATIONS) / 2, 96 << 20);
 
+  /** Every scan steps over a generation's deletions, which a trickle of writes must not prolong. */
+  private static final long AGE_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
+
+  /** Every read of a shard looks through all the ranges that its sieve has deleted. */
+  private static final int DELETED_RANGES_MAX = 256;
+
   /** Asking the database about a range costs as much as some dozens of tombstones. */
   private static final int FLEETING_RUN_MIN = 64;
 
@@ -29,6 +36,8 @@ final class Generation {
   private final List<Consumer<Batch>> opening = new ArrayList<>();
   private final List<Runnable> waiting = new ArrayList<>();
   private final AtomicLong bytes = new AtomicLong();
+  private final long bornAtNanos = System.nanoTime();
+  private int deletedRangesMost; // of any one sieve
 
   /** As {@link Sieve#get}. */
   byte @Nullable [] get(Space space, byte[] key) {
@@ -42,6 +51,7 @@ final class Generation {
     Sieve sieve = sieves.computeIfAbsent(space, _ -> new Sieve(fold.shard()));
     int changes = sieve.fold(fold.changes(), fold.through());
     bytes.addAndGet(sieve.bytes() - before);
+    deletedRangesMost = Math.max(deletedRangesMost, sieve.deletedRanges());
     return changes;
   }
 
@@ -76,7 +86,9 @@ final class Generation {
   }
 
   boolean isDue() {
-    return bytes() >= BYTES_MAX || !opening.isEmpty() || !waiting.isEmpty();
+    boolean isOld = !isEmpty() && System.nanoTime() - bornAtNanos >= AGE_NANOS_MAX;
+    boolean isFull = bytes() >= BYTES_MAX || deletedRangesMost >= DELETED_RANGES_MAX;
+    return isOld || isFull || !opening.isEmpty() || !waiting.isEmpty();
   }
 
   /** Whether folds must wait for the generation before this one to drain. */

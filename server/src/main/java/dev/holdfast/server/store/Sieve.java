@@ -85,6 +85,10 @@ final class Sieve implements Changes.Visitor {
     return shard;
   }
 
+  int deletedRanges() {
+    return deleted.size();
+  }
+
   LogPoint through() {
     return Objects.requireNonNull(through);
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +83,26 @@ class RocksStoreTest {
         assertThat(readInChunks(other, random.nextInt(100))).isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  void aTrickleOfWritesDoesNotKeepTheWriteBackFromDraining() throws InterruptedException {
+    for (int position = 1; store.counters().keysWritten() == 0; position++) {
+      assertThat(position).as("writes, ten a second, with nothing drained").isLessThan(300);
+      fold(0, put(position), position);
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aGenerationIsDueOnceDeletedRangesSlowEveryRead() {
+    var generation = new Generation();
+    var ranges = new Changes();
+    IntStream.range(0, 1_000).forEach(i -> ranges.deleteRange(value(2 * i), value(2 * i + 1)));
+
+    generation.fold(new Space(1), new Fold(0, List.of(ranges.toBytes()), POINT));
+
+    assertThat(generation.isDue()).isTrue();
   }
 
   @Test
