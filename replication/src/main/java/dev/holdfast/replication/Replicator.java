@@ -170,6 +170,16 @@ public final class Replicator {
     return replicas.values().stream().map(Replica::status).toList();
   }
 
+  /** The records of the shards of which this node has a replica. */
+  public List<ShardRecord> records() {
+    return replicas.values().stream().map(Replica::record).toList();
+  }
+
+  /** Whether an operator has declared a node lost (D4). */
+  public boolean isBarred(NodeId node) {
+    return host.roster().isBarred(node);
+  }
+
   /** How many entries this run has put in its write-ahead log, as owner or follower. */
   public long entriesWritten() {
     return host.entriesWritten();

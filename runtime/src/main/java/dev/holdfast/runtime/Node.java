@@ -13,11 +13,13 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.PageQuery;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Reachability;
 import dev.holdfast.runtime.listing.Lister;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -38,6 +40,7 @@ import java.util.function.Consumer;
 public final class Node {
   private final Replicator replicator;
   private final Detours detours;
+  private final Reachability reachability;
   private final Shards shards;
   private final FrontDesk desk;
   private final Feeds feeds;
@@ -77,6 +80,7 @@ public final class Node {
             feeds.subscribers(),
             runtimePorts,
             limits);
+    reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     desk = new FrontDesk(shards.forwarder(), runtimePorts);
   }
 
@@ -96,7 +100,16 @@ public final class Node {
 
   /** Lets a client watch a feed through this node, wherever its object is. */
   public void watch(Routed.ToFeed request, Joiner joiner) {
-    feeds.watch(request.object(), request.feed(), joiner);
+    if (isCutOff()) {
+      joiner.refused(Problems.UNAVAILABLE);
+    } else {
+      feeds.watch(request.object(), request.feed(), joiner);
+    }
+  }
+
+  /** Returns whether the node has lost touch with most of its peers. Any thread may ask. */
+  public boolean isCutOff() {
+    return reachability.isCutOff();
   }
 
   /**
@@ -105,6 +118,7 @@ public final class Node {
    * @throws MalformedException if it makes no sense. Close the link; the node is unharmed.
    */
   public void onFrame(Peer from, byte[] frame) {
+    reachability.onHeard(from.node());
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Detours.PROTOCOL -> detours.onFrame(from, frame);
@@ -134,6 +148,10 @@ public final class Node {
     replicator.tick();
     shards.tick();
     detours.tick();
+    reachability.tick();
+    if (isCutOff()) {
+      feeds.dismissAll();
+    }
     feeds.tick();
   }
 
@@ -162,6 +180,7 @@ public final class Node {
 
   /** These alone may come by a detour. */
   private void onRuntimeFrame(Peer from, byte[] frame) {
+    reachability.onHeard(from.node());
     switch (frame[0]) {
       case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);

@@ -93,9 +93,8 @@ class PromisesTest extends Stories {
   void withBothFollowersStoppedNothingIsReleasedAndThenServiceResumes() {
     givenReplicas(3);
     hold(a, 14);
-    Watcher watcher = world.addWatcher(show, a);
+    Watcher watcher = world.addWatcher(show, a).insistOn(a);
     pass(seconds(2));
-    long version = watcher.version();
 
     b.pause();
     c.pause();
@@ -104,7 +103,9 @@ class PromisesTest extends Stories {
     assertUnanswered(refusal, read);
     Errand grant = ask(a, 15);
     assertUnanswered(grant);
-    assertThat(watcher.version()).isEqualTo(version);
+    assertThat(watcher.version())
+        .as("a watcher of a node that is cut off has no map")
+        .isEqualTo(-1);
     assertThat(show.show().holdIds()).as("holds that the provider has heard of").hasSize(1);
 
     b.resume();
@@ -112,6 +113,25 @@ class PromisesTest extends Stories {
     assertThat(answer(grant.persist()).status()).isEqualTo(201);
     assertThat(answer(refusal.persist()).status()).isEqualTo(409);
     assertThat(answer(read.persist()).status()).isEqualTo(200);
+    itEndsWell();
+  }
+
+  @Test
+  void withBothFollowersStoppedAWatcherIsShownNoHoldUntilItIsSentAway() {
+    givenReplicas(3);
+    hold(a, 14);
+    Watcher watcher = world.addWatcher(show, a).insistOn(a);
+    pass(seconds(2));
+    long version = watcher.version();
+
+    b.pause();
+    c.pause();
+    ask(a, 15);
+    pass(seconds(1));
+    assertThat(watcher.version()).isEqualTo(version);
+    await(() -> watcher.version() != version);
+
+    assertThat(watcher.version()).isEqualTo(-1);
     itEndsWell();
   }
 

@@ -72,10 +72,16 @@ abstract class Stories {
   }
 
   void givenReplicasAndSpares(int replicas, int spares) {
+    givenNodes(replicas + spares, replicas, spares);
+    assertThat(owner()).isSameAs(a);
+  }
+
+  /** With shards on more nodes than one shard has replicas, any node may own the show. */
+  void givenNodes(int nodes, int replicas, int spares) {
     var layout =
         new Layout(
-            replicas + spares,
-            replicas + spares,
+            nodes,
+            nodes,
             spares,
             replicas,
             shards,
@@ -98,7 +104,6 @@ abstract class Stories {
     show = world.addShow("gala", 1000, 0, 3_600_000);
     answer(show.create(() -> {}).persist());
     pass(seconds(1));
-    assertThat(owner()).isSameAs(a);
   }
 
   /** Mends everything, and checks that the cluster recovers and that all the books agree. */

@@ -2,6 +2,7 @@ package dev.holdfast.faults.check;
 
 import static dev.holdfast.faults.check.Promise.WATCHERS;
 
+import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.http.MapMessage;
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
 
 /** After each message, a watcher's map must be the ledger's at that message's version. */
 final class WatcherCheck {
+  /** A restart outlasts its fault, and a watcher that is not reading is late to see the close. */
+  private static final long CUT_OFF_MICROS = 10_000_000;
+
   private final Case show;
   private final Map<Long, Integer> versions = new HashMap<>();
 
@@ -92,9 +96,20 @@ final class WatcherCheck {
     }
     if (hangup.dropped()
         && show.faults.stream()
-            .noneMatch(
-                it -> it.struck(hangup.node()) && it.overlaps(hangup.start(), hangup.end()))) {
+            .noneMatch(it -> it.struck(hangup.node()) && it.overlaps(hangup.start(), hangup.end()))
+        && !mayHaveBeenCutOff(hangup)) {
       show.report(WATCHERS, "a node that no fault had struck dropped a watcher", hangup);
     }
+  }
+
+  /** A node is cut off by the faults of others only if they take at least two nodes from it. */
+  private boolean mayHaveBeenCutOff(Hangup hangup) {
+    return show.faults.stream()
+            .filter(it -> !it.kind().equals(Fault.CLOCK_JUMP))
+            .filter(it -> it.overlaps(hangup.end() - CUT_OFF_MICROS, hangup.end()))
+            .flatMap(Fault::nodes)
+            .distinct()
+            .count()
+        >= 2;
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.faults.history;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One line of the record. Times are microseconds on the one clock. A start is read before anything
@@ -100,6 +101,11 @@ public sealed interface Event {
 
     public boolean struck(String name) {
       return List.of(victims.split(",")).contains(name);
+    }
+
+    /** The victims that serve objects, as against the coordinator's members and the provider. */
+    public Stream<String> nodes() {
+      return Stream.of(victims.split(",")).filter(name -> name.matches("n[0-9]+"));
     }
 
     public boolean overlaps(long from, long to) {

@@ -160,4 +160,14 @@ class EffectsTest {
         .containsExactly(WATCHERS);
     assertThat(story.note(new Fault(80_000, 99_000, "kill", "n3,n1", "")).broken()).isEmpty();
   }
+
+  @Test
+  void soMayRecentFaultsOfTwoOtherNodesWhichCanCutItOff() {
+    story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 20_000_000, "n1", "s", 30, true, false));
+    story.note(new Fault(80_000, 99_000, "kill", "n2,n3", ""));
+    story.note(new Fault(15_000_000, 21_000_000, Fault.CLOCK_JUMP, "n3", ""));
+    assertThat(story.note(new Fault(15_000_000, 21_000_000, "kill", "n2,c1,c2", "")).broken())
+        .containsExactly(WATCHERS);
+    assertThat(story.note(new Fault(16_000_000, 21_000_000, "pause", "n3", "")).broken()).isEmpty();
+  }
 }

@@ -32,7 +32,8 @@ class FiveReplicasIT {
     Member.kill(lost);
     lost.forEach(node -> Folders.empty(node.data()));
     away.getFirst().start();
-    Site.await("a second node is up", away.getFirst()::isReady);
+    // It does not stay ready, since it hears only one of its four peers.
+    Site.await("a second node is up", () -> away.getFirst().askAdmin("/cluster").status() == 200);
     expectSilence(
         sendAll(
             List.of(witness, away.getFirst()),

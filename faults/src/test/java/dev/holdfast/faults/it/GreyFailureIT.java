@@ -11,9 +11,11 @@ import dev.holdfast.faults.cluster.Placement;
 import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.cluster.Shim.Disk;
 import dev.holdfast.faults.cluster.Switchboard.Trouble;
+import dev.holdfast.faults.http.Watcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes that are neither working nor dead. */
 @EnabledIf("dev.holdfast.faults.cluster.Shim#isAvailable")
@@ -78,6 +82,26 @@ class GreyFailureIT {
   void anOwnerThatDoesNotHearIsReplaced() {
     cut((from, to) -> from instanceof Node && to == owner);
     expectAnotherOwner();
+  }
+
+  @ParameterizedTest(name = "mute: {0}, deaf: {1}")
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aNodeThatIsCutOffFailsItsProbesAndSendsItsWatchersAway(boolean mute, boolean deaf) {
+    var hasMap = new AtomicBoolean();
+    try (var watcher = new Watcher(first.http(), show, _ -> hasMap.set(true))) {
+      await("the watcher has a map", hasMap::get);
+
+      cut((from, to) ->
+          (mute && from == first && to instanceof Node)
+              || (deaf && to == first && from instanceof Node));
+
+      await("the watcher is sent away", () -> !watcher.isOpen());
+      Site.expectProblem(503, "unavailable", first.askAdmin("/health/ready"));
+      Site.expectProblem(503, "unavailable", first.askAdmin("/health/spare"));
+      assertThat(List.of(owner, second)).allMatch(Node::isReady);
+    }
+    heal.run();
+    await("it is ready again", first::isReady);
   }
 
   @Test

@@ -87,6 +87,14 @@ public final class Feeds {
     return !subscriptions.isEmpty();
   }
 
+  /** Sends every watcher and joiner away, to look for a node that can keep them up to date. */
+  public void dismissAll() {
+    for (Subscription subscription : subscriptions.values()) {
+      subscription.mirror().end();
+      subscription.joiners().takeAll().forEach(joiner -> joiner.refused(Problems.UNAVAILABLE));
+    }
+  }
+
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
   public void onFrame(byte[] frame) {
     onHop(Hop.read(frame));

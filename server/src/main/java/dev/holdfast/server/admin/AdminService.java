@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -37,6 +36,8 @@ public final class AdminService implements Service {
   private static final Response READY = Inspector.ok(Map.of("ready", true));
   private static final Response NOT_READY =
       Problems.of(503, "unavailable", "The node is starting or stopping.");
+  private static final Response CUT_OFF =
+      Problems.of(503, "unavailable", "The node is cut off from most of its peers.");
   private static final Response PRESSED =
       Problems.of(503, "unavailable", "The node has lately shed load or stalled. Prefer others.");
   private static final Response NO_ANSWER =
@@ -48,6 +49,13 @@ public final class AdminService implements Service {
 
   /** Where a started node takes questions and orders. */
   public record Desk(Inspector inspector, Orders orders, Exports exports, Imports imports) {}
+
+  /** Whether clients should come to the node. */
+  public enum Readiness {
+    READY,
+    STARTING_OR_STOPPING,
+    CUT_OFF
+  }
 
   private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {}
 
@@ -76,21 +84,17 @@ public final class AdminService implements Service {
    * @param desk gives null until the node has started
    */
   public AdminService(
-      Loop loop, Metrics metrics, BooleanSupplier ready, Supplier<@Nullable Desk> desk) {
+      Loop loop, Metrics metrics, Supplier<Readiness> readiness, Supplier<@Nullable Desk> desk) {
     this.loop = loop;
     this.desk = desk;
-    always("/health/ready", () -> Answer.of(ready.getAsBoolean() ? READY : NOT_READY));
+    always("/health/ready", () -> Answer.of(health(readiness.get(), false)));
     always("/metrics", () -> new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
     Console.files().forEach((path, file) -> always(Pattern.quote(path), () -> file));
 
     route(
         "GET",
         "/health/spare",
-        (at, _) ->
-            at.inspector
-                .isPressed()
-                .thenApply(
-                    pressed -> !ready.getAsBoolean() ? NOT_READY : pressed ? PRESSED : READY));
+        (at, _) -> at.inspector.isPressed().thenApply(pressed -> health(readiness.get(), pressed)));
     route("GET", "/cluster", (at, _) -> at.inspector.cluster());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
@@ -146,6 +150,14 @@ public final class AdminService implements Service {
     }
     exchange.respond(
         methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
+  }
+
+  private static Response health(Readiness readiness, boolean pressed) {
+    return switch (readiness) {
+      case READY -> pressed ? PRESSED : READY;
+      case STARTING_OR_STOPPING -> NOT_READY;
+      case CUT_OFF -> CUT_OFF;
+    };
   }
 
   private void always(String path, Supplier<Answer> answer) {

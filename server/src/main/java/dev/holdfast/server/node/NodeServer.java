@@ -6,6 +6,7 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.server.admin.AdminService;
 import dev.holdfast.server.admin.AdminService.Desk;
+import dev.holdfast.server.admin.AdminService.Readiness;
 import dev.holdfast.server.admin.Inspector;
 import dev.holdfast.server.admin.Orders;
 import dev.holdfast.server.admin.TokenGuard;
@@ -58,7 +59,7 @@ public final class NodeServer implements AutoCloseable {
   private volatile @Nullable Replicator joined;
   private volatile @Nullable Running running;
 
-  private record Running(HttpServer http, Desk desk) {}
+  private record Running(Node node, HttpServer http, Desk desk) {}
 
   private NodeServer(NodeConfig config) throws IOException {
     this.config = config;
@@ -172,7 +173,7 @@ public final class NodeServer implements AutoCloseable {
     var orders = new Orders(engine.census(), coordinator, metrics);
     var imports = new Imports(loop, node.shards(), coordinator.settings());
     var desk = new Desk(inspector, orders, exports, imports);
-    running = new Running(http, desk);
+    running = new Running(node, http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }
 
@@ -185,10 +186,15 @@ public final class NodeServer implements AutoCloseable {
 
   private AdminService adminService(Loop thread) {
     return new AdminService(
-        thread,
-        metrics,
-        () -> running != null && !stopping.get(),
-        () -> running == null ? null : running.desk());
+        thread, metrics, this::readiness, () -> running == null ? null : running.desk());
+  }
+
+  private Readiness readiness() {
+    Running now = running;
+    if (now == null || stopping.get()) {
+      return Readiness.STARTING_OR_STOPPING;
+    }
+    return now.node().isCutOff() ? Readiness.CUT_OFF : Readiness.READY;
   }
 
   private void stop() {

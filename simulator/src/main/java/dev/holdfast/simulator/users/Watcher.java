@@ -85,12 +85,14 @@ public final class Watcher {
     private final NodeProcess process;
     private final ShowHistory.Start start = show.start();
     private final char[] map = new char[show.seats()];
+    private final long ticksCutOffBefore;
     private @Nullable Watch watch;
     private long version = -1;
     private boolean refused;
 
     Connection(NodeProcess process) {
       this.process = process;
+      ticksCutOffBefore = process.ticksCutOff();
       Routed.ToFeed request = internet.routeToFeed("/shows/" + show.id() + "/watch");
       process.post(node -> node.watch(request, this));
     }
@@ -115,7 +117,13 @@ public final class Watcher {
       if (watch == null || process.isPaused()) {
         return true;
       }
-      WATCHERS_FOLLOW.check(!watch.hasEnded(), () -> "the feed of " + show.id() + " failed");
+      if (watch.hasEnded()) {
+        WATCHERS_FOLLOW.check(
+            process.ticksCutOff() > ticksCutOffBefore,
+            () -> "the feed of " + show.id() + " failed");
+        watch.close();
+        return false;
+      }
       Watch.Message message = watch.next(process.nanos());
       if (message != null) {
         receive(message.bytes());

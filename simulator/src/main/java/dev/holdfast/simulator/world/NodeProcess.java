@@ -45,6 +45,7 @@ public final class NodeProcess {
   private final Map<Socket, Loop.Source> sockets = new HashMap<>();
   private boolean ready;
   private long restNanos;
+  private long ticksCutOff;
 
   NodeProcess(
       Cluster cluster,
@@ -97,6 +98,15 @@ public final class NodeProcess {
 
   public boolean isDead() {
     return loop.isDead();
+  }
+
+  public boolean isCutOff() {
+    return node.isCutOff();
+  }
+
+  /** For how many ticks, in all, the node has taken itself to be cut off. */
+  public long ticksCutOff() {
+    return ticksCutOff;
   }
 
   /** For looking at, between steps. To act on it, {@link #post}. */
@@ -172,6 +182,7 @@ public final class NodeProcess {
     restNanos = Math.min(restNanos, node.nanosUntilTick()) - Settings.TICK_NANOS;
     if (restNanos <= 0) {
       node.tick();
+      ticksCutOff += node.isCutOff() ? 1 : 0;
       reporter.countEvictions(node.stats());
       restNanos = Long.MAX_VALUE;
     }

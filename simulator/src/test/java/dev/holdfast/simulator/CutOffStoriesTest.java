@@ -1,0 +1,141 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.simulator.users.Watcher;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node that is cut off sends its clients elsewhere, and no other trouble makes one do so. */
+class CutOffStoriesTest extends Stories {
+  @Test
+  void aVoterThatIsCutOffSendsItsWatchersAwayAndTakesThemBackOnceItHeals() {
+    givenReplicas(3);
+    cutOffAndHeal(c);
+  }
+
+  @Test
+  void soDoesAnOwner() {
+    givenReplicas(3);
+    cutOffAndHeal(a);
+  }
+
+  @Test
+  void soDoesANodeWithNoReplicaWhichGetsNoHeartbeats() {
+    givenReplicasAndSpares(3, 1);
+    cutOffAndHeal(d);
+  }
+
+  @Test
+  void soDoTwoNodesOfFiveThatHearOnlyEachOther() {
+    givenManyShardsOnFiveNodes();
+
+    partition(d, e);
+    pass(seconds(5));
+
+    assertThat(everCutOff()).containsExactly(d, e);
+  }
+
+  @Test
+  void shardsWithoutAMajorityCutNobodyOff() {
+    givenManyShardsOnFiveNodes();
+
+    d.kill();
+    e.kill();
+    pass(seconds(10));
+
+    assertThat(IntStream.range(0, shards))
+        .anyMatch(shard ->
+            world
+                .cluster
+                .coordinator()
+                .record(shard)
+                .electors()
+                .containsAll(List.of(d.id(), e.id())));
+    assertThat(everCutOff()).isEmpty();
+  }
+
+  @Test
+  void norDoesADeadOwnerThatCannotBeReplacedForWantOfTheCoordinator() {
+    givenReplicasAndSpares(3, 1);
+    Watcher watcher = watching(d);
+
+    loseCoordinator(a, b, c, d);
+    a.kill();
+    pass(seconds(20));
+
+    assertThat(everCutOff()).isEmpty();
+    assertThat(watcher.version()).isZero();
+    itEndsWell();
+  }
+
+  @Test
+  void norDoesOneBadLinkOrTheNodesOwnPause() {
+    givenReplicas(3);
+    world.cluster.network().cut(a.id(), c.id(), Cut.DROPS);
+    world.cluster.network().cut(c.id(), a.id(), Cut.DROPS);
+    pass(seconds(5));
+    healLinks();
+
+    b.pause();
+    pass(seconds(10));
+    b.resume();
+    pass(seconds(5));
+
+    assertThat(everCutOff()).isEmpty();
+  }
+
+  @Test
+  void aSurvivorIsNotCutOffFromNodesThatAreDeclaredLost() {
+    omniscient = false; // The oracle does not forgive a loss.
+    givenReplicas(3);
+    List.of(a, b).forEach(Machine::destroy);
+    pass(seconds(5));
+    assertThat(c.node().orElseThrow().isCutOff()).isTrue();
+
+    List.of(a, b)
+        .forEach(lost -> world.cluster.coordinator().setState(lost.id(), Member.State.BARRED));
+    pass(seconds(1));
+
+    assertThat(c.node().orElseThrow().isCutOff()).isFalse();
+  }
+
+  private void givenManyShardsOnFiveNodes() {
+    shards = 20;
+    givenNodes(5, 3, 0);
+    pass(seconds(5));
+  }
+
+  private void cutOffAndHeal(Machine node) {
+    Watcher watcher = watching(node);
+
+    partition(node);
+    pass(seconds(5));
+    assertThat(everCutOff()).containsExactly(node);
+    assertThat(watcher.version()).as("the version on a connection that is open").isEqualTo(-1);
+
+    hold(b, 1);
+    heal();
+    pass(seconds(3));
+    assertThat(node.node().orElseThrow().isCutOff()).isFalse();
+    assertThat(watcher.isUpToDate()).isTrue();
+    itEndsWell();
+  }
+
+  private Watcher watching(Machine node) {
+    Watcher watcher = world.addWatcher(show, node).insistOn(node);
+    await(watcher::isUpToDate);
+    return watcher;
+  }
+
+  private List<Machine> everCutOff() {
+    return machines().stream()
+        .filter(machine -> machine.node().filter(run -> run.ticksCutOff() > 0).isPresent())
+        .toList();
+  }
+}
