@@ -37,6 +37,8 @@ were only weighed, or tried and thrown away.
 - [Message numbers that survive a loss](message-numbers-after-a-loss.md): numbering by tenure, and ids that never repeat.
 - [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
 - [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
+- [A version does not identify a view](stale-views.md): the stamp on a relay's copy, for upgrades, losses and withdrawn views.
+- [Bounding scans, pages and the write-back's age](bounded-scans.md): large values, and listing after many deletions.
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
@@ -60,6 +62,7 @@ were only weighed, or tried and thrown away.
 - [Placement](placement.md): copysets, built in rounds.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
+- [When a node is cut off](cut-off-nodes.md): failing its probes without making every node fail them.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
 

@@ -32,7 +32,7 @@ A deleted object's rows in the shard's timer index stay until they are due, find
 ## Listing
 
 An index of ids would cost every first write another key, and would have to be kept right. The store is already ordered by
-type and id, so a shard's `Clerk` leaps through it. It reads only the store, which never holds what can be lost. To be fresh it
+type and id, so a shard's `Clerk` leaps through it (one leap for each deleted object was too slow: see [bounded-scans.md](bounded-scans.md)). It reads only the store, which never holds what can be lost. To be fresh it
 first waits until all that was durable on arrival is folded, and its answer passes G3 like any read. Listing is a route that an
 application declares, since only it knows whether its ids are secret.
 

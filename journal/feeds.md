@@ -4,7 +4,7 @@
 buyers, and never showing a change that is later lost.
 
 **Pushes carry no epoch and get no acknowledgment.** A push has passed the gate, so it is true whoever
-sent it and however late. Versions are consecutive, so a relay sees a gap for itself. The only other
+sent it and however late. (That proved too simple: see [stale-views.md](stale-views.md).) Versions are consecutive, so a relay sees a gap for itself. The only other
 message is the *probe*: an ordinary forwarded read that returns the version and subscribes the relay
 for five seconds. Being a read, it gets G2, G3 and the search for a new owner for nothing. It gives
 joiners their freshness, and once a second it uncovers a change that was saved but never pushed.

@@ -29,7 +29,7 @@ So dead tables are now cut down by 2 MB at a time.
 
 Longer folds would have collapsed more, but a new owner must fold its backlog before it serves. So folds stay
 short, and go into a hash table for each shard, a `Sieve`, which readers look at first. A generation of sieves
-goes to RocksDB in one sorted batch, on another thread, when it is full or a checkpoint asks. Installs, drops
+goes to RocksDB in one sorted batch, on another thread, when it is full or a checkpoint asks ([or it is ten seconds old](bounded-scans.md)). Installs, drops
 and checkpoints ride in that batch, so a crash still loses only a suffix.
 
 A key that was put and deleted within a generation might still be in the database, as changes do not say what
