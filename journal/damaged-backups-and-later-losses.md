@@ -35,4 +35,8 @@ We took the last (`RestoreRegistry`). An owner that finds no origin in the head 
 before, the owner deletes whatever is there and serves it empty, since an old disk may hold half of the backup and so half of an object.
 The origin then says that the shard was emptied, and a repeated `restore` reports that in place of claiming that every write is there.
 
-The copy is written just after the shard opens. A shard that loses every copy within that moment stays sealed, and `restore` loads it again.
+## What is weak
+
+The copy is written just after a shard opens, and again by its next owner after a rebuild of the coordinator. A shard that loses every
+replica while there is no such copy, as when the coordinator's disks go together with its own, stays sealed. `restore` then loads it
+again, which is safe but needs the old backup.
