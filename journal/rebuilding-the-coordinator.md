@@ -56,10 +56,14 @@ would use those again. Each generation has a range of its own, which also covers
 - **Seed 21 found a limit that we kept.** A new disk was given its seat, and the coordinator was lost 0.45 ms later, before any node had heard. With two more of the
   five disks lost, the shard stayed shut. No disk could tell that from a seat that was never given, so shut is right. The simulator's allowance of lost disks now
   counts such a disk as lost again when the coordinator goes.
+- **Seed 2113 showed that a drain must not be carried over.** We first took a node's own disk's word that it was draining. The drain had been undone 37 ms before the loss,
+  so the rebuild brought it back, and a shard stayed short of a copy for want of a spare node. A forgotten drain only costs the operator a command.
+- **Seeds 871 and 3080 found code that subtracts epochs.** `CrashLoop` counts the owners that died young that way, and took a rebuild for a billion deaths. It then
+  accused up to 256 turns of every object, and a few kills afterwards quarantined an innocent show. It now counts from the start of the generation.
 
 ## Limits
 
 - The cluster is down from the restart of its nodes until the rebuild ends.
-- A drain that was ordered or undone just before the loss may be forgotten. So may a bar, and then the command waits for that node and asks again.
+- Drains are forgotten. A bar that no disk had heard of is too, and then the command waits for that node until it is named again.
 - An old member of ZooKeeper that joins the new ones can win an election, and put the old data back. Nodes that have promised refuse that data, so nothing is lost,
   but the rebuild must be repeated.

@@ -21,6 +21,11 @@ public record Generation(long number, long token) {
     return epochOrRun / RANGE;
   }
 
+  /** The {@link #floor} of the generation that handed out an epoch. */
+  public static long floorOf(long epoch) {
+    return numberOf(epoch) * RANGE;
+  }
+
   /** Every epoch and run number of this generation's nodes is above this. */
   public long floor() {
     return number * RANGE;

@@ -58,7 +58,7 @@ public final class Rebuild {
         .flatMap(ShardRecord::seats)
         .forEach(seat ->
             members.putIfAbsent(seat.node(), new Member(seat, UNKNOWN_ZONE, Member.State.ACTIVE)));
-    this.reports.values().forEach(this::admit);
+    this.reports.forEach((node, report) -> members.merge(node, report.self(), Rebuild::barredOf));
     declaredLost.forEach(
         node -> members.computeIfPresent(node, (_, member) -> member.in(Member.State.BARRED)));
   }
@@ -122,23 +122,15 @@ public final class Rebuild {
     return report != null && report.self().replica().equals(disk) && !isBarred(disk.node());
   }
 
-  /** Any disk's word bars a node, since that is never undone. Only its own says that it drains. */
-  private void admit(DiskReport report) {
-    Member self = report.self();
-    boolean draining =
-        report.remembered().members().stream()
-            .anyMatch(it -> it.node().equals(self.node()) && it.state() == Member.State.DRAINING);
-    members.merge(
-        self.node(),
-        self.in(draining ? Member.State.DRAINING : Member.State.ACTIVE),
-        Rebuild::barredOf);
-  }
-
   private boolean isBarred(NodeId node) {
     Member member = members.get(node);
     return member != null && member.state() == Member.State.BARRED;
   }
 
+  /**
+   * Any disk's word bars a node, since that is never undone. A drain can be, so it is not carried
+   * over: the node's own report, which says that it is active, comes last.
+   */
   private static Member barredOf(Member known, Member other) {
     return known.state() == Member.State.BARRED ? known : other;
   }

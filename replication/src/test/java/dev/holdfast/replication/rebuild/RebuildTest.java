@@ -71,12 +71,12 @@ class RebuildTest {
   }
 
   @Test
-  void anyDiskBarsANodeButOnlyItsOwnSaysThatItDrains() {
+  void anyDiskBarsANodeButADrainThatMayHaveBeenUndoneIsForgotten() {
     var roster = List.of(A.in(DRAINING), B.in(DRAINING), C.in(BARRED));
     var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), roster));
 
     assertThat(rebuild(knowing, report(B), report(C)).members())
-        .containsExactly(A.in(DRAINING), B, C.in(BARRED));
+        .containsExactly(A, B, C.in(BARRED));
   }
 
   @Test

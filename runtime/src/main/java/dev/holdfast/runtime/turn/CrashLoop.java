@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -41,7 +42,9 @@ final class CrashLoop {
   /** Notes that an object is being loaded, and returns how many turns to accuse beforehand. */
   int carefulTurns() {
     used = true;
-    long briefTenures = tenure.epoch() - lastingEpoch - 1;
+    // The epochs that a rebuild of the coordinator skips (R4) had no owners.
+    long firstEpoch = Generation.floorOf(tenure.epoch()) + FIRST_EPOCH;
+    long briefTenures = tenure.epoch() - Math.max(lastingEpoch, firstEpoch) - 1;
     return lasting || briefTenures < 1
         ? 0
         : CAREFUL_TURNS << Math.min(briefTenures - 1, DOUBLINGS_MAX);
