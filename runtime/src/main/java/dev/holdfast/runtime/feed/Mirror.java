@@ -31,6 +31,7 @@ final class Mirror {
 
   private static final int QUEUED_BYTES_MAX = 2 << 20;
   private static final int HISTORY_BYTES_MIN = 512 << 10;
+  private static final int MESSAGE_BYTES_MIN = 64 << 10;
   private static final long HISTORY_NANOS = 20_000_000_000L;
 
   /**
@@ -81,6 +82,7 @@ final class Mirror {
   private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
   private Feed.@Nullable Copy<Object> copy;
   private int historyBytes;
+  private long messageBytes;
   private Watch.@Nullable Message whole;
   private long wholeAtNanos;
 
@@ -187,7 +189,7 @@ final class Mirror {
       Watch.Message changes = messagesByFrom.get(from.version());
       if (changes == null) {
         changes = encodeChanges(from.version());
-        messagesByFrom.put(from.version(), changes);
+        keepMessage(from.version(), changes);
       }
       pass.remember(this, from, changes);
       return changes;
@@ -195,6 +197,16 @@ final class Mirror {
       fail(e);
       return null;
     }
+  }
+
+  /** Each of a thousand watchers may be at another version, and need most of the history. */
+  private void keepMessage(long from, Watch.Message message) {
+    if (messagesByFrom.isEmpty() || messageBytes > Math.max(historyBytes, MESSAGE_BYTES_MIN)) {
+      messagesByFrom.clear();
+      messageBytes = 0;
+    }
+    messagesByFrom.put(from, message);
+    messageBytes += message.bytes().length;
   }
 
   private Watch.Message encodeChanges(long from) throws ApplicationException {

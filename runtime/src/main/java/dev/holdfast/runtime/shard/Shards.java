@@ -110,6 +110,7 @@ public final class Shards implements Tenant.Factory, Reception {
     served.values().forEach(tenant -> tenant.tick(now));
     residents.inspect(now);
     residents.evict(now);
+    residents.loadWaiting(now);
   }
 
   /** Sends what the last burst of events has made ready. */

@@ -100,7 +100,12 @@ public final class ObjectHost {
   /** Gives an object an event that it is owed. The caller bounds how many of them wait. */
   public void deliver(ObjectAddress object, Event event) {
     Resident resident = residents.get(object);
-    (resident != null ? resident : load(object)).post(event, ports.clock().nanos());
+    if (resident != null) {
+      resident.post(event, ports.clock().nanos());
+    } else {
+      Invariant.check(!fenced, "an event reached a fenced shard");
+      residents.loads().add(this, object, event, ports.clock().nanos());
+    }
   }
 
   /** Returns whether an object has been in one turn for so long that its work should stand back. */
@@ -142,6 +147,7 @@ public final class ObjectHost {
     waitingAtGates.clear();
     unfolded.clear();
     awaitingDurable.clear();
+    residents.loads().fence(this);
     residents.removeAllOf(this).forEach(Resident::fence);
   }
 
@@ -207,10 +213,12 @@ public final class ObjectHost {
   }
 
   /** An object's size is known only once it is loaded, so those admitted have a margin to grow. */
+  boolean hasRoomForAnotherObject() {
+    return busyObjects.hasRoom(limits().nodeWaitingBytes());
+  }
+
   private boolean mayLoad() {
-    return logHasRoom
-        && residents.hasRoomBeside(0)
-        && busyObjects.hasRoom(limits().nodeWaitingBytes());
+    return logHasRoom && residents.hasRoomBeside(0) && hasRoomForAnotherObject();
   }
 
   /** Has a supervisor released once the log is durable far enough. */
@@ -235,11 +243,15 @@ public final class ObjectHost {
     return new Turn(object, new ObjectState(store, isOver, hash), loader);
   }
 
-  private Resident load(ObjectAddress object) {
+  /** Brings an object into memory, with the events that have been waiting for that. */
+  Resident load(ObjectAddress object) {
     Invariant.check(!fenced, "an event reached a fenced shard");
     var resident = new Resident(this, residents, object);
     residents.add(resident);
     ports.metrics().count(Count.LOADED_OBJECTS);
+    for (Event owed : residents.loads().takeEventsOf(this, object)) {
+      resident.post(owed, ports.clock().nanos());
+    }
     return resident;
   }
 

@@ -33,6 +33,7 @@ final class Resident {
   private long gateBytes;
   private long objectBytes;
   private long busyBytes;
+  private boolean loaded;
   private long usedAtNanos;
   private long events;
   private volatile long foldedEntries;
@@ -190,6 +191,10 @@ final class Resident {
     if (turn.failed()) {
       ports.metrics().count(Count.FAILED_TURNS);
     }
+    if (!loaded) {
+      loaded = true;
+      node.loads().onLoaded(this, ports.clock().nanos());
+    }
   }
 
   /** Releases what the gate allows, and returns whether nothing is left behind it. */
@@ -207,13 +212,13 @@ final class Resident {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
   void entryFolded() {
     foldedEntries++;
+    accountBusy();
   }
 
   /** G4: fails all that waits, on either side of the object. */
   void fence() {
     var events = new ArrayList<>(gate.fence());
     events.addAll(mailbox.clear());
-    unfinishedEvents = 0;
     account(-mailboxBytes, -gateBytes);
     events.forEach(Resident::abandon);
     supervisor.fence();
@@ -280,16 +285,21 @@ final class Resident {
     gateBytes += gateChange;
     node.addWaitingBytes(mailboxChange + gateChange);
     host.gates().add(gateChange);
-    // One huge object that is always busy must not keep all others from being loaded.
-    long busy = unfinishedEvents == 0 ? 0 : Math.min(objectBytes, node.limits().nodeWaitingBytes());
-    if (busy != busyBytes) {
-      host.busyObjects().add(busy - busyBytes);
-      busyBytes = busy;
-    }
+    accountBusy();
     boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
     // The worker reads it in every turn, and a write would cost it a cache miss.
     if (full != gateFull) {
       gateFull = full;
+    }
+  }
+
+  /** The charge has a cap, or one huge object would keep all others from being loaded. */
+  private void accountBusy() {
+    boolean busy = !host.isFenced() && !isEvictable();
+    long bytes = busy ? Math.min(objectBytes, node.limits().nodeWaitingBytes()) : 0;
+    if (bytes != busyBytes) {
+      host.busyObjects().add(bytes - busyBytes);
+      busyBytes = bytes;
     }
   }
 

@@ -31,6 +31,7 @@ public final class Residents {
   private final Limits limits;
   private final SequencedMap<ObjectAddress, Resident> leastUsedFirst =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final LoadQueue loads;
   private final Quota gates;
   private final Quota busyObjects;
   private final AtomicLong uncommittedBytes = new AtomicLong();
@@ -49,6 +50,7 @@ public final class Residents {
   /** Makes an empty set. */
   public Residents(Limits limits) {
     this.limits = limits;
+    loads = new LoadQueue(limits);
     gates = new Quota(limits.nodeWaitingBytes());
     busyObjects = new Quota(limits.nodeCacheBytes() + 2 * limits.nodeWaitingBytes());
     objectCacheBytesMax = limits.objectCacheBytes();
@@ -144,12 +146,21 @@ public final class Residents {
         && waitingBytes < limits.nodeWaitingBytes() / (modest ? 1 : 2);
   }
 
+  /** Loads objects whose timers and answers have been waiting for room. */
+  public void loadWaiting(long nowNanos) {
+    loads.tick(nowNanos);
+  }
+
+  LoadQueue loads() {
+    return loads;
+  }
+
   /** The bound on outputs behind gates. A reply's size is known only once its turn has run. */
   Quota gates() {
     return gates;
   }
 
-  /** The bound on objects that have events to finish, and so cannot be evicted. */
+  /** The bound on objects that cannot be evicted, until their events end and are folded. */
   Quota busyObjects() {
     return busyObjects;
   }

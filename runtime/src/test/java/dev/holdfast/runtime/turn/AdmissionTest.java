@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,40 @@ class AdmissionTest {
     assertThat(small.constructed).isBetween(500, 1500);
     small.log.confirmRoundsSoFar();
     assertThat(small.turn("new", thing -> thing.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void timersOfManyObjectsWaitForRoomToLoadThemAndAllFireInTheEnd() {
+    var small = new Rig(Rig.limits(4 << 20, 1 << 20), Rig.SERVICE);
+    int objects = 3000;
+    for (int n = 0; n < objects; n++) {
+      small.turn("o" + n, thing -> thing.timers.set("t", Duration.ofSeconds(1)));
+    }
+    small.passMillis(100);
+    small.log.syncs = false;
+    small.constructed = 0;
+
+    small.passMillis(2000);
+
+    assertThat(small.constructed).isBetween(500, 1500);
+    small.log.syncs = true;
+    small.log.syncThrough(small.log.length());
+    small.passMillis(2000);
+    for (int n = 0; n < objects; n++) {
+      assertThat(small.diary("o" + n)).hasSize(1);
+    }
+  }
+
+  @Test
+  void objectsWhoseWritesTheStoreLacksAreBoundedToo() {
+    var small = new Rig(Rig.limits(16 << 10, 1 << 20), Rig.SERVICE);
+    small.log.folds = false;
+
+    for (int n = 0; n < 5000; n++) {
+      small.turn("o" + n, thing -> thing.count.next());
+    }
+
+    assertThat(small.constructed).isBetween(500, 1500);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
@@ -133,7 +134,8 @@ class TurnTest {
 
   @Test
   void aCrowdOfObjectsThatCannotBeEvictedDoesNotShieldTheRest() {
-    rig = new Rig(Rig.limits(1 << 20, 50_000), Rig.SERVICE);
+    // Little room for idle objects, and enough for a crowd that is larger than one round's visits.
+    rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 50_000, 1 << 20, 1 << 20), Rig.SERVICE);
     rig.log.folds = false;
     IntStream.range(0, 5000).forEach(i -> rig.turn("unfolded" + i, thing -> thing.count.next()));
     rig.a.send(rig.get("read", thing -> thing.count.get()));
