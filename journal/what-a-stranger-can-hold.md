@@ -40,7 +40,8 @@ A reply's size is known only after its turn. Each object checked for room only w
 that had been admitted together each ran once. Now every worker reads one flag for the node and one for the shard before each
 turn. Results of over 4 KiB are also counted on their way to the loop, and workers wait when it is behind. Small results touch no
 shared counter. Objects with unfinished events cannot be evicted, so they have a quota too: reads of many ids with two nodes paused held
-92 MB, and now hold 30.
+92 MB, and now hold 30. Timers and calls' answers cannot be refused, so they wait in a `LoadQueue` until their objects fit. We found
+that hole by reading, and only `AdmissionTest` shows it: 3,000 holds that expired together in large shows left the old code at 25 MB.
 
 **That was not enough for replies of 7 MB**, which still killed two nodes. By our reading the cause was the pool of workers: a turn that waits
 for the collector looks stuck, each stuck thread is replaced by two, and each new thread starts another large reply. We did not
@@ -56,6 +57,11 @@ We expected 3,000 TLS watchers that never read a 1 MB view to take 3 GB, since e
 had only 310 MB outside its heap. A small program then showed that Netty's direct memory is limited to the heap's size, so the attack had
 presumably run into that limit, which the links share. Encrypted frames now go out one record at a time, and the limit is the heap and 512 MiB more,
 because a link's backlog does not shrink with the heap.
+
+## The admin port
+
+Its tasks went on after their clients had hung up. With two nodes paused, 17 s of pipelined questions left 95,000 of them and 167 MB
+of live heap. Each route now runs at most 64 at once.
 
 ## The rehearsal
 

@@ -11,6 +11,7 @@ import dev.holdfast.faults.Time;
 import dev.holdfast.faults.bulky.Bulky;
 import dev.holdfast.faults.cluster.Member;
 import dev.holdfast.faults.cluster.Node;
+import dev.holdfast.faults.http.Call;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -107,6 +108,19 @@ class StrangersIT {
     site.allBut(target).forEach(Member::resume);
 
     expectService();
+  }
+
+  @Test
+  void questionsOnTheAdminPortThatWaitForPausedNodesDoNotPileUp() {
+    site.allBut(target).forEach(Member::pause);
+    var answers =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> target.admin().send(Call.get("/cluster"), Site.LIMIT))
+            .toList();
+    List<Integer> statuses = answers.stream().map(answer -> answer.join().status()).toList();
+    site.allBut(target).forEach(Member::resume);
+
+    assertThat(statuses).contains(429);
   }
 
   /** Each of so many strangers says its piece, stays connected, and never reads. */

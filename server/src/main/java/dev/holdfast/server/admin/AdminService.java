@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -31,6 +32,10 @@ import org.slf4j.LoggerFactory;
 public final class AdminService implements Service {
   private static final Logger log = LoggerFactory.getLogger(AdminService.class);
   private static final int PATIENCE_SECONDS = 10;
+
+  /** A task goes on after its client has hung up, so the bound on connections does not cover it. */
+  private static final int TASKS_PER_ROUTE_MAX = 64;
+
   private static final String NAME = "/([^/]*)";
   private static final String SHARD = "/shards/([0-9]{1,5})";
   private static final Response READY = Inspector.ok(Map.of("ready", true));
@@ -165,7 +170,8 @@ public final class AdminService implements Service {
   }
 
   private void route(String method, String path, Task task) {
-    routes.add(new Route(method, Pattern.compile(path), (it, match) -> run(it, match, task)));
+    var room = new Semaphore(TASKS_PER_ROUTE_MAX);
+    routes.add(new Route(method, Pattern.compile(path), (it, match) -> run(it, match, task, room)));
   }
 
   /** The path names an object, and the body an event, if the remedy needs one. */
@@ -173,10 +179,14 @@ public final class AdminService implements Service {
     route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2), it.text()));
   }
 
-  private void run(Exchange exchange, MatchResult path, Task task) {
+  private void run(Exchange exchange, MatchResult path, Task task, Semaphore room) {
     Desk started = desk.get();
     if (started == null) {
       exchange.respond(NOT_READY);
+      return;
+    }
+    if (!room.tryAcquire()) {
+      exchange.respond(Problems.OVERLOADED);
       return;
     }
     CompletableFuture.completedFuture(new Asked(path, exchange.body()))
@@ -184,6 +194,7 @@ public final class AdminService implements Service {
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(AdminService::answerOf, loop)
         .exceptionally(failure -> Answer.of(problemOf(exchange, failure)))
+        .whenComplete((_, _) -> room.release())
         .thenAcceptAsync(exchange::respond, loop);
   }
 

@@ -251,6 +251,7 @@ class LinksTest {
     }
 
     for (Socket oldest : strangers.subList(0, 300 - 256)) {
+      oldest.setSoTimeout(30_000);
       assertThat(readOrReset(oldest)).isEqualTo(-1);
     }
     TestNode c = node("c", PATIENT);
