@@ -12,8 +12,17 @@ public interface Cell<V> {
   /** Returns the value, or nothing if it was never set or has been cleared. */
   Optional<V> get();
 
-  /** Replaces the value. The whole of it is logged, so keep what grows in an {@link OrderedMap}. */
+  /**
+   * Updates the value, and keeps any components that another version of the code has stored in it.
+   * The whole of it is logged, so keep what grows in an {@link OrderedMap}.
+   */
   void set(V value);
+
+  /** Stores a value that has nothing to do with the old one, so that nothing of that is kept. */
+  default void replace(V value) {
+    clear();
+    set(value);
+  }
 
   /** Removes the value. */
   void clear();

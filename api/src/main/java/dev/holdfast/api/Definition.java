@@ -19,9 +19,22 @@ public interface Definition {
    * Declares a type of object.
    *
    * @param constructor makes an instance whenever an object is loaded. It declares the object's
-   *     state and handlers, and may read the state, but may not change or send anything.
+   *     state and handlers, and may read the state, but may not change or send anything. A starting
+   *     node also runs it once on an empty object with the id {@code 0}, to check what it declares
+   *     against earlier jars.
    */
   <T> ObjectType<T> type(String name, Function<Context, T> constructor);
+
+  /**
+   * Says that things which an earlier jar declared are gone on purpose. Without this, a node
+   * refuses a jar that has lost a type, a destination or a handler, or that has lost a cell or a
+   * map and gained another. Nothing is deleted, and work that still arrives for a retired handler
+   * is kept.
+   *
+   * @param names of types or destinations, or {@code "type/name"} for what a constructor declared
+   * @see Retired
+   */
+  void retired(String... names);
 
   /** Declares an outside service that objects may {@linkplain Context#calls call}. */
   void destination(Destination destination);

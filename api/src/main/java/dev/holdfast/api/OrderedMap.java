@@ -18,8 +18,17 @@ public interface OrderedMap<K, V> {
   /** Returns the value of {@code key}, if it has one. */
   Optional<V> get(K key);
 
-  /** Sets the value of {@code key}, without reading the old one. */
+  /**
+   * Sets the value of {@code key}, and keeps any components that another version of the code has
+   * stored there. It reads the old value only if such a version has written to this map.
+   */
   void put(K key, V value);
+
+  /** Stores a value that has nothing to do with the old one, so that nothing of that is kept. */
+  default void replace(K key, V value) {
+    remove(key);
+    put(key, value);
+  }
 
   /** Removes {@code key}, if it is there. */
   void remove(K key);

@@ -24,7 +24,7 @@ final class Auction {
     if (bid.amount() <= best.get().map(Bid::amount).orElse(0L)) {
       return Reply.problem(409, "too_low", "Bid more than the best bid.");
     }
-    best.set(bid); // applied at once, and the next bid need not wait
+    best.replace(bid); // applied at once, and the next bid need not wait
     watchers.publish(bid); // pushed once a majority has it on disk
     return Reply.created(bid); // answered then too, and never before
   }

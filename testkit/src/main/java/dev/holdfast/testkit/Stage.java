@@ -33,16 +33,16 @@ final class Stage {
   private final Scheduler scheduler = new Scheduler();
   private final Map<String, Service> services = new TreeMap<>();
   private final SortedMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final Blueprint application;
   private final Dice dice;
   private final Cluster cluster;
+  private Blueprint application;
   private Duration leapt = Duration.ZERO;
   private long keysMade;
 
   Stage(Blueprint application, long seed) {
     this.application = application;
     dice = new Dice(seed);
-    application.destinations().forEach(to -> services.put(to.name(), new Service()));
+    addServices(application);
     var story = new Story(scheduler, null, false);
     cluster =
         new Cluster(
@@ -95,6 +95,19 @@ final class Stage {
     await(() -> owner.node().isPresent() && cluster.isAtFullStrength(), "its return");
   }
 
+  /** Restarts the nodes in turn, so that for a while both versions own objects. */
+  void upgradeTo(Blueprint next) {
+    addServices(next);
+    cluster.install(next);
+    for (Machine machine : cluster.machines()) {
+      await(cluster::isAtFullStrength, "every shard to have an owner");
+      machine.cutPower();
+      machine.start();
+      await(() -> machine.node().isPresent() && cluster.isAtFullStrength(), "a node's return");
+    }
+    application = next;
+  }
+
   void advance(Duration time) {
     if (time.isNegative()) {
       throw new IllegalArgumentException("time cannot go back: " + time);
@@ -128,6 +141,10 @@ final class Stage {
     if (!scheduler.runUntil(done, PATIENCE.toNanos())) {
       throw new AssertionError("waited " + PATIENCE.toSeconds() + " s in vain for " + what);
     }
+  }
+
+  private void addServices(Blueprint of) {
+    of.destinations().forEach(to -> services.putIfAbsent(to.name(), new Service()));
   }
 
   private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {

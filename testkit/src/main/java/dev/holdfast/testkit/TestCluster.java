@@ -3,6 +3,11 @@ package dev.holdfast.testkit;
 import dev.holdfast.api.Application;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.upgrade.JarSchema;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -27,6 +32,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   private final Application application;
   private final Map<String, String> settings = new TreeMap<>();
   private long seed = 1;
+  private SchemaHistory history = SchemaHistory.EMPTY;
   private @Nullable Stage stage;
   private @Nullable ObjectAddress lastAddressed;
 
@@ -53,7 +59,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   @Override
   public void beforeEach(ExtensionContext context) {
-    stage = new Stage(Blueprint.of(application, settings), seed);
+    Blueprint first = Blueprint.of(application, settings);
+    history = admit(SchemaHistory.EMPTY, first);
+    stage = new Stage(first, seed);
   }
 
   @Override
@@ -122,6 +130,29 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   }
 
   /**
+   * Restarts the nodes in turn on another version of the application, with whatever is stored or
+   * under way. It fails the test if a real node would refuse that version.
+   */
+  public void upgradeTo(Application next) {
+    Blueprint blueprint = Blueprint.of(next, settings);
+    history = admit(history, blueprint);
+    stage().upgradeTo(blueprint);
+  }
+
+  /**
+   * Fails the test, and names each component at fault, if a cluster that has run {@code earlierJar}
+   * would refuse this application. The jar is given the same settings. This starts no node.
+   */
+  public void assertCanFollow(Path earlierJar) {
+    try (var jar = new EarlierJar(earlierJar, application.getClass().getClassLoader())) {
+      SchemaHistory earlier = admit(SchemaHistory.EMPTY, Blueprint.of(jar.application(), settings));
+      admit(earlier, Blueprint.of(application, settings));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
    * Lets time pass: timers fire, and calls and messages travel. A year costs no more than a minute,
    * as the wall clock then moves in a thousand leaps. Idempotency keys do not age in a leap.
    */
@@ -132,6 +163,14 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   /** Returns the time as objects see it. */
   public Instant now() {
     return stage().now();
+  }
+
+  private static SchemaHistory admit(SchemaHistory history, Blueprint application) {
+    try {
+      return history.admit(JarSchema.of(application));
+    } catch (IllegalArgumentException refusal) {
+      throw new AssertionError(refusal.getMessage(), refusal);
+    }
   }
 
   private Stage stage() {

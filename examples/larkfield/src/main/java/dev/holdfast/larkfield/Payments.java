@@ -36,6 +36,8 @@ sealed interface Payments {
             .orElseThrow(
                 () -> new IllegalArgumentException("Set payments to the provider's URL, or off."));
     if (setting.equals("off")) {
+      // Calls from a time when payments were on wait in the store until they are on again.
+      app.retired(NAME, "show/charges", "show/refunds");
       return (_, _) -> new Off();
     }
     URI url = URI.create(setting);

@@ -9,6 +9,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
   private final Map<String, Destination> destinations;
+  private final Set<String> retired;
   private final Router router;
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable Doorkeeper doorkeeper;
@@ -28,6 +30,7 @@ public final class Blueprint {
   private Blueprint(Declarations declared, ClassLoader classLoader, long build) {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
+    retired = Set.copyOf(declared.retired);
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
@@ -39,6 +42,7 @@ public final class Blueprint {
       Blueprint original, Map<String, Destination> destinations, Authenticator authenticator) {
     constructors = original.constructors;
     this.destinations = destinations;
+    retired = original.retired;
     router = original.router;
     rehearsal = original.rehearsal;
     doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(authenticator);
@@ -108,6 +112,16 @@ public final class Blueprint {
   /** Returns whether the application has a type of object called {@code name}. */
   public boolean hasType(String name) {
     return constructors.containsKey(name);
+  }
+
+  /** Returns the names of the application's types of object, in order. */
+  public List<String> types() {
+    return List.copyOf(constructors.keySet());
+  }
+
+  /** Returns the names that the application says it has given up. */
+  public Set<String> retired() {
+    return retired;
   }
 
   /** Returns the outside services that the application calls, by name. */

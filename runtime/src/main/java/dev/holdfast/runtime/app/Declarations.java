@@ -13,9 +13,11 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Declarations implements Definition {
   final Map<String, Function<Context, ?>> constructors = new HashMap<>();
   final Map<String, Destination> destinations = new HashMap<>();
+  final Set<String> retired = new HashSet<>();
   final List<Router.Binding> bindings = new ArrayList<>();
   @Nullable Rehearsal rehearsal;
   @Nullable Authenticator authenticator;
@@ -47,6 +50,11 @@ final class Declarations implements Definition {
   public <T> ObjectType<T> type(String name, Function<Context, T> constructor) {
     declareOnce(constructors, "type", name, constructor);
     return new Routes<>(name);
+  }
+
+  @Override
+  public void retired(String... names) {
+    retired.addAll(List.of(names));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.codec.JsonSchema;
 import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.SchemaTable;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -13,6 +14,9 @@ import tools.jackson.databind.JsonNode;
  * schemas that its maker had for the request and the answer, so any version can handle the answer.
  */
 public final class CallKind<Q, A> {
+  /** Shorter JSON cannot exceed any of the parser's limits, such as the length of a number. */
+  private static final int SHORT_JSON_BYTES = 1000;
+
   private final String name;
   private final Class<Q> requestType;
   private final Class<A> answerType;
@@ -42,6 +46,19 @@ public final class CallKind<Q, A> {
     return name;
   }
 
+  /** Returns a request's JSON. One that could not be read back would never get its answer. */
+  byte[] encode(Q request) {
+    byte[] json = Json.writeForCall(Objects.requireNonNull(request, "a call cannot send null"));
+    if (mayBeUnreadable(json)) {
+      try {
+        Json.readOfCall(json, requestType);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("the JSON of this call would not read back", e);
+      }
+    }
+    return json;
+  }
+
   /** Within a turn that makes a call: returns what to store with it. */
   StoredCall.Schemas schemaNumbers() {
     if (numbers == null) {
@@ -57,6 +74,16 @@ public final class CallKind<Q, A> {
     handler.accept(
         read(call.body(), schemas.get(call.schemas().request()), requests, requestType),
         read(answer, schemas.get(call.schemas().answer()), answers, answerType));
+  }
+
+  /** Half a surrogate pair is written as an escape, which the parser refuses in a map's key. */
+  private static boolean mayBeUnreadable(byte[] json) {
+    for (byte next : json) {
+      if (next == '\\') {
+        return true;
+      }
+    }
+    return json.length > SHORT_JSON_BYTES;
   }
 
   private static <V> V read(byte[] json, Schema stored, Schema own, Class<V> type) {

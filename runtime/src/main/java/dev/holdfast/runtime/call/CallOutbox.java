@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Calls;
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.index.PagedIndex;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Head;
@@ -52,7 +51,7 @@ public final class CallOutbox {
     String signed = turn.life().sign(kind.name());
     instance.register(CallKind.class, signed, kind);
     instance.sendsTo(this::isFull);
-    return (path, request) -> post(turn, signed, kind, path, Json.writeForCall(request));
+    return (path, request) -> post(turn, signed, kind, path, kind.encode(request));
   }
 
   /** Loads more calls, if there is room. */

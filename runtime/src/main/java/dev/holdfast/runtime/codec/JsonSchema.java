@@ -84,6 +84,33 @@ public final class JsonSchema {
     return property == null || property.value().isEmpty() ? component.getName() : property.value();
   }
 
+  private Schema derive(Class<?> type) {
+    ValueType root = derivation.derive(type);
+    if (mustReadBack) {
+      derivation.records().stream()
+          .flatMap(record -> record.components().stream())
+          .forEach(component -> requireTextKeys(component.name(), component.type()));
+    }
+    return Schema.of(root);
+  }
+
+  /** JSON's keys are text, and the text of a record or an array does not read back. */
+  private static void requireTextKeys(String component, ValueType type) {
+    switch (type) {
+      case ListOf list -> requireTextKeys(component, list.element());
+      case OptionalOf optional -> requireTextKeys(component, optional.element());
+      case MapOf map -> {
+        if (!(map.key() instanceof EnumType || map.key() instanceof JsonOnly)
+            && !(map.key() instanceof Scalar scalar && !scalar.javaClass.isArray())) {
+          throw new IllegalArgumentException(
+              "the keys of %s cannot be %s in a call".formatted(component, map.key().describe()));
+        }
+        requireTextKeys(component, map.value());
+      }
+      default -> {}
+    }
+  }
+
   private ValueType deriveOther(Type type) {
     return switch (type) {
       case Class<?> array when array.isArray() ->
@@ -110,7 +137,7 @@ public final class JsonSchema {
     return new ClassValue<>() {
       @Override
       protected Schema computeValue(Class<?> type) {
-        return Schema.of(new JsonSchema(mustReadBack).derivation.derive(type));
+        return new JsonSchema(mustReadBack).derive(type);
       }
     };
   }

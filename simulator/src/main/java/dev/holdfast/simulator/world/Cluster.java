@@ -23,8 +23,8 @@ public final class Cluster {
   final Layout layout;
   final Scheduler scheduler;
   final Story story;
-  final Blueprint application;
   final CallTransport outside;
+  Blueprint application;
   Witness witness = new Witness() {};
   int workersBlocked;
 
@@ -98,6 +98,11 @@ public final class Cluster {
 
   public FakeCoordinator coordinator() {
     return coordinator;
+  }
+
+  /** Has every node that starts from now on run another application. */
+  public void install(Blueprint next) {
+    application = next;
   }
 
   public List<Machine> machines() {

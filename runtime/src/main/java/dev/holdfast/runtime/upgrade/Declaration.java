@@ -1,0 +1,75 @@
+package dev.holdfast.runtime.upgrade;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.Schema;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Something that a jar declares under a name, and that outlives the jar.
+ *
+ * @param name that of a type or a destination, or else {@code type/name}
+ * @param schemas one for each of its kind's parts
+ */
+record Declaration(Kind kind, String name, List<Schema> schemas) {
+  /** Stored by position. */
+  @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+  enum Kind {
+    TYPE("type"),
+    DESTINATION("destination"),
+    CELL("cell", "value"),
+    MAP("map", "key", "value"),
+    TIMERS("timer family"),
+    CALLS("kind of call", "request", "answer"),
+    MESSAGE("message", "value"),
+    QUESTION("question", "question", "answer"),
+    ASKER("asker", "question", "answer"),
+    FEED("feed", "view", "change");
+
+    private final String noun;
+    private final List<String> parts;
+
+    Kind(String noun, String... parts) {
+      this.noun = noun;
+      this.parts = List.of(parts);
+    }
+
+    boolean isState() {
+      return this == CELL || this == MAP;
+    }
+  }
+
+  static Declaration read(Decoder in) {
+    return new Declaration(in.choice(Kind.values()), in.text(), in.list(Schema::read));
+  }
+
+  void write(Encoder out) {
+    out.choice(kind).text(name).list(schemas, Schema::write);
+  }
+
+  /** Returns the name of the type of object that declares it, or else its own. */
+  String type() {
+    return name.contains("/") ? name.substring(0, name.indexOf('/')) : name;
+  }
+
+  boolean isVersionOf(Declaration other) {
+    return kind == other.kind && name.equals(other.name);
+  }
+
+  /** Returns why this may not follow an earlier version of itself. */
+  List<String> conflictsFollowing(Declaration earlier) {
+    var conflicts = new ArrayList<String>();
+    for (int i = 0; i < schemas.size(); i++) {
+      for (String why :
+          schemas.get(i).conflictsFollowing(earlier.schemas.get(i), kind.parts.get(i))) {
+        conflicts.add("In " + describe() + ", " + why + ".");
+      }
+    }
+    return conflicts;
+  }
+
+  String describe() {
+    return "the " + kind.noun + " " + name;
+  }
+}

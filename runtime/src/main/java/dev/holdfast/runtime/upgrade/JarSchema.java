@@ -1,0 +1,123 @@
+package dev.holdfast.runtime.upgrade;
+
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
+import dev.holdfast.runtime.upgrade.Declaration.Kind;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that one jar declares and that outlives it, and the rule for what it may follow. */
+public final class JarSchema {
+  private static final Logger LOG = LoggerFactory.getLogger(JarSchema.class);
+  private static final int FINGERPRINT_BYTES = 12;
+
+  private final List<Declaration> declarations = new ArrayList<>();
+  private final Set<String> retired;
+
+  /** The types whose constructors threw, and so may declare more than was recorded. */
+  private final Set<String> unfinished = new HashSet<>();
+
+  private JarSchema(Set<String> retired) {
+    this.retired = retired;
+  }
+
+  /**
+   * Runs each type's constructor once, on an object with no state.
+   *
+   * @throws IllegalArgumentException if one declares a value that cannot be stored
+   */
+  public static JarSchema of(Blueprint application) {
+    var jar = new JarSchema(application.retired());
+    application
+        .destinations()
+        .forEach(
+            to -> jar.declarations.add(new Declaration(Kind.DESTINATION, to.name(), List.of())));
+    application.types().forEach(type -> jar.record(application, type));
+    jar.declarations.sort(Comparator.comparing(Declaration::name).thenComparing(Declaration::kind));
+    return jar;
+  }
+
+  List<Declaration> declarations() {
+    return declarations;
+  }
+
+  /** Returns what is the same for two jars only if they declare the same. */
+  String fingerprint() {
+    byte[] all = new Encoder().list(declarations, Declaration::write).toBytes();
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(all);
+      return HexFormat.of().formatHex(digest, 0, FINGERPRINT_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Returns why this jar may not run where earlier ones have declared those things. */
+  List<String> conflictsFollowing(Collection<Declaration> earlier) {
+    var conflicts = new LinkedHashSet<String>();
+    for (Declaration was : earlier) {
+      List<Declaration> versions = declarations.stream().filter(was::isVersionOf).toList();
+      versions.forEach(is -> conflicts.addAll(is.conflictsFollowing(was)));
+      if (versions.isEmpty() && isUnexplained(was)) {
+        conflicts.addAll(conflictsLosing(was, earlier));
+      }
+    }
+    return List.copyOf(conflicts);
+  }
+
+  private void record(Blueprint application, String type) {
+    var context = new RecordingContext(type);
+    try {
+      Guard.run(() -> application.construct(type, context));
+    } catch (ApplicationException e) {
+      unfinished.add(type);
+      LOG.warn(
+          "The constructor of {} threw, so its declarations are checked only in part", type, e);
+    }
+    if (!context.unstorable.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", context.unstorable));
+    }
+    declarations.add(new Declaration(Kind.TYPE, type, List.of()));
+    declarations.addAll(context.declared);
+  }
+
+  /** What a lost type declared is not listed again, and a feed leaves nothing that matters. */
+  private boolean isUnexplained(Declaration lost) {
+    boolean isPart = !lost.name().equals(lost.type());
+    var type = new Declaration(Kind.TYPE, lost.type(), List.of());
+    return !retired.contains(lost.name())
+        && lost.kind() != Kind.FEED
+        && (!isPart || (declarations.contains(type) && !unfinished.contains(lost.type())));
+  }
+
+  /** State that nobody reads does no harm, unless it is being looked for under another name. */
+  private List<String> conflictsLosing(Declaration lost, Collection<Declaration> earlier) {
+    String remedy = "Put it back or, if %s, call app.retired(\"" + lost.name() + "\").";
+    if (!lost.kind().isState()) {
+      return List.of(
+          "It has lost %s. ".formatted(lost.describe())
+              + remedy.formatted("nothing that is stored or under way needs it"));
+    }
+    return declarations.stream()
+        .filter(it -> it.kind().isState() && it.type().equals(lost.type()))
+        .filter(it -> earlier.stream().noneMatch(it::isVersionOf))
+        .limit(1)
+        .map(gained ->
+            "It has lost %s and gained %s, which may be a rename. "
+                    .formatted(lost.describe(), gained.describe())
+                + remedy.formatted("its data is not wanted"))
+        .toList();
+  }
+}

@@ -1,0 +1,197 @@
+package dev.holdfast.runtime.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Feed;
+import dev.holdfast.api.Message;
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Retired;
+import dev.holdfast.api.StoredAs;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.rig.Rig;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class SchemaHistoryTest {
+  private record First(String order, long cents) {}
+
+  private record Grown(long fee, long cents, String order) {}
+
+  private record Shrunk(String order) {}
+
+  private record Renamed(String order, long amount) {}
+
+  private record DeclaredRenamed(String order, @StoredAs("cents") long amount) {}
+
+  @Retired("cents")
+  private record Replaced(String order, long amount) {}
+
+  private record Retyped(String order, double cents) {}
+
+  private sealed interface Shape permits Circle {}
+
+  private record Circle() implements Shape {}
+
+  /** Each way in which a class can outlive its jar. */
+  private static final List<BiConsumer<Context, Class<?>>> USES =
+      List.of(
+          (self, type) -> self.cell("it", type),
+          (self, type) -> self.map("it", Long.class, type),
+          (self, type) -> self.calls("it", "service", type, String.class, (_, _) -> {}),
+          (self, type) -> self.calls("it", "service", String.class, type, (_, _) -> {}),
+          (self, type) -> self.on(new Message<>("shop", "it", type), _ -> {}),
+          (self, type) -> self.on(new Question<>("shop", "it", type, Long.class), _ -> 0L),
+          (self, type) -> self.on(new Question<>("shop", "it", Long.class, type), _ -> null),
+          (self, type) -> self.asker("it", new Question<>("a", "b", type, type), (_, _) -> {}),
+          (self, type) ->
+              self.publisher(Feed.json("it", type, type, (v, _) -> v), Optional::empty));
+
+  private SchemaHistory history = SchemaHistory.EMPTY;
+
+  @Test
+  void oneRuleCoversEveryUseOfARecord() {
+    for (BiConsumer<Context, Class<?>> use : USES) {
+      for (Class<?> safe :
+          List.of(Grown.class, Shrunk.class, DeclaredRenamed.class, Replaced.class)) {
+        history = SchemaHistory.EMPTY;
+        start(shop(self -> use.accept(self, First.class)));
+        start(shop(self -> use.accept(self, safe)));
+      }
+      history = SchemaHistory.EMPTY;
+      start(shop(self -> use.accept(self, First.class)));
+
+      assertRefused(
+          shop(self -> use.accept(self, Renamed.class)),
+          "shop/it",
+          "has lost [cents] and gained [amount]");
+      assertRefused(
+          shop(self -> use.accept(self, Retyped.class)),
+          "shop/it",
+          ".cents is stored as long, and cannot be read as double");
+    }
+  }
+
+  @Test
+  void aRenameInTwoStepsIsStillCaught() {
+    start(shop(self -> self.cell("it", First.class)));
+    start(shop(self -> self.cell("it", Shrunk.class)));
+
+    assertRefused(shop(self -> self.cell("it", Renamed.class)), "has lost [cents]");
+  }
+
+  @Test
+  void aMapKeepsItsTypeOfKey() {
+    start(shop(self -> self.map("it", Integer.class, Long.class)));
+
+    assertRefused(
+        shop(self -> self.map("it", String.class, Long.class)),
+        "In the map shop/it, key is stored as Integer");
+  }
+
+  @Test
+  void stateMayGoButMayNotSeemToBeRenamed() {
+    start(shop(self -> self.counter("balance")));
+    start(shop(_ -> {}));
+
+    assertRefused(
+        shop(self -> self.counter("cents")),
+        "lost the cell shop/balance and gained the cell shop/cents");
+    assertRefused(
+        shop(self -> self.map("balance", Long.class, Long.class)), "gained the map shop/balance");
+    start(shop(self -> self.counter("cents"), "shop/balance"));
+  }
+
+  @Test
+  void whatMayHaveWorkUnderWayMayGoOnlyIfItIsRetired() {
+    List<Consumer<Context>> handlers =
+        List.of(
+            self -> self.timers("it", _ -> {}),
+            self -> self.calls("it", "service", Long.class, Long.class, (_, _) -> {}),
+            self -> self.on(new Message<>("shop", "it", Long.class), _ -> {}),
+            self -> self.on(new Question<>("shop", "it", Long.class, Long.class), q -> q),
+            self ->
+                self.asker("it", new Question<>("a", "b", Long.class, Long.class), (_, _) -> {}));
+    for (Consumer<Context> handler : handlers) {
+      history = SchemaHistory.EMPTY;
+      start(shop(handler));
+
+      assertRefused(shop(_ -> {}), "It has lost the", "app.retired(\"shop/it\")");
+      start(shop(_ -> {}, "shop/it"));
+    }
+    assertRefused(_ -> {}, "lost the type shop", "lost the destination service");
+    start(app -> app.retired("shop", "service"));
+  }
+
+  @Test
+  void aJarThatHasRunMayAlwaysRunAgain() {
+    Application old = shop(self -> self.counter("count"));
+    start(old);
+    start(
+        shop(self -> {
+          self.counter("count");
+          self.timers("new", _ -> {});
+        }));
+
+    start(old);
+  }
+
+  @Test
+  void copiesMergeIntoAHistoryThatRefusesWhatEitherWould() {
+    start(shop(self -> self.cell("it", First.class)));
+    history = SchemaHistory.EMPTY.merge(history).merge(history);
+
+    assertRefused(shop(self -> self.cell("it", Retyped.class)), "cents");
+    assertThat(history.merge(history).encode()).isEqualTo(history.encode());
+  }
+
+  @Test
+  void aTypeThatCannotBeStoredIsRefusedAtStart() {
+    assertRefused(shop(self -> self.cell("it", Shape.class)), "shop/it", "Shape cannot be stored");
+    assertRefused(
+        shop(self -> self.calls("it", "service", Object.class, Long.class, (_, _) -> {})),
+        "Object cannot be sent in a call");
+  }
+
+  @Test
+  void aConstructorThatThrowsIsCheckedAsFarAsItGot() {
+    start(
+        shop(self -> {
+          self.cell("it", First.class);
+          self.timers("t", _ -> {});
+        }));
+
+    start(shop(self -> self.cell("it", Grown.class).get().orElseThrow()));
+    assertRefused(shop(self -> self.cell("it", Retyped.class).get().orElseThrow()), "cents");
+  }
+
+  private static Application shop(Consumer<Context> constructor, String... retired) {
+    return app -> {
+      app.destination(Rig.SERVICE);
+      app.retired(retired);
+      app.type(
+          "shop",
+          self -> {
+            constructor.accept(self);
+            return self;
+          });
+    };
+  }
+
+  private void start(Application jar) {
+    history =
+        SchemaHistory.decode(history.admit(JarSchema.of(Blueprint.of(jar, Map.of()))).encode());
+  }
+
+  private void assertRefused(Application jar, String... reasons) {
+    assertThatThrownBy(() -> start(jar))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(reasons);
+  }
+}
