@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.Feed;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.codec.Codec;
 
 /** Turns what an owner sends back into the application's values, with their types forgotten. */
@@ -14,8 +15,10 @@ record Encoding(Feed<?, ?> feed) {
     return (Feed.Copy<Object>) copyOf(feed, view);
   }
 
-  Object change(byte[] bytes) {
-    return Codec.of(feed.changeType()).decode(bytes);
+  Object change(Lineage lineage, byte[] bytes) {
+    var in = new Decoder(bytes);
+    return Codec.of(feed.changeType())
+        .decode(new ChangeHeader(lineage.changes()).read(in), in, false);
   }
 
   private static <V, C> Feed.Copy<C> copyOf(Feed<V, C> feed, byte[] bytes) {

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.feed;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.Schema;
 
 /**
  * One unbroken line of a feed's versions. A version number can be compared with another, and a
@@ -10,13 +11,15 @@ import dev.holdfast.replication.wire.Encoder;
  * @param build the fingerprint of the owner's code and settings, which turn state into a view
  * @param lossEpoch the shard's last accepted loss (D4), after which versions are used again
  * @param life how often the object has been deleted
+ * @param changes the schema with which the owner encodes changes
  */
-public record Lineage(long build, long lossEpoch, long life) {
+public record Lineage(long build, long lossEpoch, long life, Schema changes) {
   static Lineage read(Decoder in) {
-    return new Lineage(in.number(), in.number(), in.number());
+    return new Lineage(in.number(), in.number(), in.number(), Schema.read(in));
   }
 
   Encoder write(Encoder out) {
-    return out.number(build).number(lossEpoch).number(life);
+    changes.write(out.number(build).number(lossEpoch).number(life));
+    return out;
   }
 }

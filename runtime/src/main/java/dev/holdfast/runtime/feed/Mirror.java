@@ -279,7 +279,7 @@ final class Mirror {
     for (long made = push.from() + 1; made <= push.version(); made++) {
       byte[] bytes = in.bytes();
       if (made > version) {
-        Object change = encoding.change(bytes);
+        Object change = encoding.change(push.lineage(), bytes);
         copy.apply(change);
         changes.add(change);
       }

@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.state.SchemaNumber;
 import dev.holdfast.runtime.turn.Output;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -42,12 +43,16 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
    * @param revision see {@link Stamp}
    */
   public record Stored(
-      Counter version, Counter revision, OrderedMap<Integer, RecentChanges.Run> recent) {}
+      Counter version,
+      Counter revision,
+      OrderedMap<Integer, RecentChanges.Run> recent,
+      SchemaNumber changeSchema) {}
 
   private final Topic topic;
   private final Lineage lineage;
   private final Codec<V> viewCodec;
   private final Codec<C> changeCodec;
+  private final ChangeHeader changeHeader;
   private final Supplier<Optional<V>> view;
   private final Counter version;
   private final Counter revision;
@@ -72,11 +77,12 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     this.topic = new Topic(object, feed.name());
     this.viewCodec = Codec.of(feed.viewType());
     this.changeCodec = Codec.of(feed.changeType());
+    this.changeHeader = new ChangeHeader(lineage.changes());
     this.view = view;
     this.lineage = lineage;
     this.version = stored.version;
     this.revision = stored.revision;
-    this.recent = new RecentChanges(stored.recent);
+    this.recent = new RecentChanges(stored.recent, stored.changeSchema);
     this.gate = gate;
     this.subscribers = subscribers;
     this.clock = clock;
@@ -89,7 +95,8 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
 
   @Override
   public long publish(C change) {
-    byte[] bytes = within(CHANGE_BYTES_MAX, "a change", changeCodec.encode(change));
+    byte[] bytes =
+        within(CHANGE_BYTES_MAX, "a change", changeCodec.encode(change, changeHeader, null));
     var published = new Published(version.next(), bytes);
     recent.add(published.made, bytes);
     gate.accept(published);

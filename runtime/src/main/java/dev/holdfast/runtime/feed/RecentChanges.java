@@ -2,6 +2,7 @@ package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.SchemaNumber;
 import java.util.Optional;
 
 /**
@@ -31,11 +32,13 @@ public final class RecentChanges {
    *
    * @param version that of its last change, since it may be left over from an earlier round
    * @param keepUntil the version at which recording stops, unless a relay probes before then
+   * @param schema the number of the changes' schema. A jar with another one cannot push them.
    * @param changes each with its length
    */
-  public record Run(long version, long keepUntil, byte[] changes) {}
+  public record Run(long version, long keepUntil, int schema, byte[] changes) {}
 
   private final OrderedMap<Integer, Run> runs;
+  private final SchemaNumber schema;
   private long keepUntil = UNKNOWN;
 
   /**
@@ -45,8 +48,9 @@ public final class RecentChanges {
 
   private long gatheredThrough = UNKNOWN;
 
-  RecentChanges(OrderedMap<Integer, Run> runs) {
+  RecentChanges(OrderedMap<Integer, Run> runs, SchemaNumber schema) {
     this.runs = runs;
+    this.schema = schema;
   }
 
   /** A relay has probed, and has been given a view of {@code viewBytes}, or none (0). */
@@ -61,7 +65,7 @@ public final class RecentChanges {
       return;
     }
     byte[] framed = new Encoder(change.length + 10).bytes(change).toBytes();
-    runs.put(slotOf(version), new Run(version, keepUntil, framed));
+    runs.put(slotOf(version), new Run(version, keepUntil, schema.get(), framed));
     if (version % SLOTS == 1) {
       gathered = new Encoder(SLOTS * framed.length);
       gatheredThrough = version - 1;
@@ -79,7 +83,7 @@ public final class RecentChanges {
     boolean whole = gatheredThrough == version;
     Encoder chunk = whole ? gathered : new Encoder();
     if (whole || readSlots(version - SLOTS, version, chunk)) {
-      runs.put(chunkOf(version), new Run(version, keepUntil, chunk.toBytes()));
+      runs.put(chunkOf(version), new Run(version, keepUntil, schema.get(), chunk.toBytes()));
     }
   }
 
@@ -116,7 +120,8 @@ public final class RecentChanges {
   }
 
   private boolean read(int key, long version, Encoder out) {
-    Optional<Run> run = runs.get(key).filter(found -> found.version == version);
+    Optional<Run> run =
+        runs.get(key).filter(found -> found.version == version && schema.is(found.schema));
     run.ifPresent(found -> out.raw(found.changes));
     return run.isPresent();
   }

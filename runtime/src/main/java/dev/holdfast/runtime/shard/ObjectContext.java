@@ -12,6 +12,8 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.call.CallKind;
+import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges;
 import dev.holdfast.runtime.message.Correspondence;
@@ -126,13 +128,15 @@ final class ObjectContext implements Context {
     Counter version = new StoredCounter(cell(feed.name(), Long.class), turn.life().feedFloor());
     Counter revision = counter(feed.name() + ".revision");
     var recent = map(feed.name() + ".recent", Integer.class, RecentChanges.Run.class);
+    Schema changes = Codec.of(feed.changeType()).schema();
     var publisher =
         new ObjectFeed<>(
             turn.address(),
             feed,
             view,
-            shard.lineageOf(turn.life()),
-            new ObjectFeed.Stored(version, revision, recent),
+            shard.lineageOf(turn.life(), changes),
+            new ObjectFeed.Stored(
+                version, revision, recent, schemas.numbering(feed.name() + "[change]", changes)),
             turn::emit,
             shard.subscribers(),
             shard.objects().ports().clock());

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
 import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.call.ParkedAnswers;
+import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;
@@ -142,8 +143,8 @@ public final class ShardTenant {
     return subscribers;
   }
 
-  Lineage lineageOf(Life life) {
-    return new Lineage(application.build(), lossEpoch, life.number());
+  Lineage lineageOf(Life life, Schema changes) {
+    return new Lineage(application.build(), lossEpoch, life.number(), changes);
   }
 
   String timeline() {

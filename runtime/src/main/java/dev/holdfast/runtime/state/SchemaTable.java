@@ -35,6 +35,26 @@ public final class SchemaTable {
     key = Layout.Part.SCHEMAS.of(object);
   }
 
+  /** Returns the number of the schema that a declaration writes with. It stores nothing yet. */
+  public SchemaNumber numbering(String user, Schema schema) {
+    return new SchemaNumber() {
+      private @Nullable Integer number;
+
+      @Override
+      public int get() {
+        if (number == null) {
+          number = numberOf(user, schema);
+        }
+        return number;
+      }
+
+      @Override
+      public boolean is(int stored) {
+        return SchemaTable.this.get(stored).equals(schema);
+      }
+    };
+  }
+
   /** Within a turn that may write: returns the number of a schema, which is stored if it is new. */
   public int numberOf(String user, Schema schema) {
     int builtIn = Schema.BUILT_IN.indexOf(schema);

@@ -9,13 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the values of one cell or map. Each starts with the number of its schema. */
 final class Values<V> implements Header {
-  private static final int NO_NUMBER = -1;
-
   private final ObjectState state;
   private final SchemaTable schemas;
   private final String name;
   private final Codec<V> codec;
-  private int ownNumber = NO_NUMBER;
+  private final SchemaNumber ownNumber;
 
   /** Whether any value here may have a component that this jar lacks. Null until it is needed. */
   private @Nullable Boolean hasUnknown;
@@ -25,6 +23,7 @@ final class Values<V> implements Header {
     this.schemas = schemas;
     this.name = name;
     codec = Codec.of(type);
+    ownNumber = schemas.numbering(name, codec.schema());
   }
 
   V decode(byte[] stored) {
@@ -45,15 +44,12 @@ final class Values<V> implements Header {
 
   @Override
   public void write(Schema schema, Encoder out) {
-    if (!schema.equals(codec.schema())) {
+    if (schema.equals(codec.schema())) {
+      out.number(ownNumber.get());
+    } else {
       hasUnknown = true;
       out.number(schemas.numberOf(name, schema));
-      return;
     }
-    if (ownNumber == NO_NUMBER) {
-      ownNumber = schemas.numberOf(name, schema);
-    }
-    out.number(ownNumber);
   }
 
   @Override

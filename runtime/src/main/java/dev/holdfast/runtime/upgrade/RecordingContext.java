@@ -52,6 +52,11 @@ final class RecordingContext implements Context {
   }
 
   @Override
+  public String timeline() {
+    return "";
+  }
+
+  @Override
   public void delete() {
     refuse();
   }

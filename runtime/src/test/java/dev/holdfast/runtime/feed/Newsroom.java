@@ -7,6 +7,7 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -27,6 +28,8 @@ final class Newsroom implements Clock, Network {
   static final int VIEW_BYTES_MAX = 1 << 20;
   static final int FAN_OUT = 3;
   static final long FIRST_BUILD = 1;
+  static final Lineage FIRST_LINEAGE =
+      new Lineage(FIRST_BUILD, 0, 0, Codec.of(String.class).schema());
 
   /** The view is all the words so far. */
   static final Feed<String, String> WORDS =
@@ -52,7 +55,7 @@ final class Newsroom implements Clock, Network {
   private ObjectFeed<String, String> feed;
   private String words = "";
   private UnaryOperator<String> layout = words -> words;
-  private Lineage lineage = new Lineage(FIRST_BUILD, 0, 0);
+  private Lineage lineage = FIRST_LINEAGE;
   private ObjectFeed.Stored stored = nothingStored();
   private long nanos;
 
@@ -83,14 +86,14 @@ final class Newsroom implements Clock, Network {
   void loseEverything() {
     words = "";
     stored = nothingStored();
-    lineage = new Lineage(lineage.build(), lineage.lossEpoch() + 1, 0);
+    lineage = new Lineage(lineage.build(), lineage.lossEpoch() + 1, 0, lineage.changes());
     takeOver();
   }
 
   /** The owner's node restarts with other code, which lays the words out in its own way. */
   void upgrade(long build, UnaryOperator<String> newLayout) {
     layout = newLayout;
-    lineage = new Lineage(build, lineage.lossEpoch(), 0);
+    lineage = new Lineage(build, lineage.lossEpoch(), 0, lineage.changes());
     takeOver();
   }
 
@@ -216,7 +219,7 @@ final class Newsroom implements Clock, Network {
   }
 
   private static ObjectFeed.Stored nothingStored() {
-    return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns());
+    return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
   }
 
   private static final class Tally implements Counter {

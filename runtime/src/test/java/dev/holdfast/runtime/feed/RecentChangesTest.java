@@ -14,7 +14,7 @@ class RecentChangesTest {
   private static final Topic TOPIC = new Topic(Newsroom.OBJECT, "words");
 
   private final StoredRuns runs = new StoredRuns();
-  private RecentChanges recent = new RecentChanges(runs);
+  private RecentChanges recent = new RecentChanges(runs, new FixedNumber(0));
   private long version;
 
   @Test
@@ -31,7 +31,7 @@ class RecentChangesTest {
     recent.watched(0, VIEW_BYTES_MIN);
     while (version < 3 * SLOTS + 5) {
       add(1);
-      recent = new RecentChanges(runs);
+      recent = new RecentChanges(runs, new FixedNumber(0));
       for (long have = 0; have <= version; have++) {
         assertBringsUpFrom(have);
       }
@@ -49,6 +49,18 @@ class RecentChangesTest {
     assertThat(runs.stored).hasSize(SLOTS + CHUNKS);
     assertBringsUpFrom(version - SLOTS * CHUNKS);
     assertThat(after(version - SLOTS * CHUNKS - 1)).isEmpty();
+  }
+
+  @Test
+  void changesThatWereStoredWithAnotherSchemaAreNotPushed() {
+    recent.watched(0, VIEW_BYTES_MIN);
+    add(SLOTS + 2);
+    recent = new RecentChanges(runs, new FixedNumber(1));
+    add(SLOTS);
+
+    assertBringsUpFrom(2 * SLOTS);
+    assertThat(after(SLOTS + 1)).isEmpty();
+    assertThat(after(1)).isEmpty();
   }
 
   @Test
@@ -81,7 +93,7 @@ class RecentChangesTest {
   }
 
   private Optional<Push> after(long have) {
-    return recent.after(TOPIC, new Lineage(0, 0, 0), have, version);
+    return recent.after(TOPIC, Newsroom.FIRST_LINEAGE, have, version);
   }
 
   private void assertBringsUpFrom(long have) {

@@ -25,7 +25,7 @@ class SubscribersTest {
 
     long version = 0;
     for (NodeId relay : relays) {
-      subscribers.released(TOPIC, new Lineage(0, 0, 0), ++version, new byte[1]);
+      subscribers.released(TOPIC, Newsroom.FIRST_LINEAGE, ++version, new byte[1]);
       probe(relay);
       assertThat(versions.get(relay))
           .as("the answer does not overtake a change")

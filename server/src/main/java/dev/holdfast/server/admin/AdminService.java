@@ -53,7 +53,8 @@ public final class AdminService implements Service {
   private final List<Route> routes = new ArrayList<>();
 
   /** Where a started node takes questions and orders. */
-  public record Desk(Inspector inspector, Orders orders, Exports exports, Imports imports) {}
+  public record Desk(
+      Inspector inspector, Orders orders, Schemas schemas, Exports exports, Imports imports) {}
 
   /** Whether clients should come to the node. */
   public enum Readiness {
@@ -121,6 +122,9 @@ public final class AdminService implements Service {
         "PUT",
         "/objects" + NAME + NAME + "/expected/([0-9]{1,7})/minutes/([0-9]{1,5})",
         (at, it) -> at.inspector.expect(it.name(1), it.name(2), it.number(3), it.number(4)));
+
+    route("GET", "/schemas", (at, _) -> at.schemas.export());
+    route("POST", "/schemas", (at, it) -> at.schemas.restore(it.body));
 
     String backup = "/backups" + NAME;
     route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));

@@ -12,6 +12,7 @@ import java.util.List;
  * /holdfast/ID/barrier       written only to make the next read fresh
  *             /nodes/NAME    each node's registration
  *             /founders      the nodes that the shards were first placed on
+ *             /schemas       what the application's jars have declared
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
  *             /restored/N    the origin of each shard that has been restored from a backup
@@ -51,6 +52,10 @@ record Layout(ClusterSettings settings) {
 
   String founders() {
     return base() + "/founders";
+  }
+
+  String schemas() {
+    return base() + "/schemas";
   }
 
   String shards() {

@@ -124,6 +124,10 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return layout.settings();
   }
 
+  public SchemaRecord schemas() {
+    return new SchemaRecord(connection, layout);
+  }
+
   public Directory directory() {
     return directory;
   }

@@ -4,16 +4,19 @@ import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.server.admin.AdminService;
 import dev.holdfast.server.admin.AdminService.Desk;
 import dev.holdfast.server.admin.AdminService.Readiness;
 import dev.holdfast.server.admin.Inspector;
 import dev.holdfast.server.admin.Orders;
+import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.admin.TokenGuard;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.RoomProbe;
+import dev.holdfast.server.disk.SchemaFile;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Service;
@@ -148,7 +151,10 @@ public final class NodeServer implements AutoCloseable {
         keep(
             ZooKeeperCoordinator.connect(
                 config.coordinator(), config.security(), loop, new DiskReporter(config)));
+    var schemaFile = new SchemaFile(config.data(), coordinator.clusterId());
+    Schemas schemas = Schemas.admit(JarSchema.of(blueprint), coordinator.schemas(), schemaFile);
     Engine engine = assembly.join(coordinator);
+    schemas.save();
     assembly.data().keepSettings(coordinator.settings().encode());
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();
@@ -172,7 +178,7 @@ public final class NodeServer implements AutoCloseable {
             blueprint, node.replicator().map(), engine.census(), engine.lookout(), coordinator);
     var orders = new Orders(engine.census(), coordinator, metrics);
     var imports = new Imports(loop, node.shards(), coordinator.settings());
-    var desk = new Desk(inspector, orders, exports, imports);
+    var desk = new Desk(inspector, orders, schemas, exports, imports);
     running = new Running(node, http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
   }

@@ -12,12 +12,14 @@ import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges.Run;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.SchemaNumber;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
@@ -206,8 +208,8 @@ class WatchersTest {
             OBJECT,
             SIGN,
             () -> Optional.ofNullable(shown),
-            new Lineage(0, 0, 0),
-            new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful()),
+            new Lineage(0, 0, 0, Codec.of(String.class).schema()),
+            new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful(), new FixedNumber(0)),
             Output::release,
             feeds.subscribers(),
             new RealClock());
@@ -275,6 +277,13 @@ class WatchersTest {
     @Override
     public Iterable<Map.Entry<Integer, Run>> entries() {
       return List.of();
+    }
+  }
+
+  private record FixedNumber(int get) implements SchemaNumber {
+    @Override
+    public boolean is(int stored) {
+      return stored == get;
     }
   }
 

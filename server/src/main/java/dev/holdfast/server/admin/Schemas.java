@@ -1,0 +1,80 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.runtime.upgrade.JarSchema;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.server.coordinator.SchemaRecord;
+import dev.holdfast.server.disk.SchemaFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's part in remembering what the cluster's jars have declared.
+ *
+ * <p>The coordinator has the history, so that of two jars that start at once, one sees the other.
+ * Each node keeps a copy from its own start, and merges it back at the next. Every jar that has run
+ * is thus on some node's disk, from where it returns to a rebuilt coordinator and gets into
+ * backups.
+ */
+public final class Schemas {
+  private final JarSchema jar;
+  private final SchemaRecord shared;
+  private final SchemaFile own;
+  private volatile SchemaHistory known;
+
+  /** The history in the JSON of the admin port. */
+  public record Encoded(byte[] history) {}
+
+  private Schemas(JarSchema jar, SchemaRecord shared, SchemaFile own, SchemaHistory known) {
+    this.jar = jar;
+    this.shared = shared;
+    this.own = own;
+    this.known = known;
+  }
+
+  /**
+   * Adds a starting node's jar to the history. It waits for as long as the coordinator is away.
+   *
+   * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
+   */
+  public static Schemas admit(JarSchema jar, SchemaRecord shared, SchemaFile own)
+      throws IOException, InterruptedException {
+    SchemaHistory onDisk = own.read();
+    while (true) {
+      SchemaRecord.Found found = shared.read();
+      SchemaHistory next = found.history().merge(onDisk).admit(jar);
+      if (next.encode().length > SchemaRecord.BYTES_MAX) {
+        throw new IllegalArgumentException(
+            "the schemas of this jar and the earlier ones exceed %d bytes"
+                .formatted(SchemaRecord.BYTES_MAX));
+      }
+      if (shared.compareAndSet(found, next)) {
+        return new Schemas(jar, shared, own, next);
+      }
+    }
+  }
+
+  /** Writes the node's copy, once it holds its data folder. */
+  public synchronized void save() throws IOException {
+    own.write(known);
+  }
+
+  /** Returns the node's copy, for a backup. */
+  CompletableFuture<Encoded> export() {
+    return CompletableFuture.completedFuture(new Encoded(known.encode()));
+  }
+
+  /** Takes on the history of a backup, unless this node's jar may not follow it. */
+  CompletableFuture<Void> restore(byte[] backedUp) {
+    return shared.merge(SchemaHistory.decode(backedUp).admit(jar)).thenAccept(this::keep);
+  }
+
+  private synchronized void keep(SchemaHistory more) {
+    known = known.merge(more);
+    try {
+      save();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.holdfast.server.coordinator;
+
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.data.Stat;
+
+/** The coordinator's copy of the cluster's {@link SchemaHistory}. */
+public final class SchemaRecord {
+  /** ZooKeeper closes the connection of a client that writes a megabyte to one znode. */
+  public static final int BYTES_MAX = 900 << 10;
+
+  private static final int ABSENT = -1;
+
+  private final Connection connection;
+  private final Layout layout;
+
+  /** {@code version} is that of the znode. */
+  public record Found(SchemaHistory history, int version) {}
+
+  SchemaRecord(Connection connection, Layout layout) {
+    this.connection = connection;
+    this.layout = layout;
+  }
+
+  /** Returns the history as it is now. It waits for as long as the ensemble is away. */
+  public Found read() throws InterruptedException {
+    return connection.retry(this::readFresh);
+  }
+
+  /** Replaces what was found, and returns false if it has changed since. It waits, too. */
+  public boolean compareAndSet(Found found, SchemaHistory next) throws InterruptedException {
+    return connection.retry(znodes -> commit(znodes, found, next));
+  }
+
+  /** Merges more into the history, and gives the result. It fails if the ensemble is away. */
+  public CompletableFuture<SchemaHistory> merge(SchemaHistory more) {
+    return connection.ask(znodes -> {
+      while (true) {
+        Found found = readFresh(znodes);
+        SchemaHistory merged = found.history.merge(more);
+        if (commit(znodes, found, merged)) {
+          return merged;
+        }
+      }
+    });
+  }
+
+  private Found readFresh(Znodes znodes) throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    try {
+      var stat = new Stat();
+      byte[] data = znodes.zooKeeper().getData(layout.schemas(), false, stat);
+      return new Found(
+          Znodes.decode(data, in -> SchemaHistory.decode(in.bytes())), stat.getVersion());
+    } catch (KeeperException.NoNodeException _) {
+      return new Found(SchemaHistory.EMPTY, ABSENT);
+    }
+  }
+
+  private boolean commit(Znodes znodes, Found found, SchemaHistory next)
+      throws KeeperException, InterruptedException {
+    byte[] bytes = next.encode();
+    if (Arrays.equals(bytes, found.history.encode())) {
+      return true;
+    }
+    Op write =
+        found.version == ABSENT
+            ? Znodes.create(layout.schemas(), out -> out.bytes(bytes))
+            : Znodes.replace(layout.schemas(), found.version, out -> out.bytes(bytes));
+    return znodes.commit(List.of(write));
+  }
+}
