@@ -1,11 +1,14 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.SchemaRecord;
 import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,8 +25,20 @@ public final class Schemas {
   private final SchemaFile own;
   private volatile SchemaHistory known;
 
-  /** The history in the JSON of the admin port. */
-  public record Encoded(byte[] history) {}
+  /** The history as text, for the admin port and a backup's manifest. */
+  public record Encoded(String base64) {
+    public static Encoded of(SchemaHistory history) {
+      return new Encoded(Base64.getEncoder().encodeToString(history.encode()));
+    }
+
+    public SchemaHistory decode() {
+      try {
+        return SchemaHistory.decode(Base64.getDecoder().decode(base64));
+      } catch (IllegalArgumentException _) {
+        throw new MalformedException("not base64");
+      }
+    }
+  }
 
   private Schemas(JarSchema jar, SchemaRecord shared, SchemaFile own, SchemaHistory known) {
     this.jar = jar;
@@ -61,12 +76,18 @@ public final class Schemas {
 
   /** Returns the node's copy, for a backup. */
   CompletableFuture<Encoded> export() {
-    return CompletableFuture.completedFuture(new Encoded(known.encode()));
+    return CompletableFuture.completedFuture(Encoded.of(known));
   }
 
   /** Takes on the history of a backup, unless this node's jar may not follow it. */
-  CompletableFuture<Void> restore(byte[] backedUp) {
-    return shared.merge(SchemaHistory.decode(backedUp).admit(jar)).thenAccept(this::keep);
+  CompletableFuture<?> restore(String backedUp) {
+    SchemaHistory history = new Encoded(backedUp).decode();
+    try {
+      return shared.merge(history.admit(jar)).thenAccept(this::keep);
+    } catch (IllegalArgumentException refusal) {
+      return CompletableFuture.completedFuture(
+          Problems.of(409, "unsafe_jar", "Nothing was restored, because " + refusal.getMessage()));
+    }
   }
 
   private synchronized void keep(SchemaHistory more) {

@@ -9,10 +9,17 @@ import java.util.List;
  * @param cluster the id of the cluster that it was taken from
  * @param began every write that was saved before this moment is in it
  * @param pinned no write that was made after this moment is
+ * @param schemas what the cluster's jars have declared, for checking those that run on the backup
  * @param shards all of the cluster's, in order
  */
 public record Manifest(
-    int format, String id, String cluster, String began, String pinned, List<Shard> shards) {
+    int format,
+    String id,
+    String cluster,
+    String began,
+    String pinned,
+    String schemas,
+    List<Shard> shards) {
   public static final int FORMAT = 2;
 
   /**

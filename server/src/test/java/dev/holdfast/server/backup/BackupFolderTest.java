@@ -143,7 +143,7 @@ class BackupFolderTest {
       chunks.add((id + " " + shard + " second").getBytes(UTF_8));
       shards.add(folder.write(shard, 7, chunks::poll));
     }
-    folder.finish(new Manifest(Manifest.FORMAT, id, "cluster", "began", "pinned", shards));
+    folder.finish(new Manifest(Manifest.FORMAT, id, "cluster", "began", "pinned", "", shards));
     return folder;
   }
 }

@@ -6,6 +6,7 @@ import dev.holdfast.api.Application;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
@@ -32,6 +33,8 @@ final class TestCluster implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final TestEnsemble ensemble;
   private final int basePort;
+  private final Path services;
+  private final TestConfigs configs;
 
   /** Makes the cluster with {@code holdfast init} and these further flags. */
   TestCluster(Path folder, Class<? extends Application> application, String... flags)
@@ -45,8 +48,8 @@ final class TestCluster implements AutoCloseable {
       TestConfigs.Build build,
       String... flags)
       throws Exception {
-    Path services = Files.createDirectories(folder.resolve("app/META-INF/services"));
-    Files.writeString(services.resolve(Application.class.getName()), application.getName());
+    services = Files.createDirectories(folder.resolve("app/META-INF/services"));
+    install(application);
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
     ensemble.start(1);
     var init =
@@ -55,7 +58,7 @@ final class TestCluster implements AutoCloseable {
     init.addAll(List.of(flags));
     assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
     basePort = FreePorts.run(3 * NODES);
-    var configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
+    configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var starts =
           IntStream.range(0, NODES)
@@ -65,6 +68,17 @@ final class TestCluster implements AutoCloseable {
         nodes.add(start.get());
       }
     }
+  }
+
+  /** Stops the last node, and starts it on another jar. */
+  void restartLast(Class<? extends Application> application) throws Exception {
+    nodes.getLast().close();
+    install(application);
+    nodes.set(NODES - 1, NodeServer.start(configs.of(NODES - 1, "app")));
+  }
+
+  String coordinator() {
+    return ensemble.connectString();
   }
 
   /** Runs an operator's command against the first node, and returns its complaint, if any. */
@@ -101,6 +115,10 @@ final class TestCluster implements AutoCloseable {
     }
     client.shutdownNow();
     ensemble.close();
+  }
+
+  private void install(Class<? extends Application> application) throws IOException {
+    Files.writeString(services.resolve(Application.class.getName()), application.getName());
   }
 
   private HttpResponse<String> send(

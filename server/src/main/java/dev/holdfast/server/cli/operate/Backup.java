@@ -2,7 +2,9 @@ package dev.holdfast.server.cli.operate;
 
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.shard.Cut;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Manifest;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ final class Backup {
           "Pinned %d shards on %d nodes in %d ms. Copying them."
               .formatted(roll.shards(), held.size(), Duration.between(began, pinned).toMillis()));
 
+      SchemaHistory history = gatherSchemas();
       var progress = new Progress(report, roll.shards());
       everywhere(node -> copy(node, progress));
       return new Manifest(
@@ -61,10 +65,20 @@ final class Backup {
           roll.cluster(),
           began.toString(),
           pinned.toString(),
+          Schemas.Encoded.of(history).base64(),
           List.copyOf(copied.values()));
     } finally {
       everywhere(this::letGo);
     }
+  }
+
+  /** Each node knows the jars that had run when it started. */
+  private SchemaHistory gatherSchemas() throws IOException, InterruptedException {
+    var copies = new ConcurrentLinkedQueue<SchemaHistory>();
+    everywhere(node ->
+        copies.add(
+            Json.read(admin.askAt(node, "GET", "/schemas"), Schemas.Encoded.class).decode()));
+    return copies.stream().reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
   }
 
   private void requireOneOwnerEach() throws IOException {

@@ -67,6 +67,7 @@ final class Restore {
         Runtime.getRuntime().availableProcessors(),
         shard -> verified.put(shard.shard(), folder.verify(shard)));
 
+    admin.ask("POST", "/schemas", manifest.schemas());
     report.progress("Loading %d shards.".formatted(shards));
     movedAtNanos = System.nanoTime();
     for (List<Errand> errands = survey(); progress.shardsLeft() > 0; errands = survey()) {
