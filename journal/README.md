@@ -28,6 +28,7 @@ were only weighed, or tried and thrown away.
 ## Objects
 
 - [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
+- [Schemas by name](stored-schemas.md): changing stored records, what old code keeps, the check at start, and text that did not read back.
 - [Turns and their gates](turns-and-gates.md): a gate for each object, and admission by forecast.
 - [Threads for turns](turn-threads.md): a small pool that outgrows its stuck threads.
 - [Forwarding and keys](forwarding-and-keys.md): resending only on evidence, and three ways to charge a refused buyer.

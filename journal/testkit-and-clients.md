@@ -31,4 +31,4 @@ own origin. Its compiled form is checked in, so that Larkfield builds without No
 Old code that writes a value back drops the components that it skipped. We looked at two cures. Carrying the unknown tail over
 to the new value is wrong whenever that value is no copy: a new bid would inherit the last one's note. Refusing the write would
 make objects read-only on old nodes, and for good after a rollback. So the rule is the usual one, and the guide says it: upgrade
-first, and use the field afterwards.
+first, and use the field afterwards. (Old code now [keeps those components](stored-schemas.md), unless the author calls `replace`.)

@@ -29,7 +29,7 @@ and that keeps the instance if nothing was written.
 **Stored values** are positional: a mask of the components present, then those. JSON would repeat
 every field's name in every log entry, on three disks and two links. The cost is a rule for authors:
 add components at the end. Enums go by name, though that takes a few more bytes, because reordering
-constants is too easy and would corrupt silently.
+constants is too easy and would corrupt silently. (That rule was not enough: values now have [schemas, by name](stored-schemas.md).)
 
 **A wrong guess.** We took Jackson's `FAIL_ON_NULL_FOR_PRIMITIVES` to cover a missing field too. In
 3.3 it does not: `{}` read as `count = 0`. A test of malformed bodies caught it, and primitives are

@@ -13,7 +13,11 @@ package dev.holdfast.api;
  * <em>parked</em> with its object until an operator retries or drops it, and the call is not sent
  * again.
  *
- * @param <Q> what is sent, as JSON; it must read back from that JSON too
+ * <p>The request and the answer may change between versions as {@linkplain Context stored values}
+ * may. A call that is under way is sent with the JSON that it was made with.
+ *
+ * @param <Q> what is sent, as JSON. It may hold stored values, sets, arrays and the JDK's value
+ *     classes, such as {@code BigDecimal}, and must read back from that JSON.
  */
 public interface Calls<Q> {
   /** Sends {@code POST} to {@code path}, which starts with a slash, under the destination's URL. */

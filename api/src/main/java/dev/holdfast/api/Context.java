@@ -21,11 +21,14 @@ import java.util.function.Supplier;
  * byte[]}, {@code int[]}, {@code long[]}, or a record of those. A record's components may also be
  * null, or a {@code List}, {@code Map} or {@code Optional} of stored values.
  *
- * <p>Components are stored by position. A later version may rename them, and may add more <em>at
- * the end</em>: an older value gives those as null, zero, false or empty, and older code skips
- * them. Older code that writes a value back drops what it skipped, so rely on a new component only
- * once every node knows it. Enum constants are stored by name. Treat every value as immutable,
- * arrays included.
+ * <p>An {@code Optional} may not be null, and records may nest 100 deep. Whatever is accepted reads
+ * back the same on any node, even text that is cut in the middle of a surrogate pair. A value is
+ * copied as it is stored, so changing an array afterwards changes nothing.
+ *
+ * <p>Components and enum constants are matched by name. A later version may add, remove and reorder
+ * components, and code keeps those that it does not know. A node refuses a jar that changes a type,
+ * or seems to rename something: see {@link StoredAs}, {@link Retired} and the guide's "Changing the
+ * application".
  */
 public interface Context {
   /** Returns the object's id. */

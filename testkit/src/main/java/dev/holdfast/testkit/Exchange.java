@@ -33,7 +33,7 @@ public final class Exchange {
     this.path = path;
     this.body = toJson(body);
     headers = stage.headers();
-    headers.put("Idempotency-Key", stage.newKey());
+    headers.putIfAbsent("Idempotency-Key", stage.newKey());
     attempt();
   }
 

@@ -74,6 +74,18 @@ class UpgradingTest {
   }
 
   @Test
+  void aKeptReplyIsRepeatedAsTheEarlierJarWroteIt() {
+    cluster.service("provider").goDown();
+    cluster.setHeader("Idempotency-Key", "once");
+    Answer first = cluster.post("/shops/a", new Order("vase", 7));
+
+    cluster.upgradeTo(shops(NewOrder.class, it -> it));
+
+    assertThat(first.body()).isEqualTo("{\"item\":\"vase\",\"cents\":7}");
+    assertThat(cluster.post("/shops/a", new Order("vase", 7))).isEqualTo(first);
+  }
+
+  @Test
   void anUnsafeUpgradeFailsTheTest() {
     assertThatThrownBy(() -> cluster.upgradeTo(shops(RenamedOrder.class, it -> it)))
         .isInstanceOf(AssertionError.class)
@@ -152,7 +164,7 @@ class UpgradingTest {
       order.set(placed);
       calls.post("/", placed);
       timers.set("hour", Duration.ofHours(1));
-      return Reply.noContent();
+      return Reply.created(placed);
     }
 
     Reply edit(UnaryOperator<V> change) {

@@ -176,7 +176,8 @@ final class ListMatch {
     return new SchemaConflictException(
         """
         the elements of %s have components that this jar does not know, and nothing shows which \
-        of them element %d continues. Nothing was written, so that none is lost\
+        of them element %d continues. Nothing was written, so that none is lost. If they were \
+        removed on purpose, name them in @Retired\
         """
             .formatted(place, index));
   }

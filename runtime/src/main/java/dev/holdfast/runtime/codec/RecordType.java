@@ -18,7 +18,7 @@ final class RecordType implements ValueType {
   static final int COMPONENTS_MAX = Long.SIZE;
 
   /** Without a bound, one thread could write a value for which another has too little stack. */
-  static final int DEPTH_MAX = 100;
+  private static final int DEPTH_MAX = 100;
 
   /**
    * @param primitive whether it is absent when it is zero or false, rather than when it is null
@@ -54,6 +54,12 @@ final class RecordType implements ValueType {
     this.javaClass = javaClass;
   }
 
+  static void requireRoomAt(int depth) {
+    if (depth >= DEPTH_MAX) {
+      throw new IllegalArgumentException("stored records may nest only " + DEPTH_MAX + " deep");
+    }
+  }
+
   void add(Component component) {
     components.add(component);
     absent.add(component.absent());
@@ -81,10 +87,7 @@ final class RecordType implements ValueType {
   }
 
   /** Returns the components of a Java record, with null for those that are absent. */
-  @Nullable Object[] presentValuesOf(Object record, int depth) {
-    if (depth >= DEPTH_MAX) {
-      throw new IllegalArgumentException("stored records may nest only " + DEPTH_MAX + " deep");
-    }
+  @Nullable Object[] presentValuesOf(Object record) {
     @Nullable Object[] values = new Object[components.size()];
     for (int i = 0; i < values.length; i++) {
       Object value = javaClass().component(record, i);
@@ -100,8 +103,9 @@ final class RecordType implements ValueType {
 
   @Override
   public void write(Object record, Encoder out, int depth) {
+    requireRoomAt(depth);
     @Nullable Object[] values =
-        javaClass == null ? ((Fields) record).valuesOf(this) : presentValuesOf(record, depth);
+        javaClass == null ? ((Fields) record).valuesOf(this) : presentValuesOf(record);
     long present = 0;
     for (int i = 0; i < values.length; i++) {
       present |= values[i] == null ? 0 : 1L << i;
@@ -117,7 +121,7 @@ final class RecordType implements ValueType {
 
   @Override
   public Object read(Decoder in, int depth) {
-    if (depth > DEPTH_MAX) {
+    if (depth >= DEPTH_MAX) {
       throw new MalformedException("stored records nest too deep");
     }
     long present = in.number();

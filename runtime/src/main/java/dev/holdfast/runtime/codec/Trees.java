@@ -117,7 +117,8 @@ final class Trees {
   }
 
   private static Fields fromRecord(RecordType type, Object record, int depth) {
-    @Nullable Object[] values = type.presentValuesOf(record, depth);
+    RecordType.requireRoomAt(depth);
+    @Nullable Object[] values = type.presentValuesOf(record);
     for (int i = 0; i < values.length; i++) {
       Object value = values[i];
       if (value != null) {

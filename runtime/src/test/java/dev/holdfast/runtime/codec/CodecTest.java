@@ -107,6 +107,20 @@ class CodecTest {
   }
 
   @Test
+  void whatWouldNotReadBackTheSameIsRefused() {
+    var tree = new Tree(0, List.of());
+    for (int depth = 1; depth < 100; depth++) {
+      tree = new Tree(depth, List.of(tree));
+    }
+    var tooDeep = new Tree(100, List.of(tree));
+
+    assertThat(reread(tree, Tree.class)).isEqualTo(tree);
+    assertThatThrownBy(() -> Codec.of(Tree.class).encode(tooDeep)).hasMessageContaining("100 deep");
+    assertThatThrownBy(() -> Codec.of(NewSeat.class).encode(new NewSeat(1, "", 2, null, null)))
+        .hasMessageContaining("note of " + NewSeat.class.getName() + " is null");
+  }
+
+  @Test
   void theStoredFormDoesNotChange() {
     byte[] encoded = Codec.of(Seat.class).encode(new Seat(14, "C"));
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
+import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
@@ -146,6 +147,29 @@ class UpgradeTest {
   }
 
   @Test
+  void aMessageWaitsForAJarThatCanReadIt() {
+    var sent = new Message<>("thing", "account", Account.class);
+    run(self -> self.sender(sent), sender -> sender.send("y", new Account(100, 5_000)));
+    rig.passMillis(1_000);
+
+    run(receiver(Renamed.class), _ -> {});
+    rig.passMillis(1_000);
+    assertThat(handled).isEmpty();
+
+    run(receiver(Swapped.class), _ -> {});
+    rig.passMillis(1_000);
+    assertThat(handled).containsExactly(new Swapped(5_000, 100));
+  }
+
+  @Test
+  void aDeletedObjectForgetsItsSchemas() {
+    run(map(Noted.class), map -> map.put("a", new Noted("gone", 1, 2)));
+    rig.turn("x", thing -> thing.self.delete());
+
+    run(self -> self.map("map", Long.class, Renamed.class), map -> map.put(1L, new Renamed(3, 4)));
+  }
+
+  @Test
   void halfASurrogatePairIsAKeyAndAValueLikeAnyOther() {
     String cut = "\uD83D\uDE00".substring(0, 1);
     run(map(String.class), map -> List.of("?", cut).forEach(key -> map.put(key, key)));
@@ -181,6 +205,13 @@ class UpgradeTest {
   private <Q, A> Function<Context, Calls<Q>> calls(Class<Q> request, Class<A> answer) {
     return self ->
         self.calls("pay", "service", request, answer, (q, a) -> handled.addAll(List.of(q, a)));
+  }
+
+  private <M> Function<Context, Context> receiver(Class<M> type) {
+    return self -> {
+      self.on(new Message<>("thing", "account", type), handled::add);
+      return self;
+    };
   }
 
   private void answerLastCall(String json) {
