@@ -22,7 +22,7 @@ A list that an author asks for, with `first` or `after`, is still as large as as
 With 30,000 objects deleted and ten left, one page took 5.3 s. It now takes 0.5 s.
 
 **Wrong guess: stepping over the deletions was the cost.** A deleted object leaves one row, which counts its lives, and the clerk began a new scan to get past each such row.
-Every scan sorts the write-back's unsorted tail, of up to 8,192 keys. The write-back drained only when it was full, at a checkpoint, or after a
+Every scan sorts the write-back's unsorted tail, of up to 8,192 keys (we read that in the code, and took no profile). The write-back drained only when it was full, at a checkpoint, or after a
 second with no write, so a trickle of writes kept that tail in place. In `ListerTest`, 100,000 deleted objects cost 100,011 scans in one page. A scan now takes 128 rows, and
 leaps only past the object or part in which it ended.
 
