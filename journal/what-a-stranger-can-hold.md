@@ -46,7 +46,9 @@ that hole by reading, and only `AdmissionTest` shows it: 3,000 holds that expire
 **That was not enough for replies of 7 MB**, which still killed two nodes. By our reading the cause was the pool of workers: a turn that waits
 for the collector looks stuck, each stuck thread is replaced by two, and each new thread starts another large reply. We did not
 catch it in the act, and tightened the queue of answers to the HTTP threads in the same step. Threads that compute are now limited to one for each
-64 MiB of heap. Threads that are parked, or have run for a second, are replaced as before. The attack then left 16 MB.
+128 MiB of heap. Threads that are parked, or have run for a second, are replaced as before. The attack then left 16 MB.
+We first allowed one for each 64 MiB. That survived the replies, but watchers of 7 MB views, which are copied more often on
+their way out, killed an owner in one run of two.
 
 We considered judging by the heap's occupancy, or by what each thread had allocated, and built neither. The first is mostly
 garbage under ZGC. The second reads zero for a thread that is stalled on its first array, which is the case that matters.

@@ -15,7 +15,7 @@ public record HeapBudget(long heapBytes) {
   private static final int CONNECTION_BYTES = 3 << 10;
 
   /** A turn may answer with 8 MiB, which it holds several times over, and others need room too. */
-  private static final int TURN_BYTES = 64 << 20;
+  private static final int TURN_BYTES = 128 << 20;
 
   /** Links' backlogs are in direct memory, and their bounds do not shrink with the heap. */
   private static final long DIRECT_BYTES_FOR_LINKS = 512 << 20;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -21,6 +22,10 @@ import picocli.CommandLine.Option;
 
 /** How the operator's commands reach a cluster: through the admin port of any one node. */
 final class AdminPort {
+  private static final int OVERLOADED = 429;
+  private static final int REPEATS_MAX = 100;
+  private static final Duration REPEAT_PAUSE = Duration.ofMillis(100);
+
   @Option(
       names = "--admin",
       split = ",",
@@ -102,7 +107,7 @@ final class AdminPort {
       String origin = http().origin(address);
       HttpResponse<byte[]> response;
       try {
-        response = http().send(method, origin + path, body);
+        response = sendPatiently(method, origin + path, body);
       } catch (SSLException e) {
         failure = "TLS with " + origin + " failed (" + e.getMessage() + "); see --tls";
         continue;
@@ -119,6 +124,17 @@ final class AdminPort {
       }
     }
     throw new IOException(failure);
+  }
+
+  /** A node with a small heap has no room for all the chunks that a restore sends at once. */
+  private HttpResponse<byte[]> sendPatiently(String method, String url, byte[] body)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = http().send(method, url, body);
+    for (int left = REPEATS_MAX; left > 0 && response.statusCode() == OVERLOADED; left--) {
+      Thread.sleep(REPEAT_PAUSE);
+      response = http().send(method, url, body);
+    }
+    return response;
   }
 
   private static String explain(String origin, HttpResponse<byte[]> response) {
