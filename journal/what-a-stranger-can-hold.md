@@ -48,7 +48,7 @@ for the collector looks stuck, each stuck thread is replaced by two, and each ne
 catch it in the act, and tightened the queue of answers to the HTTP threads in the same step. Threads that compute are now limited to one for each
 128 MiB of heap. Threads that are parked, or have run for a second, are replaced as before. The attack then left 16 MB.
 We first allowed one for each 64 MiB. That survived the replies, but watchers of 7 MB views, which are copied more often on
-their way out, killed an owner in one run of two.
+their way out, killed an owner in one run of two. With 128 MiB, none died in six.
 
 We considered judging by the heap's occupancy, or by what each thread had allocated, and built neither. The first is mostly
 garbage under ZGC. The second reads zero for a thread that is stalled on its first array, which is the case that matters.

@@ -218,14 +218,13 @@ class RehearsalIT {
                 statusLines.add(intrude(port));
               }
             }
-            return statusLines.stream().anyMatch(line -> line.startsWith("HTTP/1.1"));
+            return statusLines.contains("HTTP/1.1 401") || reached.contains("intruder");
           });
     } finally {
       joined.get(0).close();
     }
 
     assertThat(reached).containsExactlyInAnyOrder("door", "/rang");
-    assertThat(statusLines).contains("HTTP/1.1 401");
   }
 
   private static String intrude(int port) {
