@@ -60,10 +60,12 @@ would use those again. Each generation has a range of its own, which also covers
   so the rebuild brought it back, and a shard stayed short of a copy for want of a spare node. A forgotten drain only costs the operator a command.
 - **Seeds 871 and 3080 found code that subtracts epochs.** `CrashLoop` counts the owners that died young that way, and took a rebuild for a billion deaths. It then
   accused up to 256 turns of every object, and a few kills afterwards quarantined an innocent show. It now counts from the start of the generation.
+- **On real processes,** we wiped all three members under a restored cluster of five nodes that was selling seats, and rebooted the nodes. All 8,291 confirmed holds were there
+  afterwards. After a second loss, with two nodes' disks wiped as well, the two shards that had copies on both stayed shut, and the other six reopened.
 
 ## Limits
 
 - The cluster is down from the restart of its nodes until the rebuild ends.
 - Drains are forgotten. A bar that no disk had heard of is too, and then the command waits for that node until it is named again.
 - An old member of ZooKeeper that joins the new ones can win an election, and put the old data back. Nodes that have promised refuse that data, so nothing is lost,
-  but the rebuild must be repeated.
+  but the rebuild must be repeated. In our one trial the old member lost the election.
