@@ -20,7 +20,7 @@ public interface Authenticator {
 
   /**
    * Returns the caller's name, or nothing to have the request refused with 401 {@code
-   * unauthorized}. If it throws, the request is refused with 500.
+   * unauthorized}. If it throws, or takes two seconds, the request is refused with 500.
    */
   Optional<String> callerOf(Knock knock);
 

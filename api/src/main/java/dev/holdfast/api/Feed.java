@@ -61,8 +61,8 @@ public sealed interface Feed<V, C> {
 
   /**
    * A relay's copy of the view. It is used by one thread at a time, and each message that it
-   * encodes is shared by all the watchers that need it. If it throws, its watchers are
-   * disconnected.
+   * encodes is shared by all the watchers that need it. If it throws, or takes two seconds, its
+   * watchers are disconnected.
    */
   interface Copy<C> {
     /** Brings the copy up by one version. */

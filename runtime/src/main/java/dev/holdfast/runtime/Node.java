@@ -69,7 +69,8 @@ public final class Node {
             runtimePorts.clock(),
             this::submit,
             limits.nodeViewBytes(),
-            limits.feedFanOut());
+            limits.feedFanOut(),
+            runtimePorts.timeLimit());
     shards =
         new Shards(
             replicator.self(),

@@ -3,9 +3,18 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.api.Feed;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.TimeLimit;
+import java.util.function.Supplier;
 
 /** Turns what an owner sends back into the application's values, with their types forgotten. */
-record Encoding(Feed<?, ?> feed) {
+record Encoding(Feed<?, ?> feed, TimeLimit timeLimit) {
+  /** Runs the application's code for one object's feed. */
+  <R> R call(ObjectAddress object, Supplier<R> code) throws ApplicationException {
+    return timeLimit.call(object, "feed " + feed.name(), code);
+  }
+
   boolean isText() {
     return feed instanceof Feed.Json;
   }

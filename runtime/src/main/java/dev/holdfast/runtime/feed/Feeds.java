@@ -10,6 +10,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.TimeLimit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ public final class Feeds {
   private final BiConsumer<ObjectRequest, Consumer<Response>> submit;
   private final long viewBytesMax;
   private final int fanOut;
+  private final TimeLimit timeLimit;
   private final Subscribers subscribers;
   private final Map<Topic, Subscription> subscriptions = new LinkedHashMap<>();
   private final Set<Topic> stirred = new LinkedHashSet<>();
@@ -58,7 +60,9 @@ public final class Feeds {
       Clock clock,
       BiConsumer<ObjectRequest, Consumer<Response>> submit,
       long viewBytesMax,
-      int fanOut) {
+      int fanOut,
+      TimeLimit timeLimit) {
+    this.timeLimit = timeLimit;
     this.fanOut = fanOut;
     this.viewBytesMax = viewBytesMax;
     this.self = self;
@@ -79,7 +83,7 @@ public final class Feeds {
 
   /** Asks to watch an object's feed through this node. */
   public void watch(ObjectAddress object, Feed<?, ?> feed, Joiner joiner) {
-    join(new Topic(object, feed.name()), new Encoding(feed), joiner);
+    join(new Topic(object, feed.name()), new Encoding(feed, timeLimit), joiner);
   }
 
   /** Returns whether anyone watches anything through this node. */

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.api.Feed;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.guard.ApplicationException;
-import dev.holdfast.runtime.guard.Guard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,7 +219,8 @@ final class Mirror {
   }
 
   private Watch.Message message(Supplier<byte[]> encoder) throws ApplicationException {
-    return Guard.call(
+    return encoding.call(
+        topic.object(),
         () -> new Watch.Message(new Watch.Place(generation.get(), version), encoder.get()));
   }
 
@@ -240,8 +240,8 @@ final class Mirror {
       messagesByFrom.clear();
       try {
         switch (update) {
-          case View view -> Guard.run(() -> take(view));
-          case Changes changes -> Guard.run(() -> apply(changes.push, changes.atNanos));
+          case View view -> run(() -> take(view));
+          case Changes changes -> run(() -> apply(changes.push, changes.atNanos));
         }
       } catch (ApplicationException e) {
         fail(e);
@@ -294,6 +294,15 @@ final class Mirror {
     }
     oldest = history.getFirst().from;
     historyWeightBytes = 2L * historyBytes + DECODED_CHANGE_BYTES * (version - oldest);
+  }
+
+  private void run(Runnable code) throws ApplicationException {
+    encoding.call(
+        topic.object(),
+        () -> {
+          code.run();
+          return true;
+        });
   }
 
   private void dequeued(Update update) {

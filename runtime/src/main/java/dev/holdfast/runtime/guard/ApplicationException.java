@@ -24,6 +24,11 @@ public final class ApplicationException extends Exception {
     this.text = text;
   }
 
+  /** Returns the failure of code that threw nothing, but broke a rule. */
+  public static ApplicationException of(String reason) {
+    return new ApplicationException(reason, null);
+  }
+
   static ApplicationException copyOf(Throwable thrown) {
     return copyOf(thrown, CAUSES_MAX);
   }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.port;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,6 +15,8 @@ import java.util.random.RandomGenerator;
  *     each object, and a few for each shard. If a task throws, the node must stop.
  * @param random used only on the loop. Idempotency keys are made from it, so no two runs of any
  *     nodes may have the same sequence.
+ * @param workersSpin whether so many turns are stuck and using a core that no more should join
+ *     them. Workers ask.
  */
 public record RuntimePorts(
     Executor loop,
@@ -21,4 +24,6 @@ public record RuntimePorts(
     Clock clock,
     RandomGenerator random,
     CallTransport calls,
-    RuntimeMetrics metrics) {}
+    RuntimeMetrics metrics,
+    TimeLimit timeLimit,
+    BooleanSupplier workersSpin) {}

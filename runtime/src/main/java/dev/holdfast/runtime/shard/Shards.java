@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,9 +135,11 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Lists this node's objects that are quarantined, suspended or stuck. */
   public List<StoppedObject> stopped() {
     long now = ports.clock().nanos();
-    return Stream.concat(
+    return Stream.of(
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
-            residents.stuckFor(residents.limits().burstNanos(), now))
+            residents.stuckFor(residents.limits().burstNanos(), now),
+            ports.timeLimit().overdue().stream())
+        .flatMap(Function.identity())
         .toList();
   }
 

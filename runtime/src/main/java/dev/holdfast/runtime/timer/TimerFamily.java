@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TimerFamily implements Timers {
   private static final byte[] NOTHING = {};
   private static final long FIRST_RETRY_MILLIS = 100;
-  private static final long POSTPONEMENT_MILLIS = 5_000;
+  private static final long POSTPONEMENT_MILLIS = 2_000;
 
   private final Turn turn;
   private final PagedIndex<?> index;

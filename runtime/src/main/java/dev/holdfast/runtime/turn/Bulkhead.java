@@ -14,7 +14,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Bulkhead {
   /** With no more workers than this at work, none is asked which handler it runs. */
-  private static final int UNCOUNTED_MAX = 64;
+  private static final int UNCOUNTED_MAX = 16;
+
+  /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
+  private static final int TURNS_WHILE_SPINNING_MAX = 16;
 
   private final AtomicInteger workers = new AtomicInteger();
   private final Map<String, Integer> turnsByHandler = new HashMap<>();
@@ -30,8 +33,9 @@ final class Bulkhead {
   }
 
   /** Returns whether a turn of this handler may start. If so, call {@link #leave} after it. */
-  synchronized boolean enter(String handler) {
-    if (turnsByHandler.getOrDefault(handler, 0) >= free) {
+  synchronized boolean enter(String handler, boolean workersSpin) {
+    int limit = workersSpin ? Math.min(free, TURNS_WHILE_SPINNING_MAX) : free;
+    if (turnsByHandler.getOrDefault(handler, 0) >= limit) {
       return false;
     }
     turnsByHandler.merge(handler, 1, Integer::sum);

@@ -161,7 +161,7 @@ final class TurnRunner implements Runnable {
             + turn.address().type()
             + " "
             + event.label().handler();
-    if (bulkhead.enter(handler)) {
+    if (bulkhead.enter(handler, ports.workersSpin().getAsBoolean())) {
       try {
         runTurn(event, Event::run, queuedNanos);
       } finally {

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.runtime.turn.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -199,7 +200,8 @@ final class Newsroom implements Clock, Network {
         this,
         (probe, reply) -> probes.add(new Asked(probe, reply)),
         VIEW_BYTES_MAX,
-        FAN_OUT);
+        FAN_OUT,
+        TimeLimit.NONE);
   }
 
   private Optional<String> view() {

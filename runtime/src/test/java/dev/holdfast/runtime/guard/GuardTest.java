@@ -47,7 +47,7 @@ class GuardTest {
   void whatComesOutOfTheGuardCanBePrinted(Error error) {
     var printed = new StringWriter();
     try {
-      Guard.run(() -> {
+      Guard.call(() -> {
         throw error;
       });
     } catch (ApplicationException failure) {

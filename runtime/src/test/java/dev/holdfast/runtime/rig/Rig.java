@@ -25,6 +25,7 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.runtime.request.FrontDesk;
 import dev.holdfast.runtime.shard.ShardTenant;
 import dev.holdfast.runtime.shard.Shards;
@@ -315,7 +316,14 @@ public final class Rig implements Clock {
       self = new Peer(new NodeId(name), 1, run);
       var ports =
           new RuntimePorts(
-              tasks::add, work::add, Rig.this, random, new Outside(), RuntimeMetrics.NONE);
+              tasks::add,
+              work::add,
+              Rig.this,
+              random,
+              new Outside(),
+              RuntimeMetrics.NONE,
+              TimeLimit.NONE,
+              () -> false);
       var feeds =
           new Feeds(
               self.node(),
@@ -325,7 +333,8 @@ public final class Rig implements Clock {
               Rig.this,
               (_, _) -> {},
               limits.nodeViewBytes(),
-              limits.feedFanOut());
+              limits.feedFanOut(),
+              TimeLimit.NONE);
       shards =
           new Shards(
               self,

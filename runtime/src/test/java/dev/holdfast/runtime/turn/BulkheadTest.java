@@ -12,15 +12,26 @@ class BulkheadTest {
   void handlersThatNeverReturnLeaveRoomForOneThatDoes() {
     int taken = 0;
     for (int handler = 0; handler < 10; handler++) {
-      while (bulkhead.enter("blocks " + handler)) {
+      while (bulkhead.enter("blocks " + handler, false)) {
         taken++;
       }
     }
 
     assertThat(taken).isLessThan(Limits.TURNS_AT_ONCE_MAX);
     for (int turn = 0; turn < 100_000; turn++) {
-      assertThat(bulkhead.enter("returns")).isTrue();
+      assertThat(bulkhead.enter("returns", false)).isTrue();
       bulkhead.leave("returns");
     }
+  }
+
+  @Test
+  void whileWorkersSpinAHandlerGetsOnlyAFewThreads() {
+    int taken = 0;
+    while (bulkhead.enter("spins", true)) {
+      taken++;
+    }
+
+    assertThat(taken).isEqualTo(16);
+    assertThat(bulkhead.enter("returns", true)).isTrue();
   }
 }

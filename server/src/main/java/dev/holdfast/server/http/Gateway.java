@@ -1,7 +1,6 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
@@ -26,7 +25,7 @@ public final class Gateway implements Service {
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
   private final Router router;
-  private final @Nullable Doorkeeper doorkeeper;
+  private final @Nullable Authentication authentication;
   private final Atlas atlas;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
@@ -48,7 +47,11 @@ public final class Gateway implements Service {
       long tripBytesMax) {
     budget = new TripBudget(tripBytesMax);
     router = application.router();
-    doorkeeper = application.doorkeeper().orElse(null);
+    authentication =
+        application
+            .doorkeeper()
+            .map(keeper -> new Authentication(httpLoop, keeper, this::dispatch))
+            .orElse(null);
     this.atlas = atlas;
     this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
@@ -59,9 +62,14 @@ public final class Gateway implements Service {
   public void serve(Exchange exchange) {
     Routed routed =
         router.route(exchange.method(), exchange.target(), exchange.body(), keyOf(exchange));
-    if (doorkeeper != null) {
-      routed = doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::header);
+    if (authentication == null) {
+      dispatch(exchange, routed);
+    } else {
+      authentication.add(exchange, routed);
     }
+  }
+
+  private void dispatch(Exchange exchange, Routed routed) {
     switch (routed) {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);

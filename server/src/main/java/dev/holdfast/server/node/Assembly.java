@@ -32,6 +32,7 @@ import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -209,7 +210,9 @@ final class Assembly {
         new SystemClock(),
         random,
         keep(new HttpCalls(loop, sockets)),
-        metrics);
+        metrics,
+        new FeedTimeLimit(),
+        workers::areSpinning);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

@@ -2,6 +2,8 @@ package dev.holdfast.server.turn;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.process.Precedence;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,14 @@ final class Watchdog {
 
   /** With this many threads stuck, overdue tasks are interrupted, to make room for others. */
   private static final int STUCK_WHEN_SHORT = Limits.TURNS_AT_ONCE_MAX / 4;
+
+  /** A stuck task that has used this much of a core since it stuck is not just waiting. */
+  private static final long SPINNING_CPU_NANOS = 500_000;
+
+  /** Reading a thread's clock is a system call, so older tasks are looked at only this often. */
+  private static final int INSPECTIONS_BETWEEN_READINGS = 50;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   // Only the inspecting thread uses these three.
   private boolean shortOfThreads;
@@ -48,7 +58,9 @@ final class Watchdog {
     private volatile boolean demoted;
     private volatile int kernelId = Precedence.UNKNOWN;
 
-    // Only the inspecting thread uses these three.
+    // Only the inspecting thread uses the rest.
+    private long cpuNanosSeen;
+    private boolean spinning;
     private int progressInterrupted;
     private int progressSeen;
     private int inspectionsStuck;
@@ -84,6 +96,7 @@ final class Watchdog {
       int now = progress.get();
       inspectionsStuck = now == progressSeen && (now & 1) == 1 ? inspectionsStuck + 1 : 0;
       progressSeen = now;
+      readCpu();
       if (inspectionsStuck == RUNAWAY_INSPECTIONS) {
         demoted = true;
         boolean report = inspections >= nextReport;
@@ -98,6 +111,24 @@ final class Watchdog {
         Thread.startVirtualThread(() -> interrupt(now));
       }
       return inspectionsStuck > 0;
+    }
+
+    /** Whether the worker was stuck at the last {@link #isStuck}, and using a core. */
+    boolean isSpinning() {
+      return spinning;
+    }
+
+    private void readCpu() {
+      if (inspectionsStuck == 0) {
+        spinning = false;
+      } else if (inspectionsStuck == 1) {
+        cpuNanosSeen = THREADS.getThreadCpuTime(thread.threadId());
+      } else if (Integer.bitCount(inspectionsStuck) == 1
+          || inspectionsStuck % INSPECTIONS_BETWEEN_READINGS == 0) {
+        spinning =
+            thread.getState() == Thread.State.RUNNABLE
+                && THREADS.getThreadCpuTime(thread.threadId()) - cpuNanosSeen >= SPINNING_CPU_NANOS;
+      }
     }
 
     /** The lock keeps the interrupt from reaching the worker's next task. */

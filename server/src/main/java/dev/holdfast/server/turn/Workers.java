@@ -36,6 +36,9 @@ public final class Workers implements Executor, AutoCloseable {
   /** The runtime bounds the turns. The threads beyond those are for its reads of the store. */
   private static final int THREADS_MAX = Limits.TURNS_AT_ONCE_MAX + 128;
 
+  /** Once demoted, this many together weigh about as much as two ordinary threads. */
+  private static final int SPINNING_MAX = 32;
+
   private static final long IDLE_NANOS_MAX = Duration.ofSeconds(60).toNanos();
 
   private final int parallelism;
@@ -65,6 +68,7 @@ public final class Workers implements Executor, AutoCloseable {
   private final AtomicBoolean napping = new AtomicBoolean();
 
   private volatile int stuck;
+  private volatile int spinning;
   private volatile int replaced;
   private volatile boolean closed;
 
@@ -120,13 +124,16 @@ public final class Workers implements Executor, AutoCloseable {
     }
     int found = 0;
     int computing = 0;
+    int onCores = 0;
     for (Worker worker : all) {
       if (worker.leash.isStuck()) {
         found++;
         computing += worker.leash.isComputing() ? 1 : 0;
+        onCores += worker.leash.isSpinning() ? 1 : 0;
       }
     }
     stuck = found;
+    spinning = onCores;
     replaced = found - Math.max(0, computing - replaceableMax);
     wakeOne();
   }
@@ -143,6 +150,11 @@ public final class Workers implements Executor, AutoCloseable {
   /** How many threads were stuck at the last inspection. */
   public int stuck() {
     return stuck;
+  }
+
+  /** Whether many threads were stuck at the last inspection, and were not merely blocked. */
+  public boolean areSpinning() {
+    return spinning >= SPINNING_MAX;
   }
 
   /** Starts no more tasks. It does not wait for those that are running, as they may never end. */

@@ -26,6 +26,7 @@ import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.turn.FeedTimeLimit;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -202,7 +203,8 @@ class WatchersTest {
             new RealClock(),
             (probe, reply) -> reply.accept(sign.answer(probe)),
             256 << 20,
-            1);
+            1,
+            new FeedTimeLimit());
     sign =
         new ObjectFeed<>(
             OBJECT,

@@ -16,6 +16,7 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -164,7 +165,14 @@ public final class NodeProcess {
                 attempt,
                 outcome -> loop.offLoop(0, () -> toLoop.execute(() -> done.accept(outcome))));
     return new RuntimePorts(
-        toLoop, workers, clock, dice.generator(), calls, Reporter.metrics(cluster, machine));
+        toLoop,
+        workers,
+        clock,
+        dice.generator(),
+        calls,
+        Reporter.metrics(cluster, machine),
+        TimeLimit.NONE,
+        () -> false);
   }
 
   private void scheduleTick() {

@@ -1,0 +1,98 @@
+package dev.holdfast.server.turn;
+
+import dev.holdfast.server.process.Halt;
+import dev.holdfast.server.process.Precedence;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an application's code for a thread that owns sockets, while that thread waits. Java cannot
+ * take a thread back from code that blocks or spins, so this is the thread that is lost instead.
+ * Each waiting thread has a helper of its own, which inherits its priority and its cores.
+ */
+public final class HelperThread {
+  static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Logger log = LoggerFactory.getLogger(HelperThread.class);
+
+  /** Waits are counted and not timed, so that a pause of the whole process uses up only one. */
+  private static final int WAITS = 20;
+
+  private static final long IDLE_SECONDS = 60;
+  private static final ThreadLocal<HelperThread> OWN = ThreadLocal.withInitial(HelperThread::new);
+
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          0, 1, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(1), this::newThread);
+  private final String name = Thread.currentThread().getName() + "-helper";
+  private volatile @Nullable Thread thread;
+  private volatile int kernelId = Precedence.UNKNOWN;
+
+  private HelperThread() {}
+
+  /**
+   * Runs a task, which must guard the application's code itself, and returns whether it ended in
+   * time. If not, it is interrupted, and left to run at a low priority.
+   */
+  public static boolean run(Runnable task) {
+    HelperThread helper = OWN.get();
+    var done = new CountDownLatch(1);
+    helper.executor.execute(() -> {
+      try {
+        task.run();
+      } catch (Throwable unexpected) {
+        Halt.because("an unexpected exception on the thread " + helper.name, unexpected);
+      }
+      done.countDown();
+    });
+    if (await(done)) {
+      return true;
+    }
+    OWN.remove();
+    Thread.startVirtualThread(helper::abandon);
+    return false;
+  }
+
+  private static boolean await(CountDownLatch done) {
+    try {
+      for (int i = 0; i < WAITS; i++) {
+        if (done.await(PATIENCE.toNanos() / WAITS, TimeUnit.NANOSECONDS)) {
+          return true;
+        }
+      }
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+    }
+    return false;
+  }
+
+  private Thread newThread(Runnable work) {
+    Thread started =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .unstarted(() -> {
+              kernelId = Precedence.currentThreadId();
+              work.run();
+            });
+    thread = started;
+    return started;
+  }
+
+  private void abandon() {
+    Thread stuck = thread;
+    if (stuck != null && stuck.isAlive()) {
+      Precedence.demote(kernelId);
+      var where = new Exception("the thread " + name + " is here");
+      where.setStackTrace(stuck.getStackTrace());
+      log.warn("A feed or an authenticator has not returned in time, and is given up", where);
+    }
+    executor.shutdownNow();
+  }
+}
