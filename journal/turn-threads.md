@@ -28,3 +28,4 @@ burst therefore costs the loop one system call, and under load none ([beats.md](
 
 **What is left.** Java cannot stop a thread. An endless loop keeps its thread until the node
 restarts, and at 2,048 stuck threads other objects do wait. `holdfast_stuck_turns` shows it coming.
+(No longer so: see [the bulkhead](containing-an-authors-mistakes.md#the-bulkhead).)
