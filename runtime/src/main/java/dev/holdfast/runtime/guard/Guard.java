@@ -31,4 +31,13 @@ public final class Guard {
       throw ApplicationException.copyOf(thrown);
     }
   }
+
+  /** Runs {@code code}. */
+  public static void run(Runnable code) throws ApplicationException {
+    var _ =
+        call(() -> {
+          code.run();
+          return true;
+        });
+  }
 }

@@ -53,16 +53,22 @@ final class Authentication {
   }
 
   private void runBatch() {
+    // Such an exchange has lost its method and headers, and must not be judged by what is left.
+    waiting.removeIf(caller -> caller.exchange.isAbandoned());
     List<Caller> batch = waiting.stream().limit(BATCH_MAX).toList();
     var verdicts = new ConcurrentLinkedQueue<Routed>();
     boolean inTime = HelperThread.run(() -> judge(batch, verdicts));
     List<Routed> reached = List.copyOf(verdicts);
-    reached.forEach(verdict -> next.accept(waiting.remove().exchange, verdict));
+    reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
     if (!inTime && reached.size() < batch.size()) {
       waiting.remove().exchange.respond(Problems.NODE_FAILED);
     }
     scheduled = false;
     schedule();
+  }
+
+  private void passOn(Exchange exchange, Routed verdict) {
+    HttpThread.serve(it -> next.accept(it, verdict), exchange);
   }
 
   private void judge(List<Caller> batch, Queue<Routed> verdicts) {

@@ -88,6 +88,10 @@ public final class Exchange {
     }
   }
 
+  boolean isAbandoned() {
+    return connection == null;
+  }
+
   /** The service may keep this for seconds after its client has gone and its charge has ended. */
   void abandon() {
     connection = null;

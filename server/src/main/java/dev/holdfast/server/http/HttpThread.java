@@ -122,6 +122,11 @@ final class HttpThread {
   }
 
   void serve(Exchange exchange) {
+    serve(service, exchange);
+  }
+
+  /** A bug that one request meets must not stop the thread, and with it the node. */
+  static void serve(Service service, Exchange exchange) {
     try {
       service.serve(exchange);
     } catch (RuntimeException unexpected) {
