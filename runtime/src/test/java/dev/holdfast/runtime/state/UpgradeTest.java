@@ -153,10 +153,12 @@ class UpgradeTest {
     rig.passMillis(1_000);
 
     run(receiver(Renamed.class), _ -> {});
+    rig.retry("y");
     rig.passMillis(1_000);
     assertThat(handled).isEmpty();
 
     run(receiver(Swapped.class), _ -> {});
+    rig.retry("y");
     rig.passMillis(1_000);
     assertThat(handled).containsExactly(new Swapped(5_000, 100));
   }
