@@ -8,8 +8,10 @@ import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.provider.Provider;
 import dev.holdfast.bench.provider.ProviderRehearsal;
 import dev.holdfast.bench.provider.Referral;
+import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.team.Team;
 import dev.holdfast.bench.watch.Watchers;
+import dev.holdfast.bench.watch.WatchersRehearsal;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
 import dev.holdfast.bench.wire.Trust;
@@ -32,7 +34,17 @@ public final class Child {
 
   private Child() {}
 
-  private record ProviderPart(List<Loop> loops) implements Part {}
+  private record ProviderPart(Provider provider, RunClock clock) implements Part {
+    @Override
+    public List<Loop> loops() {
+      return provider.loops();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+      provider.runOutages(clock);
+    }
+  }
 
   /** Starts all of a worker's children, and hands them the worker's own flags. */
   static List<Process> startAll(Plan plan, InetSocketAddress hub, List<String> flags)
@@ -82,14 +94,14 @@ public final class Child {
     try (var team = new Team(hub, auditorOf, () -> Runtime.getRuntime().halt(Fatal.EXIT_CODE))) {
       Trust.inherit();
       var setup = workload.setup(team);
-      part(role, Integer.parseInt(args[1]), workload.run, setup, team).play(team, setup.plan());
+      part(role, Integer.parseInt(args[1]), workload, setup, team).play(team, setup.plan());
     } catch (IOException | IllegalStateException e) {
       System.err.println("bench: " + e.getMessage());
       System.exit(Fatal.EXIT_CODE);
     }
   }
 
-  private static Part part(Role role, int index, RunOptions options, Setup setup, Team team)
+  private static Part part(Role role, int index, Workload workload, Setup setup, Team team)
       throws IOException, InterruptedException {
     boolean rehearse = setup.plan().warmupSeconds() == 0;
     return switch (role) {
@@ -98,16 +110,21 @@ public final class Child {
         yield new BuyersPart(setup, team);
       }
       case PROVIDER -> {
-        if (rehearse) ProviderRehearsal.run(setup);
+        var options = workload.run;
+        var settings = workload.provider(setup.plan());
+        if (rehearse) ProviderRehearsal.run(setup, settings);
         var provider =
             new Provider(
                 setup,
                 options.providerAddress(),
-                options.providerDelay.toNanos() / 1000,
+                settings,
                 options.otherProvider == null ? null : new Referral(options.otherProvider));
-        yield new ProviderPart(provider.loops());
+        yield new ProviderPart(provider, setup.clock());
       }
-      case WATCHERS -> new WatchersPart(new Watchers(setup, index));
+      case WATCHERS -> {
+        if (rehearse) WatchersRehearsal.run(setup);
+        yield new WatchersPart(new Watchers(setup, index));
+      }
     };
   }
 

@@ -2,20 +2,39 @@ package dev.holdfast.bench;
 
 import dev.holdfast.bench.cluster.Events;
 import dev.holdfast.bench.cluster.Monitor;
+import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.report.Progress;
 import java.util.Locale;
 
 /** The first worker's own part: it watches the servers, causes the events and shows progress. */
-record Conductor(Plan plan, RunClock clock, Progress progress, Monitor monitor, Events events)
+record Conductor(
+    Plan plan,
+    RunClock clock,
+    Progress progress,
+    Monitor monitor,
+    Events events,
+    boolean stopsOnMiss)
     implements Part {
+  /** The run was broken off, since its p99 could no longer meet the goal. */
+  static final class GoalMissedException extends RuntimeException {
+    static final int EXIT_CODE = 4;
+
+    GoalMissedException(int seconds) {
+      super(
+          "Stopped after "
+              + seconds
+              + " s: too many requests took over 10 ms for the p99 to stay within that.");
+    }
+  }
+
   /** By this time in each second, every process has reported the last. */
   private static final long REPORTS_IN_MICROS = 300_000;
 
   @Override
   public void makeShows() {
-    int shows = plan.others().shows() + (plan.hot().rate() > 0 ? 1 : 0);
+    int shows = plan.others().shows() + (plan.hot().rate() > 0 ? new Dates(plan).count() : 0);
     var filled = plan.others().objectKb() > 0 ? ", and filling them" : "";
     System.out.printf(
         Locale.ROOT, "Making %,d %s%s%n", shows, shows == 1 ? "show" : "shows", filled);
@@ -38,6 +57,7 @@ record Conductor(Plan plan, RunClock clock, Progress progress, Monitor monitor, 
       monitor.sample(second);
       clock.sleepUntil(end + REPORTS_IN_MICROS);
       progress.print(second, monitor.seconds().get(second));
+      if (stopsOnMiss && progress.hasMissedGoal()) throw new GoalMissedException(second + 1);
     }
     events.finish();
   }

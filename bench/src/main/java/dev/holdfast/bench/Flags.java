@@ -12,7 +12,8 @@ import picocli.CommandLine.TypeConversionException;
 final class Flags {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,7})(ms|s|m)");
   private static final Pattern ADDRESS = Pattern.compile("(.+):(\\d{1,5})");
-  private static final Pattern EVENT = Pattern.compile("(\\w+):([a-z-]+)(?:=([1-9]\\d{0,2}))?");
+  private static final Pattern EVENT =
+      Pattern.compile("(\\w+):([a-z-]+)(?:=([1-9]\\d{0,2}(?:\\.\\d+)?)x?)?(?::(\\w+))?");
 
   private Flags() {}
 
@@ -34,11 +35,20 @@ final class Flags {
   static Event event(String text) {
     var parts = match(EVENT, text, "an event such as 20s:kill-owner");
     for (var kind : Event.Kind.values()) {
-      if (kind.label().equals(parts.group(2))) {
-        int count = parts.group(3) == null ? 1 : Integer.parseInt(parts.group(3));
-        if (count == 1 || kind == Event.Kind.ADD_NODES)
-          return new Event(duration(parts.group(1)), kind, count);
+      if (!kind.label().equals(parts.group(2))) continue;
+      boolean hasAmount = parts.group(3) != null;
+      if (kind == Event.Kind.SURGE ? !hasAmount : hasAmount && kind != Event.Kind.ADD_NODES) {
+        throw new TypeConversionException(
+            "'"
+                + text
+                + "': surge needs an amount, as in surge=3x, and only add-nodes may have one");
       }
+      double amount = hasAmount ? Double.parseDouble(parts.group(3)) : 1;
+      return new Event(
+          duration(parts.group(1)),
+          kind,
+          amount,
+          parts.group(4) == null ? null : duration(parts.group(4)));
     }
     var labels = Arrays.stream(Event.Kind.values()).map(Event.Kind::label).toList();
     throw new TypeConversionException("'" + text + "' is none of " + labels);

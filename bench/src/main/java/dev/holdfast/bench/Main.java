@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
     name = "holdfast bench",
     description = "Puts a cluster under load from outside, times it, and checks every answer.",
     subcommands = {
+      Sale.class,
       Workloads.Onsale.class,
       Workloads.Rush.class,
       Workloads.Fleet.class,
@@ -41,7 +42,7 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine().execute(Variation.expand(args)));
   }
 
   static Workload parse(String... args) {
@@ -54,6 +55,7 @@ public final class Main {
         .registerConverter(InetSocketAddress.class, Flags::address)
         .registerConverter(Event.class, Flags::event)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true) // A flag that is given beats one that --vary drew.
         .setParameterExceptionHandler((failure, _) -> {
           var command = failure.getCommandLine();
           command.getErr().println("bench: " + failure.getMessage());

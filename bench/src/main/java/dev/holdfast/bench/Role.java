@@ -32,7 +32,7 @@ enum Role {
 
   /** Enough heap for the run's garbage and its facts, so that none is first touched under load. */
   long heapBytes(Plan plan) {
-    long rate = ((long) plan.hot().rate() + plan.others().rate()) / plan.workers();
+    long rate = (long) plan.traffic().stream().mapToDouble(plan::peakRate).sum() / plan.workers();
     long preloaded = plan.others().shows() * (plan.others().objectKb() * 200L) / plan.workers();
     long needed =
         switch (this) {
@@ -40,6 +40,7 @@ enum Role {
           case WATCHERS ->
               Math.min(plan.hot().watchers(), 12_500) * (30_000 + 80L * plan.totalSeconds());
         };
-    return (128 << 20) + needed;
+    // A sale's accounts and listings have long answers.
+    return (plan.hot().mix() != null && this == BUYERS ? 640 << 20 : 128 << 20) + needed;
   }
 }

@@ -82,7 +82,7 @@ final class RunOptions {
       names = "--provider-delay",
       paramLabel = "TIME",
       defaultValue = "200ms",
-      description = "How long the provider takes to answer.")
+      description = "How long the provider takes to answer, at the median.")
   Duration providerDelay;
 
   @Option(
@@ -115,7 +115,12 @@ final class RunOptions {
       description = "Where worker 0 listens for the others' reports.")
   @Nullable InetSocketAddress first;
 
-  ClientSettings client() {
+  @Option(
+      names = "--busy-host",
+      description = "Take half of every core's time from all but the buyers and the provider.")
+  boolean busyHost;
+
+  ClientSettings client(boolean browsers) {
     return new ClientSettings(
         connections,
         timeout.toNanos() / 1000,
@@ -123,9 +128,11 @@ final class RunOptions {
         refusals == Refusals.RETRY,
         switch (route) {
           case ANY, SPARE -> List.of();
-          case OWNER -> List.of(Traffic.values());
+          case OWNER -> List.of(Traffic.HOT, Traffic.OTHERS, Traffic.OFFICE);
           case MIXED -> List.of(Traffic.OTHERS);
-        });
+        },
+        browsers,
+        busyHost);
   }
 
   InetSocketAddress providerAddress() {

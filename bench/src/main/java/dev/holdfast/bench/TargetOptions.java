@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -79,24 +80,39 @@ final class TargetOptions {
   @Option(
       names = "--provider-protocol",
       paramLabel = "h2c|http",
-      description = "How that cluster calls the provider.")
-  Protocol protocol = Protocol.H2C;
+      description =
+          "How that cluster calls the provider. Default: h2c, but for a sale that fits in the"
+              + " provider's connections.")
+  @Nullable Protocol protocol;
+
+  @Option(
+      names = "--checkout",
+      paramLabel = "DIR",
+      description =
+          "Start that cluster from another checkout, to compare commits under one generator.")
+  @Nullable Path checkout;
 
   @Option(
       names = "--at",
-      paramLabel = "TIME:EVENT",
+      paramLabel = "TIME:EVENT[:LENGTH]",
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
-              + " kill-follower, lose-node, rolling-restart or add-nodes=N. May be repeated."
-              + " With a running cluster, you do it after that time, and the benchmark watches.")
+              + " kill-follower, pause-follower, wipe-follower, lose-node, rolling-restart,"
+              + " add-nodes=N, provider-down or surge=3x. May be repeated. With a running cluster,"
+              + " you do it after that time, and the benchmark watches.")
   @Nullable List<Event> events;
 
   @Option(
       names = "--outage",
       paramLabel = "TIME",
       defaultValue = "15s",
-      description = "How long a killed or paused node stays away.")
+      description = "How long an event lasts if it names no length.")
   Duration outage;
+
+  @Option(
+      names = "--overlap",
+      description = "Strike a node at its time even if the last event is not over.")
+  boolean overlap;
 
   @Parameters(paramLabel = "-- OPTION", description = "Passed on to ./holdfast cluster.")
   @Nullable List<String> clusterOptions;
@@ -110,20 +126,27 @@ final class TargetOptions {
   }
 
   List<Event> events() {
-    return orNone(events).stream().sorted(Comparator.comparing(Event::at)).toList();
+    return orNone(events).stream()
+        .map(event -> event.lastingByDefault(outage))
+        .sorted(Comparator.comparing(Event::at))
+        .toList();
+  }
+
+  Stream<Event> events(Event.Kind kind) {
+    return events().stream().filter(event -> event.kind() == kind);
   }
 
   int nodesExpected(int byDefault) {
     return nodes == null ? byDefault : nodes;
   }
 
-  Target open(int defaultNodes, RunOptions run, boolean payments, Path out)
+  Target open(int defaultNodes, RunOptions run, boolean payments, Protocol scheme, Path out)
       throws IOException, InterruptedException {
     if (clusterFile != null) return RunningCluster.of(clusterFile);
     if (urls != null) return RunningCluster.at(urls, orNone(adminUrls), orNone(pids));
     var provider = run.providerAddress();
     var providerUrl =
-        protocol.name().toLowerCase(Locale.ROOT)
+        scheme.name().toLowerCase(Locale.ROOT)
             + "://"
             + provider.getHostString()
             + ":"
@@ -135,7 +158,10 @@ final class TargetOptions {
     if (tls != null) options.add("--tls");
     options.addAll(orNone(clusterOptions));
     return OwnCluster.start(
-        dir == null ? Path.of(System.getProperty("java.io.tmpdir")) : dir, options, out);
+        checkout == null ? Path.of(System.getProperty("holdfast.root", ".")) : checkout,
+        dir == null ? Path.of(System.getProperty("java.io.tmpdir")) : dir,
+        options,
+        out);
   }
 
   static <T> List<T> orNone(@Nullable List<T> list) {

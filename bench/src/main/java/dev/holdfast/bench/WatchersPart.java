@@ -17,6 +17,11 @@ record WatchersPart(Watchers watchers) implements Part {
   }
 
   @Override
+  public void run() {
+    watchers.run();
+  }
+
+  @Override
   public void catchUp(long hotVersion) throws InterruptedException {
     watchers.finish(hotVersion);
   }

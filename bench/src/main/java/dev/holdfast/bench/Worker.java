@@ -1,9 +1,11 @@
 package dev.holdfast.bench;
 
+import dev.holdfast.bench.cluster.BusyHost;
 import dev.holdfast.bench.cluster.Events;
 import dev.holdfast.bench.cluster.Monitor;
 import dev.holdfast.bench.cluster.Node;
 import dev.holdfast.bench.cluster.Target;
+import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.report.Progress;
@@ -15,8 +17,10 @@ import dev.holdfast.bench.team.Team;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs a workload as one of its workers. Unless told otherwise there is just one, the first. */
 final class Worker {
@@ -42,8 +46,12 @@ final class Worker {
     var out = options.outFolder(draft.workload());
     Results results;
     try (var target =
-        workload.target.open(workload.defaultNodes(), options, draft.payments(), out)) {
+        workload.target.open(
+            workload.defaultNodes(), options, draft.payments(), workload.protocol(draft), out)) {
       results = conduct(target, workload.checkedPlan(target.nodes().size()));
+    } catch (Conductor.GoalMissedException e) {
+      System.out.println(e.getMessage());
+      return Conductor.GoalMissedException.EXIT_CODE;
     }
     return Report.publish(results.toJson(), out);
   }
@@ -58,18 +66,30 @@ final class Worker {
     var briefing = new Briefing(names.prefix(), urls, admins, workload.describe(plan));
     var progress = new Progress(plan);
     int processes = plan.workers() * (1 + Role.allFor(plan).size());
-    try (var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);
+    try (var busyHost = options.busyHost ? BusyHost.start() : null;
+        var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);
         var team = new Team(hub.address(), -1, Thread.currentThread()::interrupt)) {
       var children = startChildren(plan, hub.address());
       var monitor =
           new Monitor(target, children.stream().map(Process::pid).toList(), plan.totalSeconds());
-      var events =
-          new Events(
-              target, workload.target.events(), workload.target.outage, names.of(Plan.HOT_SHOW));
-      play(new Conductor(plan, team.clock(), progress, monitor, events), team, plan, children);
+      var dates = new Dates(plan);
+      Supplier<String> onSale = () -> names.of(dates.showAt(team.clock().micros()));
+      var events = new Events(target, workload.target.events(), workload.target.overlap, onSale);
+      var conductor =
+          new Conductor(plan, team.clock(), progress, monitor, events, workload.stopsOnMiss());
+      play(conductor, team, plan, children);
       hub.awaitGoodbyes();
+      var remarks = new ArrayList<>(workload.remarks(plan));
+      if (busyHost != null)
+        remarks.add("a busy host took " + Math.round(100 * busyHost.shareTaken()) + "%");
       return new Results(
-          plan, urls.size(), flags, progress.total(), monitor.seconds(), events.outcomes());
+          plan,
+          urls.size(),
+          flags,
+          progress.total(),
+          monitor.seconds(),
+          events.outcomes(),
+          remarks);
     }
   }
 

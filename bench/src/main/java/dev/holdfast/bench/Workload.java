@@ -1,14 +1,19 @@
 package dev.holdfast.bench;
 
+import dev.holdfast.bench.cluster.Event;
+import dev.holdfast.bench.load.ClientSettings;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.Seating;
 import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.provider.ProviderSettings;
 import dev.holdfast.bench.team.Team;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,10 +35,41 @@ abstract class Workload implements Callable<Integer> {
     return 5;
   }
 
+  ClientSettings client() {
+    return run.client(false);
+  }
+
+  ProviderSettings provider(Plan plan) {
+    var outages =
+        target
+            .events(Event.Kind.PROVIDER_DOWN)
+            .map(event -> event.span(plan.warmupSeconds()))
+            .toList();
+    return ProviderSettings.steady(run.providerDelay.toNanos() / 1000, outages);
+  }
+
+  TargetOptions.Protocol protocol(Plan plan) {
+    return Objects.requireNonNullElse(target.protocol, TargetOptions.Protocol.H2C);
+  }
+
+  /** What the summary line must say about how the run was made. */
+  List<String> remarks(Plan plan) {
+    return List.of();
+  }
+
+  /** Whether the run ends as soon as its p99 can no longer meet the goal. */
+  boolean stopsOnMiss() {
+    return false;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkFlags();
-    return new Worker(this, spec.commandLine().getParent().getParseResult().originalArgs()).run();
+    return execute(spec.commandLine().getParent().getParseResult().originalArgs());
+  }
+
+  int execute(List<String> flags) throws IOException, InterruptedException {
+    return new Worker(this, flags).run();
   }
 
   Plan plan(
@@ -50,12 +86,18 @@ abstract class Workload implements Callable<Integer> {
     require(others.rate() == 0 || others.shows() > 0, "there must be a show");
     require(
         others.zipf() >= 0 && others.objectKb() >= 0, "--zipf and --object-kb cannot be negative");
+    var surges =
+        target
+            .events(Event.Kind.SURGE)
+            .map(event -> new Plan.Surge(event.span((int) warmup.toSeconds()), event.amount()))
+            .toList();
+    require(surges.isEmpty() || hot.rate() > 0, "a surge needs a hot show");
     return new Plan(
         spec.name(),
         (int) warmup.toSeconds(),
         (int) duration.toSeconds(),
         run.workers,
-        hot,
+        hot.with(surges),
         others.rate() == 0 ? Plan.Others.NONE : others,
         backend);
   }
@@ -63,7 +105,8 @@ abstract class Workload implements Callable<Integer> {
   Plan checkedPlan(int nodes) {
     var plan = plan(nodes);
     var seating = new Seating(plan);
-    for (var traffic : plan.traffic()) {
+    for (var traffic : List.of(Traffic.HOT, Traffic.OTHERS)) {
+      if (plan.rate(traffic) == 0) continue;
       int busiest = traffic == Traffic.HOT ? Plan.HOT_SHOW : 1;
       require(seating.seatsPerLane(busiest) >= SEATS_PER_LANE_MIN, "the show has too few seats");
       require(
@@ -79,7 +122,7 @@ abstract class Workload implements Callable<Integer> {
 
   /** What all workers must agree on. */
   String describe(Plan plan) {
-    return plan + " " + run.client() + " " + run.providerDelay;
+    return plan + " " + client() + " " + provider(plan);
   }
 
   Setup setup(Team team) throws IOException {
@@ -94,7 +137,7 @@ abstract class Workload implements Callable<Integer> {
     }
     return new Setup(
         plan,
-        run.client(),
+        client(),
         new ShowNames(briefing.showPrefix()),
         briefing.nodes(),
         run.route == RunOptions.Route.SPARE ? briefing.admins() : Map.of(),
@@ -109,8 +152,13 @@ abstract class Workload implements Callable<Integer> {
     require(run.workers == 1 || run.first != null, "--workers needs --first");
     require(target.clusterFile == null || target.urls == null, "give --cluster or --url, not both");
     require(
-        target.isOwn() || (target.nodes == null && target.clusterOptions == null),
-        "--nodes and cluster options are for a cluster of the benchmark's own");
+        target.isOwn()
+            || (target.nodes == null
+                && target.clusterOptions == null
+                && target.checkout == null
+                && !target.overlap),
+        "--nodes, --checkout, --overlap and cluster options are for a cluster of the benchmark's"
+            + " own");
     require(
         (target.events == null && run.route != RunOptions.Route.SPARE)
             || target.urls == null

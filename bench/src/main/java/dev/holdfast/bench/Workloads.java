@@ -5,10 +5,13 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The four workloads. Figures are compared across versions, so their defaults must not change. */
+/**
+ * The workloads beside the {@link Sale}. Figures are compared across versions, so their defaults
+ * must not change.
+ */
 final class Workloads {
   /** Puts a workload's own flags above the common ones in its help. */
-  private static final int FIRST = -2;
+  static final int FIRST = -2;
 
   private static final String DURATION = "How long the measured part lasts.";
   private static final String WARMUP = "Load before that, checked but not measured.";

@@ -50,6 +50,31 @@ class BenchIT {
   }
 
   @Test
+  void aSaleIsRightThroughFaultsAndAcrossDates() throws Exception {
+    var result =
+        run(
+            "sale --rate 300 --seats 4000 --watchers 30 --churn 3 --slow-watchers 0.2 --other-shows"
+                + " 20 --other-rate 20 --accounts 200 --double-clicks 0.1 --abandoned 0.02"
+                + " --hold-time 2s --duration 10s --outage 1s --at 1s:pause-follower --at"
+                + " 2s:surge=2x --at 3s:provider-down --at 4s:wipe-follower");
+
+    assertThat(result.at("/counts/dates").asInt()).isGreaterThan(1);
+    assertThat(
+            List.of(
+                "tickets",
+                "holds expired",
+                "holds released",
+                "double clicks compared",
+                "watchers that joined during the run"))
+        .allMatch(count -> result.path("counts").path(count).asInt() > 0);
+    assertThat(result.at("/measured/hot/taken").asInt()).isPositive();
+    assertThat(result.at("/measured/office/waitMs/count").asInt()).isPositive();
+    assertThat(result.path("events"))
+        .hasSize(4)
+        .allMatch(event -> event.has("fullStrengthAfterSeconds"));
+  }
+
+  @Test
   void aRushIsRight() throws Exception {
     var result =
         run("rush --rate 500 --seats 600 --watchers 5 --duration 4s --provider-protocol http");

@@ -2,39 +2,48 @@ package dev.holdfast.bench.audit;
 
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
-import dev.holdfast.bench.plan.Seating;
+import dev.holdfast.bench.plan.Venue;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Facts;
 import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.HoldState;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Checks one worker's share of the shows. */
 public final class Auditor {
   private static final int READS_AT_ONCE = 48;
 
   private final Setup setup;
-  private final Seating seating;
+  private final Venue venue;
   private final Lister lister;
   private final Findings findings = new Findings();
   private final Map<Integer, ShowAudit> audits = new ConcurrentHashMap<>();
-  private @Nullable WatcherLag watcherLag;
+  private final Map<Integer, WatcherLag> watcherLags = new HashMap<>();
+  private final List<Fact.AccountRead> accountReads = new ArrayList<>();
+  private final Set<Integer> askedShows = new HashSet<>();
   private long listedMicros;
   private long facts;
 
+  /** Reads the final state of a show or an account, given its number. */
+  private interface Reading {
+    void read(int number) throws InterruptedException, Lister.UnreadableException;
+  }
+
   public Auditor(Setup setup) {
     this.setup = setup;
-    this.seating = new Seating(setup.plan());
+    this.venue = Venue.of(setup.plan());
     this.lister = new Lister(setup);
   }
 
@@ -43,14 +52,13 @@ public final class Auditor {
     if (setup.plan().backend() == Plan.Backend.PEER) inferHistories(blocks);
     else listHistories(blocks);
     listedMicros = setup.clock().micros();
-    var hot = audits.get(Plan.HOT_SHOW);
-    if (hot != null) watcherLag = new WatcherLag(hot.history());
+    dates().forEach((show, date) -> watcherLags.put(show, new WatcherLag(date.history())));
     accept(blocks);
   }
 
-  /** The hot show's last version, or 0 if that show is another worker's. */
+  /** The last date's last version, or 0 if that show is another worker's or was never read. */
   public long hotVersion() {
-    var hot = audits.get(Plan.HOT_SHOW);
+    var hot = audits.get(venue.dates().lastShow());
     return hot == null ? 0 : hot.history().lastVersion();
   }
 
@@ -61,8 +69,11 @@ public final class Auditor {
   private void accept(int show, Fact fact) {
     facts++;
     var audit = audits.get(show);
-    if (audit == null) wrongIn(show).accept("nobody asked it for a hold, yet there is " + fact);
-    else audit.accept(fact);
+    if (fact instanceof Fact.AccountRead read) accountReads.add(read);
+    else if (audit != null) audit.accept(fact);
+    else if (!askedShows.contains(show))
+      wrongIn(show).accept("nobody asked it for a hold, yet there is " + fact);
+    var watcherLag = watcherLags.get(show);
     if (watcherLag != null && fact instanceof Fact.Arrival arrival)
       watcherLag.record(arrival, findings.timeline());
   }
@@ -81,6 +92,7 @@ public final class Auditor {
         audits.values().stream().flatMapToLong(ShowAudit::callKeys).toArray())) {
       findings.wrong("two different calls to the provider had the same key");
     }
+    if (setup.plan().hot().mix() != null && dates().size() == venue.dates().count()) concludeSale();
     findings.count("shows audited", audits.size());
     findings.count("facts audited", facts);
     for (var state : HoldState.values()) {
@@ -89,25 +101,55 @@ public final class Auditor {
     return findings;
   }
 
-  private void listHistories(List<byte[]> blocks) {
-    var shows = new BitSet();
-    if (setup.plan().hot().rate() > 0 && setup.plan().workerOf(Plan.HOT_SHOW) == setup.worker()) {
-      shows.set(Plan.HOT_SHOW);
-    }
-    for (var block : blocks) Facts.read(block, (show, _) -> shows.set(show));
-    try (var readers = Executors.newFixedThreadPool(READS_AT_ONCE)) {
-      for (int show : shows.stream().toArray()) {
-        readers.execute(Fatal.guard(() -> audits.put(show, list(show))));
-      }
-    }
+  private void concludeSale() {
+    dates().values().forEach(date -> date.timeVerdicts(findings.timeline()));
+    var audit = new TicketAudit(venue.accounts(), dates(), accountReads);
+    readAll(
+        audit.accountsInPlay(),
+        account -> {
+          var wrong = new Complaints(findings, "account " + setup.names().ofAccount(account));
+          audit.check(
+              account, lister.tickets(account, audit.ticketsExpected(account), wrong), wrong);
+        });
+    findings.count("dates", venue.dates().count());
+    findings.count("accounts audited", audit.accountsInPlay().count());
+    findings.count("tickets", audit.accountsInPlay().mapToLong(audit::ticketsExpected).sum());
   }
 
-  private ShowAudit list(int show) {
-    try {
-      return lister.list(show, seating.seats(show), wrongIn(show));
-    } catch (InterruptedException e) {
-      throw new IllegalStateException(e);
+  private Map<Integer, ShowAudit> dates() {
+    return venue
+        .dates()
+        .shows()
+        .boxed()
+        .filter(audits::containsKey)
+        .collect(Collectors.toMap(show -> show, audits::get));
+  }
+
+  private void listHistories(List<byte[]> blocks) {
+    if (setup.plan().hot().rate() > 0 && setup.plan().workerOf(Plan.HOT_SHOW) == setup.worker()) {
+      venue.dates().shows().forEach(askedShows::add);
     }
+    for (var block : blocks) Facts.read(block, (show, _) -> askedShows.add(show));
+    readAll(
+        askedShows.stream().mapToInt(show -> show).sorted(),
+        show -> audits.put(show, lister.list(show, venue.seating().seats(show), wrongIn(show))));
+  }
+
+  /** A cluster that has collapsed may never answer again. Its run is still timed, but it fails. */
+  private void readAll(IntStream numbers, Reading reading) {
+    var unread = new LongAdder();
+    try (var readers = Executors.newFixedThreadPool(READS_AT_ONCE)) {
+      numbers.forEach(number ->
+          readers.execute(
+              Fatal.guard(() -> {
+                try {
+                  reading.read(number);
+                } catch (Lister.UnreadableException | InterruptedException _) {
+                  unread.increment();
+                }
+              })));
+    }
+    findings.count(Findings.UNAUDITED, unread.sum());
   }
 
   /** A peer cannot be read, so its grants must make up a whole history by themselves. */
@@ -124,16 +166,12 @@ public final class Auditor {
           });
     }
     holdsByShow.forEach((show, holds) -> {
-      var history = new History(seating.seats(show), holds.size(), holds, wrongIn(show));
-      audits.put(show, new ShowAudit(setup.plan(), history, wrongIn(show)));
+      var history = new History(venue.seating().seats(show), holds.size(), holds, wrongIn(show));
+      audits.put(show, new ShowAudit(setup.plan(), show, history, wrongIn(show)));
     });
   }
 
-  private Consumer<String> wrongIn(int show) {
-    return what -> {
-      synchronized (findings) {
-        findings.wrong("show " + setup.names().of(show) + ": " + what);
-      }
-    };
+  private Complaints wrongIn(int show) {
+    return new Complaints(findings, "show " + setup.names().of(show));
   }
 }

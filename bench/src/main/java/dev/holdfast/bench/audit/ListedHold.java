@@ -58,6 +58,14 @@ final class ListedHold {
     return paidAt != 0 && paidAt <= version ? HoldState.PAID : HoldState.HELD;
   }
 
+  long paidAtAsOf(long version) {
+    return paidAt <= version ? paidAt : 0;
+  }
+
+  long endedAtAsOf(long version) {
+    return endedAt <= version ? endedAt : 0;
+  }
+
   boolean needsRefund() {
     return state == HoldState.EXPIRED || state == HoldState.RELEASED;
   }

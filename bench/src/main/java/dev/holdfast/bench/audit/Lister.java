@@ -10,12 +10,16 @@ import dev.holdfast.bench.wire.Web;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** Reads a show's final state through the public API, from whichever nodes answer. */
+/**
+ * Reads the final state of shows and accounts through the public API, from whichever nodes answer.
+ */
 final class Lister {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
   private static final int PAGE_HOLDS = 10_000;
@@ -27,12 +31,21 @@ final class Lister {
   private final AtomicInteger turn = new AtomicInteger();
   private final Set<URI> failed = ConcurrentHashMap.newKeySet();
 
+  /** When a ticket that was missing last came. Waiting for the others goes on while they come. */
+  private volatile long ticketsCameNanos;
+
+  private volatile boolean gaveUp;
+
+  /** The cluster has stopped answering, so what is still unread cannot be audited. */
+  static final class UnreadableException extends Exception {}
+
   Lister(Setup setup) {
     this.setup = setup;
   }
 
   /** Waits until the show has come to rest, lists it, and starts its audit. */
-  ShowAudit list(int show, int seats, Consumer<String> wrong) throws InterruptedException {
+  ShowAudit list(int show, int seats, Complaints wrong)
+      throws InterruptedException, UnreadableException {
     var path = "/shows/" + setup.names().of(show);
     var counts = awaitRest(path, wrong);
     var holds = new ArrayList<ListedHold>();
@@ -40,7 +53,7 @@ final class Lister {
     for (long changes = 0; changes < counts.version; ) {
       var page = read(path + "/holds?limit=" + PAGE_HOLDS + "&after=" + after, wrong);
       long before = after;
-      for (var record : page.holds) {
+      for (var record : Objects.requireNonNullElse(page.holds, List.<Body>of())) {
         var state = HoldState.parse(record.state);
         if (state == null || record.hold == null || record.heldAt <= after) {
           wrong.accept(
@@ -63,12 +76,44 @@ final class Lister {
       if (after == before) break;
     }
     var audit =
-        new ShowAudit(setup.plan(), new History(seats, counts.version, holds, wrong), wrong);
+        new ShowAudit(setup.plan(), show, new History(seats, counts.version, holds, wrong), wrong);
     audit.accept(new Fact.CountsRead(counts.version, counts.free, counts.held, counts.sold));
     return audit;
   }
 
-  private Body awaitRest(String path, Consumer<String> wrong) throws InterruptedException {
+  /** Reads an account once it has as many tickets as expected, or none is coming any more. */
+  List<TicketAudit.Ticket> tickets(int account, int expected, Complaints wrong)
+      throws InterruptedException, UnreadableException {
+    var tickets = tickets(account, wrong);
+    if (tickets.size() < expected && ticketsCameNanos == 0) ticketsCameNanos = System.nanoTime();
+    while (tickets.size() < expected && System.nanoTime() - ticketsCameNanos < PATIENCE.toNanos()) {
+      Thread.sleep(100);
+      int before = tickets.size();
+      tickets = tickets(account, wrong);
+      if (tickets.size() > before) ticketsCameNanos = System.nanoTime();
+    }
+    return tickets;
+  }
+
+  private List<TicketAudit.Ticket> tickets(int account, Complaints wrong)
+      throws InterruptedException, UnreadableException {
+    var path = "/accounts/" + setup.names().ofAccount(account);
+    var tickets = new ArrayList<TicketAudit.Ticket>();
+    for (var page = read(path, wrong);
+        page.tickets != null;
+        page = read(path + "?after=" + page.next, wrong)) {
+      for (var ticket : page.tickets) {
+        tickets.add(
+            new TicketAudit.Ticket(
+                setup.names().parse(ticket.show), Hashes.of(ticket.hold), ticket.paidAt));
+      }
+      if (page.next <= 0 || page.tickets.isEmpty()) break;
+    }
+    return tickets;
+  }
+
+  private Body awaitRest(String path, Consumer<String> wrong)
+      throws InterruptedException, UnreadableException {
     var counts = read(path, wrong);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (setup.plan().payments() && counts.held > 0 && System.nanoTime() - deadline < 0) {
@@ -90,9 +135,10 @@ final class Lister {
     }
   }
 
-  private Body read(String path, Consumer<String> wrong) throws InterruptedException {
+  private Body read(String path, Consumer<String> wrong)
+      throws InterruptedException, UnreadableException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (System.nanoTime() - deadline < 0) {
+    while (System.nanoTime() - deadline < 0 && !gaveUp) {
       var node = nextNode();
       var page = Web.get(node, path, ATTEMPT_TIMEOUT).orElse(null);
       if (page != null && page.status() != 429 && page.status() != 503) {
@@ -103,7 +149,7 @@ final class Lister {
       if (page == null || page.status() == 503) failed.add(node);
       Thread.sleep(10);
     }
-    throw new IllegalStateException(
-        "no node answered GET " + path + " in " + PATIENCE.toSeconds() + " s");
+    gaveUp = true;
+    throw new UnreadableException();
   }
 }

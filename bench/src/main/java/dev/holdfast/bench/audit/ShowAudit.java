@@ -3,13 +3,18 @@ package dev.holdfast.bench.audit;
 import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Check;
+import dev.holdfast.bench.record.Digests;
 import dev.holdfast.bench.record.Fact;
+import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.record.Timeline;
+import dev.holdfast.bench.wire.HoldState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -17,11 +22,15 @@ import java.util.stream.LongStream;
 final class ShowAudit {
   private final Plan plan;
   private final History history;
-  private final Consumer<String> wrong;
+  private final long holdMicros;
+  private final Complaints wrong;
+  private final List<Fact.Moment> moments = new ArrayList<>();
+  private Chronology chronology = new Chronology(List.of());
   private final List<Fact.Sighting> sightings = new ArrayList<>();
   private final Set<Long> unansweredBuyers = new HashSet<>();
 
-  ShowAudit(Plan plan, History history, Consumer<String> wrong) {
+  ShowAudit(Plan plan, int show, History history, Complaints wrong) {
+    this.holdMicros = plan.holdMillis(show) * 1000L;
     this.plan = plan;
     this.history = history;
     this.wrong = wrong;
@@ -29,6 +38,11 @@ final class ShowAudit {
 
   History history() {
     return history;
+  }
+
+  /** It knows nothing until the audit has been concluded. */
+  Chronology chronology() {
+    return chronology;
   }
 
   void accept(Fact fact) {
@@ -48,6 +62,9 @@ final class ShowAudit {
               "a watcher saw version " + arrival.version() + ", which the show does not have");
         }
       }
+      case Fact.Moment moment -> moments.add(moment);
+      case Fact.PageRead page -> acceptPage(page);
+      case Fact.AccountRead _ -> throw new IllegalArgumentException("not a show's fact: " + fact);
       case Fact.Sighting sighting -> sightings.add(sighting);
     }
   }
@@ -76,9 +93,40 @@ final class ShowAudit {
     if (hold == null
         || version > history.lastVersion()
         || read.state() != hold.stateAt(version).ordinal()
-        || read.paidAt() != (hold.paidAt <= version ? hold.paidAt : 0)
-        || read.endedAt() != (hold.endedAt <= version ? hold.endedAt : 0)) {
+        || read.paidAt() != hold.paidAtAsOf(version)
+        || read.endedAt() != hold.endedAtAsOf(version)) {
       wrong.accept(read + " does not fit " + hold);
+    }
+  }
+
+  /** A page may be short, but leaves no hold out, and is empty only at the end of the listing. */
+  private void acceptPage(Fact.PageRead page) {
+    long version = page.version();
+    long digest = 0;
+    long found = 0;
+    long last = Math.min(version, history.lastVersion());
+    for (long heldAt = page.after() + 1;
+        heldAt <= last && found < Math.max(1, page.holds());
+        heldAt++) {
+      var hold = history.heldAt(heldAt);
+      if (hold == null) continue;
+      found++;
+      digest =
+          Digests.withHold(
+              digest,
+              hold.id,
+              hold.buyer,
+              hold.seats,
+              hold.stateAt(version),
+              heldAt,
+              hold.paidAtAsOf(version),
+              hold.endedAtAsOf(version));
+    }
+    if (version != last || found != page.holds() || digest != page.digest()) {
+      wrong.accept(
+          Check.PAGE,
+          "the page of %d holds after %d was not true at version %d"
+              .formatted(page.holds(), page.after(), version));
     }
   }
 
@@ -132,7 +180,10 @@ final class ShowAudit {
 
   /** To be called once every fact is in. {@code listedMicros} is when the listing had been read. */
   void conclude(long listedMicros) {
+    chronology = new Chronology(moments);
+    var expiries = new ExpiryAudit(chronology, holdMicros, wrong);
     for (var hold : history.holds()) {
+      expiries.check(hold);
       // Removed, so that one unanswered request cannot explain two holds.
       if (!hold.granted && !unansweredBuyers.remove(hold.buyer)) {
         wrong.accept(hold + " exists, though its buyer was not told so");
@@ -151,6 +202,21 @@ final class ShowAudit {
     Replay.check(history, sightings, wrong);
   }
 
+  /**
+   * Files how long each verdict took under the moment that it came. Once the load has ended nobody
+   * times the show's versions, so filing by the hold would flatter the last seconds.
+   */
+  void timeVerdicts(Timeline timeline) {
+    long lastTimed = chronology.notBefore(Long.MAX_VALUE);
+    for (var hold : history.holds()) {
+      long verdictAt = hold.state == HoldState.DECLINED ? hold.endedAt : hold.paidAt;
+      long came = chronology.notBefore(verdictAt);
+      if (verdictAt == 0 || came == lastTimed) continue;
+      timeline.record(
+          Traffic.HOT, Measure.VERDICT_LAG, came, came + (came - Buyer.dueMicros(hold.buyer)));
+    }
+  }
+
   private boolean hasCause(ListedHold hold, long listedMicros) {
     boolean declined = Buyer.isDeclined(hold.buyer);
     if (hold.paidAt != 0 && (declined || !plan.payments())) return false;
@@ -160,8 +226,7 @@ final class ShowAudit {
       case DECLINED -> declined;
       case RELEASED -> hold.releaseSent;
       case EXPIRED ->
-          Buyer.isPreloaded(hold.buyer)
-              || listedMicros - Buyer.dueMicros(hold.buyer) >= plan.holdMillis() * 1000L;
+          Buyer.isPreloaded(hold.buyer) || listedMicros - Buyer.dueMicros(hold.buyer) >= holdMicros;
     };
   }
 

@@ -15,14 +15,18 @@ sealed interface Cause permits Culprit, Witness {
    *
    * @param ago the most that can have passed since it began
    */
-  record Begun(String nodes, Duration ago, Rest rest) {}
+  record Begun(String nodes, List<Node> victims, Duration ago, Rest rest) {
+    Begun(List<Node> victims, Duration ago, Rest rest) {
+      this(describe(victims), victims, ago, rest);
+    }
+  }
 
   /** The remainder of an event, until every node that is to come back is ready. */
   interface Rest {
     void await() throws IOException, InterruptedException;
   }
 
-  static String describe(List<Node> nodes) {
+  private static String describe(List<Node> nodes) {
     return nodes.stream()
         .map(node -> node.name() + " " + node.http().getRawAuthority())
         .collect(Collectors.joining(", "));

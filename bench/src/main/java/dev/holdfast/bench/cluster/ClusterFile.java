@@ -14,7 +14,11 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What a cluster.json says. Its pids are believed only if the nodes are on loopback. */
-record ClusterFile(List<Node> nodes, Map<String, Long> coordinators, List<Path> runFolders) {
+record ClusterFile(
+    List<Node> nodes,
+    Map<String, Long> coordinators,
+    List<Path> runFolders,
+    Map<String, Path> dataFolders) {
   static ClusterFile read(Path path) throws IOException {
     try {
       var json = JsonMapper.shared().readTree(Files.readString(path));
@@ -28,8 +32,13 @@ record ClusterFile(List<Node> nodes, Map<String, Long> coordinators, List<Path> 
         if (local)
           coordinators.put(member.required("name").asString(), member.path("pid").asLong(0));
       }
-      return new ClusterFile(
-          nodes, coordinators, json.findValuesAsString("run").stream().map(Path::of).toList());
+      var dataFolders = new TreeMap<String, Path>();
+      for (var node : json.path("nodes")) {
+        if (node.has("data"))
+          dataFolders.put(node.path("name").asString(), Path.of(node.path("data").asString()));
+      }
+      var runFolders = json.findValuesAsString("run").stream().map(Path::of).toList();
+      return new ClusterFile(nodes, coordinators, runFolders, dataFolders);
     } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new IOException("cannot read the cluster from " + path + ": " + e, e);
     }

@@ -1,24 +1,55 @@
 package dev.holdfast.bench.cluster;
 
+import dev.holdfast.bench.plan.Span;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Something to do to the cluster, at a time after the warm-up. */
-public record Event(Duration at, Kind kind, int count) {
+/**
+ * Something to do to the cluster, at a time after the warm-up.
+ *
+ * @param amount how many nodes join, or how many times as large a surge is
+ * @param length how long it lasts, or null for the run's usual outage
+ */
+public record Event(Duration at, Kind kind, double amount, @Nullable Duration length) {
   /** The owner and the followers are those of the hot show. */
   public enum Kind {
     KILL_OWNER,
     PAUSE_OWNER,
     KILL_FOLLOWER,
+    PAUSE_FOLLOWER,
+    WIPE_FOLLOWER,
     LOSE_NODE,
     ROLLING_RESTART,
-    ADD_NODES;
+    ADD_NODES,
+    PROVIDER_DOWN,
+    SURGE;
+
+    /** Whether the buyers or the provider bring it about, by their own plan. */
+    public boolean isPartOfLoad() {
+      return this == PROVIDER_DOWN || this == SURGE;
+    }
 
     public String label() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
+  }
+
+  public Event lastingByDefault(Duration outage) {
+    return length == null ? new Event(at, kind, amount, outage) : this;
+  }
+
+  Duration outage() {
+    return Objects.requireNonNull(length);
+  }
+
+  public Span span(int warmupSeconds) {
+    var from = at.plusSeconds(warmupSeconds);
+    return new Span(from.toNanos() / 1000, from.plus(outage()).toNanos() / 1000);
   }
 
   /**
@@ -28,6 +59,7 @@ public record Event(Duration at, Kind kind, int count) {
    * @param wholeSeconds when no shard was short of a replica any more, or after growing when the
    *     last shard had moved, if that time came
    * @param shares what each node held by then
+   * @param struck the place of the node that was struck in the run's list of nodes, if it was one
    */
   public record Outcome(
       Kind kind,
@@ -35,5 +67,6 @@ public record Event(Duration at, Kind kind, int count) {
       double startSeconds,
       double doneSeconds,
       OptionalDouble wholeSeconds,
-      Map<String, Usage.Share> shares) {}
+      Map<String, Usage.Share> shares,
+      Set<Integer> struck) {}
 }

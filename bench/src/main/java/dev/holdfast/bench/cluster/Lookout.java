@@ -2,6 +2,7 @@ package dev.holdfast.bench.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -60,8 +61,12 @@ record Lookout(Target target) {
     return shares;
   }
 
-  Optional<JsonNode> askAnyNode(String path) throws InterruptedException {
-    for (var node : target.nodes()) {
+  private Optional<JsonNode> askAnyNode(String path) throws InterruptedException {
+    return askAny(target.nodes(), path);
+  }
+
+  static Optional<JsonNode> askAny(List<Node> nodes, String path) throws InterruptedException {
+    for (var node : nodes) {
       var text = node.ask(path);
       if (text.isPresent()) return text.map(JsonMapper.shared()::readTree);
     }

@@ -28,6 +28,8 @@ public final class Monitor {
   private final Map<String, Metrics> metricsByNode = new ConcurrentHashMap<>();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
 
+  private double stealSeconds;
+
   public Monitor(Target target, List<Long> loadPids, int totalSeconds) {
     this.target = target;
     this.loadPids = loadPids;
@@ -51,6 +53,9 @@ public final class Monitor {
 
   private List<Thread> sample(Usage usage) {
     var asking = new ArrayList<Thread>();
+    double stealBefore = stealSeconds;
+    stealSeconds = Machine.stealSeconds();
+    usage.addSteal(stealSeconds - stealBefore);
     for (long pid : loadPids) usage.addLoad(newCpuSeconds(pid));
     target
         .otherPids()

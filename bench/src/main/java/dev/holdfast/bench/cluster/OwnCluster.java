@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -33,25 +35,27 @@ public final class OwnCluster implements Target {
   private final Map<String, Long> otherPids = new TreeMap<>();
   private final List<ProcessHandle> processes = new CopyOnWriteArrayList<>();
   private final List<Path> runFolders = new CopyOnWriteArrayList<>();
+  private final Map<String, Path> dataFolders = new ConcurrentHashMap<>();
   private boolean closed;
 
-  private OwnCluster(Path folder, Path logs, List<String> options) throws IOException {
+  private OwnCluster(Path checkout, Path folder, Path logs, List<String> options)
+      throws IOException {
     this.folder = folder;
     this.logs = logs;
-    var script = Path.of(System.getProperty("holdfast.root", "."), "holdfast").toAbsolutePath();
+    var script = checkout.resolve("holdfast").toAbsolutePath();
     var command =
         new ArrayList<>(List.of(script.toString(), "cluster", "--dir", folder.toString()));
     command.addAll(options);
     this.launcher = spawn(command, logs.resolve("cluster.log"));
   }
 
-  public static OwnCluster start(Path parent, List<String> options, Path out)
+  public static OwnCluster start(Path checkout, Path parent, List<String> options, Path out)
       throws IOException, InterruptedException {
     System.out.println("Starting a cluster with " + String.join(" ", options));
     var logs = Files.createDirectories(out.resolve("logs"));
     Files.deleteIfExists(logs.resolve("cluster.log"));
     var folder = Files.createTempDirectory(Files.createDirectories(parent), "holdfast-bench-");
-    var cluster = new OwnCluster(folder.toAbsolutePath(), logs, options);
+    var cluster = new OwnCluster(checkout, folder.toAbsolutePath(), logs, options);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     cluster.awaitReady();
     return cluster;
@@ -70,6 +74,7 @@ public final class OwnCluster implements Target {
     nodes.addAll(file.nodes());
     otherPids.putAll(file.coordinators());
     runFolders.addAll(file.runFolders());
+    dataFolders.putAll(file.dataFolders());
     launcher.descendants().forEach(processes::add);
   }
 
@@ -92,6 +97,7 @@ public final class OwnCluster implements Target {
       int port = first.getPort() + OTHER_PORTS + index * PORTS_PER_NODE;
       var runFolder = runFolders.getFirst().resolveSibling(name);
       runFolders.add(runFolder);
+      dataFolders.put(name, folder.resolve(name));
       var command = new ArrayList<>(nodes.get(index % nodes.size()).command());
       command.addAll(List.of("--name", name, "--port", Integer.toString(port)));
       command.addAll(
@@ -100,6 +106,11 @@ public final class OwnCluster implements Target {
       made.add(new Node(name, 0, URI.create(host + port), URI.create(host + (port + 1)), command));
     }
     return made;
+  }
+
+  /** Gives a node that is down an empty disk. */
+  void wipe(Node node) throws IOException {
+    deleteTree(Objects.requireNonNull(dataFolders.get(node.name())));
   }
 
   /** Starts a node by its command, and takes it for one of the cluster's. */

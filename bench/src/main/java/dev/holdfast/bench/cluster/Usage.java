@@ -12,6 +12,7 @@ public final class Usage {
   private final NavigableMap<Double, Double> gateWaitsUpTo = new TreeMap<>();
   private final Map<String, Share> shares = new TreeMap<>();
   private double loadCpuSeconds;
+  private double stealSeconds;
   private double syncs;
   private double logEntries;
 
@@ -28,6 +29,7 @@ public final class Usage {
         stretch.gateWaitsUpTo.forEach(sum::addGateWaits);
         sum.shares.putAll(stretch.shares);
         sum.addLoad(stretch.loadCpuSeconds);
+        sum.addSteal(stretch.stealSeconds);
         sum.addLog(stretch.syncs, stretch.logEntries);
       }
     }
@@ -45,6 +47,10 @@ public final class Usage {
 
   synchronized void addLoad(double seconds) {
     loadCpuSeconds += seconds;
+  }
+
+  synchronized void addSteal(double seconds) {
+    stealSeconds += seconds;
   }
 
   synchronized void addGateWaits(double upToSeconds, double count) {
@@ -76,6 +82,11 @@ public final class Usage {
 
   public synchronized double loadCpuSeconds() {
     return loadCpuSeconds;
+  }
+
+  /** The core-seconds that the host withheld from the first worker's machine. */
+  public synchronized double stealSeconds() {
+    return stealSeconds;
   }
 
   public synchronized double writesPerSync() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Watches for events that somebody else does to a running cluster, whose machines the benchmark
@@ -14,12 +15,12 @@ import java.util.Set;
 final class Witness implements Cause {
   private final RunningCluster cluster;
   private final Lookout lookout;
-  private final String hotShow;
+  private final Supplier<String> hotShow;
 
   /** When the last look began that found nothing changed. */
   private long calmAtNanos;
 
-  Witness(RunningCluster cluster, Lookout lookout, String hotShow) {
+  Witness(RunningCluster cluster, Lookout lookout, Supplier<String> hotShow) {
     this.hotShow = hotShow;
     this.cluster = cluster;
     this.lookout = lookout;
@@ -34,20 +35,19 @@ final class Witness implements Cause {
     var ago = awaitChange(event, () -> gone.addAll(unready(present)));
     var first = List.copyOf(gone);
     return switch (event.kind()) {
-      case LOSE_NODE -> new Begun(Cause.describe(first), ago, () -> {});
-      case ROLLING_RESTART ->
-          new Begun(Cause.describe(present), ago, () -> awaitTurns(present, gone));
-      default -> new Begun(Cause.describe(first), ago, () -> awaitTurns(first, gone));
+      case LOSE_NODE -> new Begun(first, ago, () -> {});
+      case ROLLING_RESTART -> new Begun(present, ago, () -> awaitTurns(present, gone));
+      default -> new Begun(first, ago, () -> awaitTurns(first, gone));
     };
   }
 
   private Begun awaitNewcomers(Event event) throws IOException, InterruptedException {
     int before = lookout.shares().size();
     var ago = awaitChange(event, () -> lookout.shares().size() > before);
-    int after = before + event.count();
+    int after = before + (int) event.amount();
     Rest rest =
         () -> Lookout.require(() -> lookout.shares().size() >= after, "too few nodes joined");
-    return new Begun(before + " to " + after + " nodes", ago, rest);
+    return new Begun(before + " to " + after + " nodes", List.of(), ago, rest);
   }
 
   /** Until each of {@code nodes} has been away, and all are back. */
@@ -61,7 +61,8 @@ final class Witness implements Cause {
 
   private Duration awaitChange(Event event, Lookout.Condition changed)
       throws IOException, InterruptedException {
-    System.out.println("--- watching for " + event.kind().label() + "; the hot show is " + hotShow);
+    System.out.println(
+        "--- watching for " + event.kind().label() + "; the hot show is " + hotShow.get());
     calmAtNanos = System.nanoTime();
     Lookout.require(
         () -> {

@@ -2,8 +2,8 @@ package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
-import dev.holdfast.bench.plan.Seating;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.plan.Venue;
 import dev.holdfast.bench.wire.Dozing;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One worker's lanes. */
 public final class Buyers implements AutoCloseable {
   private final Setup setup;
-  private final Seating seating;
+  private final Venue venue;
   private final @Nullable Owners owners;
   private final HealthChecks checks;
   private final List<Loop> loops = new ArrayList<>();
@@ -31,7 +31,7 @@ public final class Buyers implements AutoCloseable {
   public Buyers(Setup setup) {
     this.setup = setup;
     var plan = setup.plan();
-    this.seating = new Seating(plan);
+    this.venue = Venue.of(plan);
     this.owners = setup.client().toOwners().isEmpty() ? null : new Owners(setup);
     this.checks = new HealthChecks(setup.checked());
     for (var traffic : plan.traffic()) {
@@ -39,8 +39,7 @@ public final class Buyers implements AutoCloseable {
       for (int i = 0; i < plan.lanesPerWorker(traffic); i++) {
         var loop = loopFor(traffic);
         var lane =
-            new Lane(
-                setup, seating, traffic, i * plan.workers() + setup.worker(), loop, map, checks);
+            new Lane(setup, venue, traffic, i * plan.workers() + setup.worker(), loop, map, checks);
         lane.open();
         loops.add(loop);
         lanes.computeIfAbsent(traffic, _ -> new ArrayList<>()).add(lane);
@@ -54,8 +53,10 @@ public final class Buyers implements AutoCloseable {
 
   /** Makes this worker's share of the shows, and fills them if the plan says so. */
   public void makeShows() {
-    int holdMillis = setup.plan().holdMillis();
-    forEachOwnShow(show -> List.of(new Request.Create(show, seating.seats(show), holdMillis)));
+
+    forEachOwnShow(show ->
+        List.of(
+            new Request.Create(show, venue.seating().seats(show), setup.plan().holdMillis(show))));
     forEachOwnShow(this::preload);
   }
 
@@ -72,13 +73,14 @@ public final class Buyers implements AutoCloseable {
       return new Loop(name, setup.plan(), () -> new Dozing(Duration.ofMillis(1).dividedBy(2), 32));
     }
     var loop = new Loop(name, setup.plan());
-    loop.thread().execute(Fatal.guard(Scheduler::cutIn));
+    loop.thread()
+        .execute(Fatal.guard(setup.client().realTime() ? Scheduler::overrule : Scheduler::cutIn));
     return loop;
   }
 
   private List<Request> preload(int show) {
     var holds = new ArrayList<Request>();
-    for (int i = 0; i < seating.preloadedHolds(show); i++) {
+    for (int i = 0; i < venue.seating().preloadedHolds(show); i++) {
       holds.add(
           new Request.Hold(
               show, Buyer.preloaded(i), Block.of(i * Block.SEATS_MAX, Block.SEATS_MAX)));
@@ -91,13 +93,11 @@ public final class Buyers implements AutoCloseable {
     var running = new ArrayList<CompletableFuture<Boolean>>();
     lanes.forEach((traffic, ownLanes) -> {
       for (int i = 0; i < ownLanes.size(); i++) {
-        int first = i * plan.workers() + setup.worker();
+        int lane = i * plan.workers() + setup.worker();
+        int laneCount = plan.lanes(traffic);
         var errands =
-            IntStream.iterate(
-                    first,
-                    show -> show <= plan.others().shows(),
-                    show -> show + plan.lanes(traffic))
-                .filter(show -> Traffic.of(show) == traffic)
+            IntStream.rangeClosed(venue.dates().lastShow(), plan.others().shows())
+                .filter(show -> Traffic.of(show) == traffic && Math.abs(show) % laneCount == lane)
                 .mapToObj(requests)
                 .flatMap(List::stream);
         running.add(ownLanes.get(i).runErrands(errands.iterator()));

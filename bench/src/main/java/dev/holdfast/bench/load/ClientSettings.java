@@ -10,25 +10,34 @@ import java.util.List;
  * @param connections for each worker and traffic, or 0 to go by the rate
  * @param retryRefusals if false, a 429 to a first attempt is the request's answer
  * @param toOwners whose buyers know the map, and go straight to a show's owner
+ * @param browsers whether buyers are as blunt as browsers. Each attempt then goes to a node drawn
+ *     at random, however slow that node has been, and a refused one is repeated at once
+ * @param realTime whether the threads that keep time run ahead of all others, as they must when the
+ *     benchmark itself makes the host busy
  */
 public record ClientSettings(
     int connections,
     long attemptTimeoutMicros,
     long patienceMicros,
     boolean retryRefusals,
-    List<Traffic> toOwners) {
+    List<Traffic> toOwners,
+    boolean browsers,
+    boolean realTime) {
   private static final int RATIONS = 32;
 
   /**
-   * By default, enough for 50 ms of requests to be under way at once. Background shows get half a
-   * second, or those of one stalled node would take every connection and delay all the rest.
+   * By default, enough for 50 ms of requests to be under way at once, or 160 ms of browsers'.
+   * Beside a hot show, the other traffic gets half a second, or one stalled node would delay all of
+   * it.
    */
   int connectionsPerLane(Plan plan, Traffic traffic) {
-    int share = traffic == Traffic.OTHERS && plan.payments() ? 2 : 20;
+    boolean holds = traffic == Traffic.HOT || traffic == Traffic.OTHERS;
+    double seconds = traffic != Traffic.HOT && plan.payments() ? 0.5 : browsers ? 0.16 : 0.05;
     int perWorker =
-        connections > 0
+        connections > 0 && holds
             ? connections
-            : Math.clamp(plan.rate(traffic) / plan.workers() / share, 64, 8000);
+            : Math.clamp(
+                (long) (plan.rate(traffic) / plan.workers() * seconds), 64, holds ? 8000 : 1000);
     return Math.ceilDiv(perWorker, plan.lanesPerWorker(traffic));
   }
 

@@ -1,21 +1,29 @@
 package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.plan.Hashes;
-import dev.holdfast.bench.plan.Plan;
-import dev.holdfast.bench.plan.Seating;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.plan.Venue;
 import java.util.SplittableRandom;
 
 /** Decides what one lane's buyers ask for. */
-interface Crowd {
+interface Crowd extends Judge.Listener {
   Request next(long dueMicros);
 
-  default void granted(Request.Grant grant) {}
+  static Crowd of(Venue venue, Traffic traffic, int lane) {
+    var plan = venue.plan();
+    var random = new SplittableRandom(Hashes.mix(seed(traffic, lane)));
+    var mix = plan.hot().mix();
+    if (mix == null || traffic == Traffic.OTHERS) {
+      return traffic == Traffic.HOT && plan.hot().contested()
+          ? new RushingCrowd(plan.hot().seats(), lane, random)
+          : new OrderlyCrowd(plan, venue.seating(), traffic, lane, random);
+    }
+    if (traffic == Traffic.HOT) return new SaleCrowd(venue, mix, lane, random);
+    if (traffic == Traffic.OFFICE) return new BackOffice(venue.dates(), mix.office(), random);
+    return _ -> new Request.ReadAccount(venue.accounts().drawReader(random));
+  }
 
-  static Crowd of(Plan plan, Seating seating, Traffic traffic, int lane) {
-    var random = new SplittableRandom(Hashes.mix(lane * 2L + traffic.ordinal()));
-    return traffic == Traffic.HOT && plan.hot().contested()
-        ? new RushingCrowd(plan.hot().seats(), lane, random)
-        : new OrderlyCrowd(plan, seating, traffic, lane, random);
+  static long seed(Traffic traffic, int lane) {
+    return (long) lane * Traffic.values().length + traffic.ordinal();
   }
 }

@@ -8,7 +8,9 @@ import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher implements Pool.Listener {
   private static final int SWEEP_MILLIS = 50;
+
+  /** After so many draws of nodes that do not suit a call, it takes the last. */
+  private static final int DRAWS_MAX = 32;
+
   private static final int BACK_OFF_MILLIS = 20;
   private static final int BACK_OFF_MILLIS_MAX = 1000;
 
@@ -25,6 +31,8 @@ final class Dispatcher implements Pool.Listener {
   private static final long STALL_MILLIS = 250;
 
   private final Loop loop;
+  private final Traffic traffic;
+  private final Map<URI, Integer> nodeNumbers = new HashMap<>();
   private final RunClock clock;
   private final ClientSettings settings;
   private final Judge judge;
@@ -39,17 +47,20 @@ final class Dispatcher implements Pool.Listener {
   Dispatcher(
       Loop loop,
       Setup setup,
+      Traffic traffic,
       Judge judge,
       Rations rations,
       @Nullable Owners owners,
       HealthChecks checks,
       Runnable onFinished) {
     this.loop = loop;
+    this.traffic = traffic;
+    for (var node : setup.nodes()) nodeNumbers.put(node, nodeNumbers.size());
     this.clock = setup.clock();
     this.settings = setup.client();
     this.judge = judge;
     this.writer = new RequestWriter(setup.names());
-    this.pool = new Pool(loop, setup.nodes(), owners != null, this);
+    this.pool = new Pool(loop, setup.nodes(), owners != null, settings.browsers(), this);
     this.rations = rations;
     this.owners = owners;
     this.checks = checks;
@@ -68,8 +79,19 @@ final class Dispatcher implements Pool.Listener {
   }
 
   void submit(Request request, long dueMicros, boolean timed) {
-    unfinished++;
     var call = judge.begin(request, dueMicros, timed);
+    if (request instanceof Request.Hold hold && hold.doubleClicked()) {
+      var echo = judge.begin(request, dueMicros, timed);
+      echo.echo = true;
+      echo.twin = call;
+      call.twin = echo;
+    }
+    start(call);
+    if (call.twin != null) start(call.twin);
+  }
+
+  private void start(Call call) {
+    unfinished++;
     if (rations.take(call)) enqueue(call);
   }
 
@@ -79,8 +101,20 @@ final class Dispatcher implements Pool.Listener {
       var connection = line.take(checks);
       if (connection == null) return;
       var call = line.waiting.remove();
-      if (call.attempts++ == 0) record(call, Measure.FIRST_SEND);
-      connection.send(call, writer, clock.micros());
+      long now = clock.micros();
+      if (call.attempts++ == 0) {
+        record(call, Measure.FIRST_SEND);
+        call.firstSentMicros = now;
+      }
+      if (call.firstNode == null) call.firstNode = connection.node();
+      connection.send(call, writer, now);
+    }
+  }
+
+  @Override
+  public void connectionRefused(Line line) {
+    if (pool.lines().size() > 1 && pool.lines().stream().anyMatch(other -> other.answering)) {
+      sendElsewhere(line);
     }
   }
 
@@ -91,9 +125,8 @@ final class Dispatcher implements Pool.Listener {
       finish(call, Measure.REFUSED);
     } else if (status == 429 || status == 503) {
       failed(call, node, status == 429 ? Measure.RETRIED_429 : Measure.RETRIED_503);
-      int limit = Math.min(BACK_OFF_MILLIS_MAX, BACK_OFF_MILLIS << Math.min(call.attempts - 1, 10));
-      int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
-      loop.thread().schedule(Fatal.guard(() -> retry(call)), delay, TimeUnit.MILLISECONDS);
+      if (settings.browsers()) retry(call);
+      else retryLater(call);
     } else {
       if (!call.lostConnection) record(call, Measure.STAYED);
       if (call.timed && clock.micros() - call.dueMicros > STALL_MILLIS * 1000)
@@ -118,6 +151,12 @@ final class Dispatcher implements Pool.Listener {
     }
   }
 
+  private void retryLater(Call call) {
+    int limit = Math.min(BACK_OFF_MILLIS_MAX, BACK_OFF_MILLIS << Math.min(call.attempts - 1, 10));
+    int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
+    loop.thread().schedule(Fatal.guard(() -> retry(call)), delay, TimeUnit.MILLISECONDS);
+  }
+
   private void retry(Call call) {
     if (isOutOfPatience(call)) {
       giveUp(call);
@@ -133,7 +172,9 @@ final class Dispatcher implements Pool.Listener {
 
   private void enqueue(Call call) {
     var line = lineFor(call);
-    if (call.attempts == 0) line.waiting.add(call);
+    call.line = line;
+    call.queuedMicros = clock.micros();
+    if (call.attempts == 0 || settings.browsers()) line.waiting.add(call);
     else line.waiting.addFirst(call);
     connectionFree(line);
     if (!line.waiting.isEmpty()) pool.widen(line);
@@ -141,10 +182,22 @@ final class Dispatcher implements Pool.Listener {
 
   /** Any node will do if the owner is unknown, or has just failed to answer. */
   private Line lineFor(Call call) {
-    var owner = owners == null || call.lostConnection ? null : owners.of(call.request.show());
+    var owner =
+        owners == null || call.lostConnection || call.echo ? null : owners.of(call.request.show());
     if (owner != null && pool.lineTo(owner).answering) return pool.lineTo(owner);
     var lines = pool.lines();
-    return lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
+    var line = lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
+    for (int draws = 1; draws < DRAWS_MAX && !suits(line, call); draws++) {
+      line = lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
+    }
+    return line;
+  }
+
+  private boolean suits(Line line, Call call) {
+    if (line.nodes.size() > 1) return true;
+    return line.answering
+        && !checks.shuns(line.nodes.getFirst())
+        && (call.twin == null || call.twin.line != line);
   }
 
   private void sweep() {
@@ -156,8 +209,19 @@ final class Dispatcher implements Pool.Listener {
         makeWay(call);
         giveUp(call);
       }
-      if (owners != null && !line.answering) sendElsewhere(line);
+      if (!line.answering) connectionRefused(line);
+      if (settings.browsers()) timeOutWaiting(line);
       connectionFree(line);
+    }
+  }
+
+  /** An attempt that got no connection in its time is over, like one that got no answer. */
+  private void timeOutWaiting(Line line) {
+    long limit = clock.micros() - settings.attemptTimeoutMicros();
+    while (!line.waiting.isEmpty() && line.waiting.element().queuedMicros < limit) {
+      var call = line.waiting.remove();
+      if (call.firstNode == null) call.firstNode = line.nodes.getFirst();
+      lost(call, line.nodes.getFirst());
     }
   }
 
@@ -178,15 +242,20 @@ final class Dispatcher implements Pool.Listener {
   }
 
   private void finish(Call call, Measure outcome) {
-    if (call.timed)
-      findings().finished(Traffic.of(call.request.show()), outcome, call.dueMicros, clock.micros());
+    long now = clock.micros();
+    if (call.timed) findings().finished(traffic, outcome, call.dueMicros, now);
+    if (call.timed && traffic == Traffic.HOT && outcome != Measure.REFUSED) {
+      findings()
+          .nodeCounts()
+          .record(nodeNumbers.getOrDefault(call.firstNode, -1), call.dueMicros, now);
+    }
     unfinished--;
     onFinished.run();
   }
 
   private void record(Call call, Measure measure) {
     if (!call.timed) return;
-    var traffic = Traffic.of(call.request.show());
+
     findings().timeline().record(traffic, measure, call.dueMicros, clock.micros());
   }
 

@@ -2,6 +2,9 @@ package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Check;
+import dev.holdfast.bench.record.Digests;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Measure;
 import dev.holdfast.bench.record.Recorder;
@@ -9,7 +12,6 @@ import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.HoldState;
 import dev.holdfast.bench.wire.SeatMap;
-import java.util.function.Consumer;
 
 /**
  * Checks one lane's final answers for all that can be seen at once: the status, the fields, and
@@ -17,21 +19,35 @@ import java.util.function.Consumer;
  * audit.
  */
 final class Judge {
-  private final Recorder recorder;
-  private final Consumer<Request.Grant> onGrant;
-  private final long[] newestVersions;
+  /** One {@link Fact.Moment} in so long is enough to time expiries. */
+  private static final long MOMENT_GAP_MICROS = 1000;
 
-  Judge(int shows, Recorder recorder, Consumer<Request.Grant> onGrant) {
+  /** Hears what a crowd needs in order to ask its next questions. */
+  interface Listener {
+    default void granted(int show, Request.Grant grant) {}
+
+    /** {@code lastHeldAt} is 0 for an empty page. */
+    default void paged(Request.ReadPage page, long lastHeldAt, long version) {}
+  }
+
+  private final Setup setup;
+  private final Recorder recorder;
+  private final Listener listener;
+  private final long[] newestVersions;
+  private long nextMomentMicros;
+
+  Judge(Setup setup, int objects, Recorder recorder, Listener listener) {
+    this.setup = setup;
     this.recorder = recorder;
-    this.onGrant = onGrant;
-    this.newestVersions = new long[shows];
+    this.listener = listener;
+    this.newestVersions = new long[objects];
   }
 
   Call begin(Request request, long dueMicros, boolean timed) {
     if (request instanceof Request.Release release) {
       recorder.note(request.show(), new Fact.ReleaseSent(release.grant().heldAt()));
     }
-    return new Call(request, dueMicros, timed, newestVersions[request.show()]);
+    return new Call(request, dueMicros, timed, newestVersions[request.object()]);
   }
 
   /** Returns what kind of answer it was. */
@@ -40,15 +56,21 @@ final class Judge {
     var body = buffer.parse();
     boolean isHold = request instanceof Request.Hold;
     boolean granted = isHold && status == 201;
+    // An account has no version, but its list only grows.
+    long version = body.tickets == null ? body.version : body.tickets.size();
     if (!accept(call, status, body)) {
       recorder.findings().wrong(request + " was answered " + status + " " + buffer);
-    } else if (body.version < call.versionBefore + (granted ? 1 : 0)) {
+    } else if (version < call.versionBefore + (granted ? 1 : 0)) {
       recorder
           .findings()
           .wrong(request + " was sent after version " + call.versionBefore + " but got " + buffer);
     } else {
-      newestVersions[request.show()] = Math.max(newestVersions[request.show()], body.version);
+      newestVersions[request.object()] = Math.max(newestVersions[request.object()], version);
+      noteMoment(call, body.version);
     }
+    if (call.twin != null)
+      compare(call, call.twin, status + " " + body.hold + " at version " + body.version);
+    if (call.echo) return Measure.SERVED;
     if (granted) return Measure.GRANTED;
     return isHold && status == 409 ? Measure.TAKEN : Measure.SERVED;
   }
@@ -64,7 +86,7 @@ final class Judge {
     return switch (call.request) {
       case Request.Create _ ->
           status == 201 ? body.version == 0 : status == 200 && call.attempts > 1;
-      case Request.Hold hold -> acceptHold(hold, status, body);
+      case Request.Hold hold -> acceptHold(hold, status, body, call.echo);
       case Request.Release release ->
           status == 200 && acceptRecord(show, release.grant(), body, true);
       case Request.ReadHold read -> status == 200 && acceptRecord(show, read.grant(), body, false);
@@ -78,15 +100,21 @@ final class Judge {
           status == 200
               && body.seats == read.seats()
               && note(show, new Fact.CountsRead(body.version, body.free, body.held, body.sold));
+      case Request.ReadPage read -> status == 200 && acceptPage(read, body);
+      case Request.ReadAccount read ->
+          status == 200 && acceptTickets(read, body, call.firstSentMicros);
     };
   }
 
-  private boolean acceptHold(Request.Hold request, int status, Body body) {
+  private boolean acceptHold(Request.Hold request, int status, Body body, boolean echo) {
     if (status == 409 && "seat_taken".equals(body.code)) {
       return note(request.show(), new Fact.Taken(body.version, request.seats()));
     }
     if (status != 201 || body.hold == null || body.seats != request.seats()) return false;
-    onGrant.accept(new Request.Grant(body.hold, request.buyer(), body.seats, body.version));
+    if (!echo) {
+      listener.granted(
+          request.show(), new Request.Grant(body.hold, request.buyer(), body.seats, body.version));
+    }
     return note(
         request.show(),
         new Fact.Granted(body.version, request.buyer(), body.seats, Hashes.of(body.hold)));
@@ -104,6 +132,61 @@ final class Judge {
             show,
             new Fact.HoldRead(
                 body.version, body.heldAt, body.paidAt, body.endedAt, state.ordinal()));
+  }
+
+  private boolean acceptPage(Request.ReadPage read, Body body) {
+    if (body.holds == null || body.holds.size() > read.limit()) return false;
+    long digest = 0;
+    for (var hold : body.holds) {
+      var state = HoldState.parse(hold.state);
+      if (state == null || hold.version != body.version) return false;
+      long buyer = Buyer.parse(read.show(), hold.buyer);
+      digest =
+          Digests.withHold(
+              digest,
+              Hashes.of(hold.hold),
+              buyer,
+              hold.seats,
+              state,
+              hold.heldAt,
+              hold.paidAt,
+              hold.endedAt);
+    }
+    listener.paged(read, body.holds.isEmpty() ? 0 : body.holds.getLast().heldAt, body.version);
+    return note(
+        read.show(), new Fact.PageRead(body.version, read.after(), body.holds.size(), digest));
+  }
+
+  private boolean acceptTickets(Request.ReadAccount read, Body body, long sentMicros) {
+    if (body.tickets == null) return false;
+    long digest = 0;
+    for (var ticket : body.tickets) {
+      digest =
+          Digests.withTicket(
+              digest, setup.names().parse(ticket.show), Hashes.of(ticket.hold), ticket.paidAt);
+    }
+    return note(
+        read.show(), new Fact.AccountRead(read.account(), body.tickets.size(), digest, sentMicros));
+  }
+
+  private void compare(Call call, Call twin, String answer) {
+    call.answer = answer;
+    if (twin.answer == null) return;
+    recorder.findings().count("double clicks compared", 1);
+    if (!twin.answer.equals(answer)) {
+      recorder
+          .findings()
+          .wrong(Check.DOUBLE_CLICK, call.request + " got both " + twin.answer + " and " + answer);
+    }
+  }
+
+  private void noteMoment(Call call, long version) {
+    if (call.twin != null) return; // The twin may have fixed the answer before this half was sent.
+    if (!call.timed || version < 0 || Traffic.of(call.request.show()) != Traffic.HOT) return;
+    long now = setup.clock().micros();
+    if (now < nextMomentMicros) return;
+    nextMomentMicros = now + MOMENT_GAP_MICROS;
+    recorder.note(call.request.show(), new Fact.Moment(version, call.firstSentMicros, now));
   }
 
   /** Accepts an answer for now, and leaves the last word to the audit. */

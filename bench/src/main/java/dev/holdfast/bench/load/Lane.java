@@ -1,7 +1,8 @@
 package dev.holdfast.bench.load;
 
-import dev.holdfast.bench.plan.Seating;
+import dev.holdfast.bench.plan.Demand;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.plan.Venue;
 import dev.holdfast.bench.record.Measure;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Fatal;
@@ -33,7 +34,7 @@ final class Lane {
 
   Lane(
       Setup setup,
-      Seating seating,
+      Venue venue,
       Traffic traffic,
       int index,
       Loop loop,
@@ -43,13 +44,14 @@ final class Lane {
     this.setup = setup;
     this.traffic = traffic;
     this.loop = loop;
-    this.crowd = Crowd.of(plan, seating, traffic, index);
-    double rate = (double) plan.rate(traffic) / plan.lanes(traffic);
-    this.arrivals = new Arrivals(rate, plan.warmupSeconds(), index * 2L + traffic.ordinal());
-    int shows = traffic == Traffic.HOT ? 1 : plan.others().shows() + 1;
-    var judge = new Judge(shows, loop.recorder(), crowd::granted);
-    var rations = new Rations(shows, setup.client().callsPerShow(plan, traffic));
-    this.dispatcher = new Dispatcher(loop, setup, judge, rations, owners, checks, this::advance);
+    this.crowd = Crowd.of(venue, traffic, index);
+    double rate = plan.rate(traffic) / plan.lanes(traffic);
+    this.arrivals = new Arrivals(rate, new Demand(plan, traffic), Crowd.seed(traffic, index));
+    int objects = venue.objects(traffic);
+    var judge = new Judge(setup, objects, loop.recorder(), crowd);
+    var rations = new Rations(objects, setup.client().callsPerShow(plan, traffic));
+    this.dispatcher =
+        new Dispatcher(loop, setup, traffic, judge, rations, owners, checks, this::advance);
     this.connections = setup.client().connectionsPerLane(plan, traffic);
   }
 

@@ -26,7 +26,7 @@ final class Line {
   /** How many connections it keeps, whether they are open or being opened. */
   int size;
 
-  /** Whether the last news of a connection was that it is ready for a call. */
+  /** Whether the last news of a connection was good. For browsers, only a refused one is bad. */
   boolean answering;
 
   Line(List<URI> nodes) {

@@ -4,6 +4,7 @@ import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Loop;
 import dev.holdfast.bench.wire.Trust;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import java.net.URI;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's connections, at first as many to each node. They form one {@link Line}, or one for
- * each node if calls go to their owners.
+ * each node if calls choose their nodes.
  */
 final class Pool {
   private static final int RECONNECT_MILLIS = 250;
@@ -32,19 +33,25 @@ final class Pool {
     void lost(Call call, URI node);
 
     void connectionFree(Line line);
+
+    void connectionRefused(Line line);
   }
 
   private final Loop loop;
   private final Listener listener;
+  private final boolean toOwners;
+  private final boolean browsers;
   private final Set<Connection> open = new HashSet<>();
   private final Map<URI, Line> linesByNode = new HashMap<>();
   private final List<Line> lines;
 
-  Pool(Loop loop, List<URI> nodes, boolean linePerNode, Listener listener) {
+  Pool(Loop loop, List<URI> nodes, boolean toOwners, boolean browsers, Listener listener) {
+    this.toOwners = toOwners;
+    this.browsers = browsers;
     this.loop = loop;
     this.listener = listener;
     lines =
-        linePerNode
+        toOwners || browsers
             ? nodes.stream().map(node -> new Line(List.of(node))).toList()
             : List.of(new Line(nodes));
     lines.forEach(line -> line.nodes.forEach(node -> linesByNode.put(node, line)));
@@ -68,9 +75,9 @@ final class Pool {
     return Objects.requireNonNull(linesByNode.get(node));
   }
 
-  /** Gives a busy owner's line one more connection. The line that all nodes share never grows. */
+  /** Gives a busy owner's line one more connection. No other line ever grows. */
   void widen(Line line) {
-    if (lines.size() > 1 && line.answering && line.size < CONNECTIONS_PER_OWNER_MAX) {
+    if (toOwners && lines.size() > 1 && line.answering && line.size < CONNECTIONS_PER_OWNER_MAX) {
       var _ = add(line.nodes.getFirst());
     }
   }
@@ -94,8 +101,13 @@ final class Pool {
   void closed(Connection connection, @Nullable Call call) {
     open.remove(connection);
     lineTo(connection.node()).forget(connection);
-    if (call != null) lineTo(connection.node()).answering = false;
-    reconnectSoon(connection.node());
+    if (call != null && browsers) {
+      // A browser dials again at once, which is also how it learns that the node is dead.
+      if (!loop.thread().isShuttingDown()) connect(connection.node(), false);
+    } else {
+      if (call != null) lineTo(connection.node()).answering = false;
+      reconnectSoon(connection.node());
+    }
     if (call != null) listener.lost(call, connection.node());
   }
 
@@ -110,7 +122,11 @@ final class Pool {
         loop.client().handler(Trust.protect(node, decoder)).connect(node.getHost(), node.getPort());
     return connecting.addListener(_ -> {
       if (!connecting.isSuccess()) {
-        lineTo(node).answering = false;
+        // A paused node's queue of connections fills up, and browsers stay with it even so.
+        if (!browsers || !(connecting.cause() instanceof ConnectTimeoutException)) {
+          lineTo(node).answering = false;
+          listener.connectionRefused(lineTo(node));
+        }
         reconnectSoon(node);
         return;
       }
@@ -125,6 +141,6 @@ final class Pool {
   private void reconnectSoon(URI node) {
     if (loop.thread().isShuttingDown()) return;
     int delay = ThreadLocalRandom.current().nextInt(2 * RECONNECT_MILLIS);
-    loop.thread().schedule(() -> connect(node, true), delay, TimeUnit.MILLISECONDS);
+    loop.thread().schedule(() -> connect(node, !browsers), delay, TimeUnit.MILLISECONDS);
   }
 }

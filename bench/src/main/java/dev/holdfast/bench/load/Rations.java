@@ -26,7 +26,7 @@ final class Rations {
 
   /** Whether the call may go now. If not, it is held back until {@link #giveBack} returns it. */
   boolean take(Call call) {
-    int show = call.request.show();
+    int show = call.request.object();
     if (underWay[show] < callsPerShow) {
       underWay[show]++;
       return true;
@@ -37,7 +37,7 @@ final class Rations {
 
   /** The call's attempt is over. Returns the call that goes in its place, if any. */
   @Nullable Call giveBack(Call call) {
-    int show = call.request.show();
+    int show = call.request.object();
     var line = underWay[show] < callsPerShow ? null : heldBack.get(show);
     var next = line == null ? null : line.poll();
     if (next == null) underWay[show]--;

@@ -1,5 +1,6 @@
 package dev.holdfast.bench.load;
 
+import dev.holdfast.bench.plan.Accounts;
 import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
@@ -32,8 +33,12 @@ final class RequestWriter {
         begin("POST", show).append("/holds");
         Buyer.appendName(body.append("{\"buyer\":\""), show, hold.buyer()).append("\",\"seats\":[");
         for (int seat = Block.first(hold.seats()); seat < Block.end(hold.seats()); seat++) {
-          body.append(seat).append(seat + 1 < Block.end(hold.seats()) ? "," : "]}");
+          body.append(seat).append(seat + 1 < Block.end(hold.seats()) ? ',' : ']');
         }
+        if (hold.account() != Accounts.NONE) {
+          body.append(",\"account\":\"").append(names.ofAccount(hold.account())).append('"');
+        }
+        body.append('}');
         keySeed = hold.buyer() << 1;
       }
       case Request.Release release -> {
@@ -44,12 +49,17 @@ final class RequestWriter {
           begin("GET", show).append("/holds/").append(read.grant().hold());
       case Request.ReadSeat read -> begin("GET", show).append("/seats/").append(read.seat());
       case Request.ReadCounts _ -> begin("GET", show);
+      case Request.ReadPage page ->
+          begin("GET", show)
+              .append("/holds?after=")
+              .append(page.after())
+              .append("&limit=")
+              .append(page.limit());
+      case Request.ReadAccount read ->
+          head.append("GET /accounts/").append(names.ofAccount(read.account()));
     }
     head.append(" HTTP/1.1\r\nHost: ").append(host);
-    if (keySeed >= 0) {
-      appendKey(show, keySeed);
-      if (call.attempts > 1) head.append("\r\nAttempt: ").append(call.attempts);
-    }
+    if (keySeed >= 0) appendKey(show, keySeed);
     if (!body.isEmpty()) {
       head.append("\r\nContent-Type: application/json\r\nContent-Length: ").append(body.length());
     }

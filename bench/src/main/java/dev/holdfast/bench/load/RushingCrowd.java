@@ -44,7 +44,7 @@ final class RushingCrowd implements Crowd {
   }
 
   @Override
-  public void granted(Request.Grant grant) {
+  public void granted(int show, Request.Grant grant) {
     if (!Buyer.isDeclined(grant.buyer())) grants.add(grant);
   }
 

@@ -13,13 +13,19 @@ public final class Buyer {
 
   private static final long DECLINED = 1;
   private static final long PRELOADED = 2;
+  private static final long ABANDONS = 4;
   private static final int NAME_LENGTH_MAX = 128;
 
   private Buyer() {}
 
   /** A lane never has two requests due in the same microsecond, so the id is unique. */
   public static long of(long dueMicros, int lane, boolean declined) {
-    return dueMicros << 16 | (long) lane << 2 | (declined ? DECLINED : 0);
+    return dueMicros << 16 | (long) lane << 3 | (declined ? DECLINED : 0);
+  }
+
+  /** A buyer who never confirms the payment, so that the provider answers only after the expiry. */
+  public static long abandoning(long dueMicros, int lane) {
+    return of(dueMicros, lane, false) | ABANDONS;
   }
 
   /** A buyer from before the run, whose name is long and random so as to fill a show. */
@@ -33,6 +39,10 @@ public final class Buyer {
 
   public static boolean isDeclined(long buyer) {
     return (buyer & DECLINED) != 0;
+  }
+
+  public static boolean abandons(long buyer) {
+    return (buyer & ABANDONS) != 0;
   }
 
   public static boolean isPreloaded(long buyer) {

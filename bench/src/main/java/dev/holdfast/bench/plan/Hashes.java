@@ -13,6 +13,12 @@ public final class Hashes {
     return value ^ (value >>> 32);
   }
 
+  /** Adds values to the digest of a list, in which order matters. An empty list's digest is 0. */
+  public static long chain(long digest, long... values) {
+    for (long value : values) digest = mix(digest + value + 1);
+    return digest;
+  }
+
   /** Zero for null, and never for a text. */
   public static long of(@Nullable CharSequence text) {
     if (text == null) return 0;

@@ -2,8 +2,12 @@ package dev.holdfast.bench.plan;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A workload with every figure settled. Show 0 is the hot one; the others are numbered from 1. */
+/**
+ * A workload with every figure settled. Show 0 is the hot one, its later {@link Dates} count down
+ * from there, and the other shows are numbered from 1.
+ */
 public record Plan(
     String workload,
     int warmupSeconds,
@@ -21,10 +25,30 @@ public record Plan(
   /** Leaves room under a limit of 20,000 open files. */
   private static final int WATCHERS_PER_PROCESS = 12_500;
 
-  /** The hot show. If it is contested its buyers fight over seats; if not, all get theirs. */
-  public record Hot(int rate, int seats, boolean contested, int watchers) {
+  /**
+   * The hot show. If it is contested its buyers fight over seats; if not, all get theirs.
+   *
+   * @param mix what else the crowd does, in a sale
+   */
+  public record Hot(
+      int rate, int seats, boolean contested, int watchers, @Nullable Mix mix, List<Surge> surges) {
     public static final Hot NONE = new Hot(0, 1, false, 0);
+
+    public Hot(int rate, int seats, boolean contested, int watchers) {
+      this(rate, seats, contested, watchers, null, List.of());
+    }
+
+    public Mix.Audience audience() {
+      return mix == null ? Mix.Audience.STILL : mix.audience();
+    }
+
+    public Hot with(List<Surge> newSurges) {
+      return new Hot(rate, seats, contested, watchers, mix, newSurges);
+    }
   }
+
+  /** For a while the hot show's crowd is {@code factor} times as large. */
+  public record Surge(Span span, double factor) {}
 
   /** The other shows, which share {@code rate} holds a second by Zipf's law. */
   public record Others(int shows, int rate, double zipf, int objectKb) {
@@ -45,7 +69,8 @@ public record Plan(
     return backend == Backend.FULL;
   }
 
-  public int holdMillis() {
+  public int holdMillis(int show) {
+    if (hot.mix() != null && Traffic.of(show) == Traffic.HOT) return hot.mix().holdMillis();
     return payments() ? 120_000 : 86_400_000;
   }
 
@@ -53,8 +78,19 @@ public record Plan(
     return warmupSeconds + measuredSeconds;
   }
 
-  public int rate(Traffic traffic) {
-    return traffic == Traffic.HOT ? hot.rate() : others.rate();
+  /** Requests a second, outside any burst or surge. */
+  public double rate(Traffic traffic) {
+    var mix = hot.mix();
+    return switch (traffic) {
+      case HOT -> hot.rate() * (mix == null ? 1 : mix.showRequests());
+      case OTHERS -> others.rate();
+      case ACCOUNTS -> mix == null ? 0 : hot.rate() * mix.reads() * mix.accountReads();
+      case OFFICE -> mix == null ? 0 : mix.office().pagesPerSecond();
+    };
+  }
+
+  public double peakRate(Traffic traffic) {
+    return rate(traffic) * new Demand(this, traffic).peak();
   }
 
   /** The kinds of traffic that this plan has, the one for the headline first. */
@@ -63,7 +99,7 @@ public record Plan(
   }
 
   public int lanesPerWorker(Traffic traffic) {
-    return 1 + rate(traffic) / workers / RATE_PER_LANE;
+    return 1 + (int) (peakRate(traffic) / workers / RATE_PER_LANE);
   }
 
   public int lanes(Traffic traffic) {
@@ -74,8 +110,10 @@ public record Plan(
     return Math.ceilDiv(hot.watchers(), workers * WATCHERS_PER_PROCESS);
   }
 
-  /** The worker that makes a show, and checks it afterwards. */
+  /**
+   * The worker that checks a show. The first has every date, since their tickets share accounts.
+   */
   public int workerOf(int show) {
-    return show % workers;
+    return Math.max(show, HOT_SHOW) % workers;
   }
 }

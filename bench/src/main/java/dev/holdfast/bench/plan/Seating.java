@@ -1,5 +1,8 @@
 package dev.holdfast.bench.plan;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -19,12 +22,16 @@ public final class Seating {
 
   private final Plan plan;
   private final Zipf popularity;
+  private final Map<Traffic, Integer> lanes = new EnumMap<>(Traffic.class);
+  private final double hotSeconds;
 
   /** A seat, and whether its buyer's card will be declined. */
   public record Pick(int seat, boolean declined) {}
 
   public Seating(Plan plan) {
     this.plan = plan;
+    for (var traffic : Traffic.values()) lanes.put(traffic, plan.lanes(traffic));
+    this.hotSeconds = plan.totalSeconds() + new Demand(plan, Traffic.HOT).surplusSeconds();
     this.popularity = new Zipf(plan.others().shows(), plan.others().zipf());
   }
 
@@ -33,14 +40,14 @@ public final class Seating {
   }
 
   public int seats(int show) {
-    if (show == Plan.HOT_SHOW) return plan.hot().seats();
-    double forBuyers = plan.lanes(Traffic.OTHERS) * Math.ceil(holdsPerLaneMax(show) * 4 / 3);
+    if (Traffic.of(show) == Traffic.HOT) return plan.hot().seats();
+    double forBuyers = lanes(show) * Math.ceil(holdsPerLaneMax(show) * 4 / 3);
     return (int) Math.min(Plan.SEATS_MAX, preloadedSeats(show) + forBuyers);
   }
 
   /** Log-normal, with the mean that the plan asks for, and unrelated to the show's popularity. */
   public int preloadedHolds(int show) {
-    if (show == Plan.HOT_SHOW || plan.others().objectKb() == 0) return 0;
+    if (Traffic.of(show) == Traffic.HOT || plan.others().objectKb() == 0) return 0;
     double mean = plan.others().objectKb() * 1000.0 / PRELOADED_HOLD_BYTES;
     double factor = Math.exp(new SplittableRandom(show).nextGaussian() - 0.5);
     return (int) Math.min(Math.round(mean * factor), Plan.SEATS_MAX / 2 / Block.SEATS_MAX);
@@ -60,24 +67,34 @@ public final class Seating {
     int approvedBefore = (int) Math.ceil(serial * share);
     boolean declined = (int) Math.ceil((serial + 1) * share) == approvedBefore;
     int slot = declined ? kept + (serial - approvedBefore) % recycled : approvedBefore % kept;
-    int lanes = plan.lanes(Traffic.of(show));
+
     int first = preloadedSeats(show);
-    return new Pick(first + Hashes.scatter(slot * lanes + lane, seats(show) - first), declined);
+    return new Pick(
+        first + Hashes.scatter(slot * lanes(show) + lane, seats(show) - first), declined);
   }
 
   public int seatsPerLane(int show) {
-    return (seats(show) - preloadedSeats(show)) / plan.lanes(Traffic.of(show));
+    return (seats(show) - preloadedSeats(show)) / lanes(show);
   }
 
   private int preloadedSeats(int show) {
     return preloadedHolds(show) * Block.SEATS_MAX;
   }
 
-  /** Six deviations above the mean, which a Poisson count passes once in a billion times. */
+  private int lanes(int show) {
+    return Objects.requireNonNull(lanes.get(Traffic.of(show)));
+  }
+
   private double holdsPerLaneMax(int show) {
-    var traffic = Traffic.of(show);
-    double share = show == Plan.HOT_SHOW ? 1 : popularity.share(show);
-    double mean = share * plan.rate(traffic) * plan.totalSeconds() / plan.lanes(traffic);
+    double holds =
+        show == Plan.HOT_SHOW
+            ? plan.hot().rate() * hotSeconds
+            : popularity.share(show) * plan.others().rate() * plan.totalSeconds();
+    return countMax(holds / lanes(show));
+  }
+
+  /** Six deviations above the mean, which a Poisson count passes once in a billion times. */
+  static double countMax(double mean) {
     return mean + 6 * Math.sqrt(mean) + 8;
   }
 }

@@ -1,17 +1,24 @@
 package dev.holdfast.bench.plan;
 
-/** The two kinds of traffic, which share no thread or connection and are reported apart. */
+import java.util.Locale;
+
+/** The kinds of traffic, which share no thread or connection and are reported apart. */
 public enum Traffic {
-  /** Requests about the one hot show. */
+  /** Buyers' requests about the hot show. */
   HOT,
   /** Requests about all other shows. */
-  OTHERS;
+  OTHERS,
+  /** Reads of accounts. Their answers can be long, and parsing one must not delay a hold. */
+  ACCOUNTS,
+  /** The back office's listings of the hot show, which are apart for the same reason. */
+  OFFICE;
 
+  /** The traffic that holds a show's seats. */
   public static Traffic of(int show) {
-    return show == Plan.HOT_SHOW ? HOT : OTHERS;
+    return show <= Plan.HOT_SHOW ? HOT : OTHERS;
   }
 
   public String label() {
-    return this == HOT ? "hot" : "others";
+    return name().toLowerCase(Locale.ROOT);
   }
 }

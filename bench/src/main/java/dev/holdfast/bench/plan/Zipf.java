@@ -19,7 +19,12 @@ public final class Zipf {
   }
 
   public int draw(SplittableRandom random) {
-    int found = Arrays.binarySearch(cumulative, random.nextDouble() * total());
+    return rankAt(random.nextDouble());
+  }
+
+  /** The rank at which the shares add up to {@code fraction}. */
+  int rankAt(double fraction) {
+    int found = Arrays.binarySearch(cumulative, fraction * total());
     return Math.max(1, found >= 0 ? found : -found - 1);
   }
 

@@ -13,7 +13,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to the provider in HTTP/1.1. */
@@ -26,6 +28,12 @@ final class Http1Counter extends SimpleChannelInboundHandler<HttpObject> impleme
   private @Nullable Channel channel;
   private String path = "";
   private @Nullable String key;
+
+  /** Calls are numbered, and answered in that order, in case a caller pipelines them. */
+  private int received;
+
+  private int answered;
+  private final Map<Integer, Till.Verdict> ready = new HashMap<>();
 
   Http1Counter(Till till) {
     this.till = till;
@@ -44,13 +52,16 @@ final class Http1Counter extends SimpleChannelInboundHandler<HttpObject> impleme
       body.clear();
     }
     if (message instanceof HttpContent piece) body.append(piece.content());
-    if (message instanceof LastHttpContent) till.serve(this, 0, path, key, body);
+    if (message instanceof LastHttpContent) till.serve(this, received++, path, key, body);
   }
 
   @Override
   public void write(int stream, Till.Verdict verdict) {
     if (channel == null || !channel.isActive()) return;
-    channel.write(Unpooled.wrappedBuffer(RESPONSES.get(verdict.ordinal())), channel.voidPromise());
+    ready.put(stream, verdict);
+    for (var next = ready.remove(answered); next != null; next = ready.remove(++answered)) {
+      channel.write(Unpooled.wrappedBuffer(RESPONSES.get(next.ordinal())), channel.voidPromise());
+    }
   }
 
   @Override

@@ -3,9 +3,12 @@ package dev.holdfast.bench.provider;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import dev.holdfast.bench.wire.Scheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -16,28 +19,68 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on one port for both HTTP/1.1 and HTTP/2 without TLS. */
 public final class Provider implements AutoCloseable {
+  private final ProviderSettings settings;
   private final List<Loop> loops = new ArrayList<>();
-  private final InetSocketAddress address;
+  private final List<Till> tills = new ArrayList<>();
+  private final List<Channel> listeners = new ArrayList<>();
+  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private InetSocketAddress address;
 
   public Provider(
-      Setup setup, InetSocketAddress wanted, long delayMicros, @Nullable Referral referral)
+      Setup setup, InetSocketAddress wanted, ProviderSettings settings, @Nullable Referral referral)
       throws IOException {
     // The loops share their port, so another run's provider would go unnoticed, and take calls.
     if (wanted.getPort() != 0) requireFree(wanted);
+    this.settings = settings;
+    this.address = wanted;
     int threads =
         Loop.canSharePort() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4) : 1;
-    var bound = wanted;
+    var firstAttempts = new FirstAttempts();
     for (int i = 0; i < threads; i++) {
       var loop = new Loop("provider", setup.plan());
-      var till = new Till(setup, loop, delayMicros, referral);
-      bound = loop.listen(bound, channel -> channel.pipeline().addLast(new ProtocolChooser(till)));
+      if (setup.client().realTime()) loop.thread().execute(Fatal.guard(Scheduler::overrule));
       loops.add(loop);
+      tills.add(new Till(setup, loop, settings, firstAttempts, referral));
     }
-    this.address = bound;
+    listen();
+  }
+
+  /** Goes down and comes back as its settings say. Returns after the last outage. */
+  public void runOutages(RunClock clock) throws InterruptedException {
+    for (var outage : settings.outages()) {
+      clock.sleepUntil(outage.fromMicros());
+      listeners.forEach(listener -> listener.close().syncUninterruptibly());
+      listeners.clear();
+      connections.forEach(Channel::close);
+      clock.sleepUntil(outage.toMicros());
+      listen();
+    }
+  }
+
+  private void listen() {
+    for (int i = 0; i < loops.size(); i++) {
+      var loop = loops.get(i);
+      var till = tills.get(i);
+      listeners.add(loop.bind(address, channel -> accept(channel, loop, till)));
+      address = (InetSocketAddress) listeners.getLast().localAddress();
+    }
+  }
+
+  private void accept(Channel channel, Loop loop, Till till) {
+    if (connections.size() >= settings.connectionsMax()) {
+      loop.recorder().findings().count("connections that the provider turned away", 1);
+      channel.close();
+      return;
+    }
+    connections.add(channel);
+    channel.closeFuture().addListener(_ -> connections.remove(channel));
+    channel.pipeline().addLast(new ProtocolChooser(till));
   }
 
   public List<Loop> loops() {

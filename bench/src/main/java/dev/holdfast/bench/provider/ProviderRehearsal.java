@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Buyer;
+import dev.holdfast.bench.wire.Drain;
 import dev.holdfast.bench.wire.Loop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -29,8 +28,12 @@ public final class ProviderRehearsal {
 
   private ProviderRehearsal() {}
 
-  public static void run(Setup setup) throws IOException, InterruptedException {
-    try (var provider = new Provider(setup, new InetSocketAddress("127.0.0.1", 0), 1000, null);
+  public static void run(Setup setup, ProviderSettings real)
+      throws IOException, InterruptedException {
+    var hasty =
+        new ProviderSettings(
+            1000, real.spread(), real.failures(), real.connectionsMax(), List.of());
+    try (var provider = new Provider(setup, new InetSocketAddress("127.0.0.1", 0), hasty, null);
         var caller = new Loop("caller", setup.plan())) {
       var http2 =
           new HttpToHttp2ConnectionHandlerBuilder()
@@ -71,15 +74,5 @@ public final class ProviderRehearsal {
         .set("idempotency-key", "key-" + serial)
         .setInt("content-length", body.length());
     return request;
-  }
-
-  private static final class Drain extends SimpleChannelInboundHandler<Object> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, Object message) {}
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      context.close();
-    }
   }
 }

@@ -3,14 +3,19 @@ package dev.holdfast.bench.provider;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
+import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,27 +52,41 @@ final class Till {
     void flush();
   }
 
-  private record Pending(long dueNanos, Counter counter, int stream, Verdict verdict) {}
+  private record Pending(long dueMicros, Counter counter, int stream, Verdict verdict) {}
 
   private final Setup setup;
   private final Loop loop;
-  private final long delayNanos;
+  private final ProviderSettings settings;
+  private final FirstAttempts firstAttempts;
   private final @Nullable Referral referral;
+  private final SplittableRandom random = new SplittableRandom();
   private final Runnable answerDue = Fatal.guard(this::answerDue);
+  private final long originNanos = System.nanoTime();
 
-  /** In order of time, since the delay is fixed; and bounded by what callers keep under way. */
-  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  /** What callers keep under way bounds it. */
+  private final PriorityQueue<Pending> pending =
+      new PriorityQueue<>(Comparator.comparingLong(Pending::dueMicros));
 
-  Till(Setup setup, Loop loop, long delayMicros, @Nullable Referral referral) {
-    this.referral = referral;
+  private long wakeMicros = Long.MAX_VALUE;
+
+  Till(
+      Setup setup,
+      Loop loop,
+      ProviderSettings settings,
+      FirstAttempts firstAttempts,
+      @Nullable Referral referral) {
     this.setup = setup;
     this.loop = loop;
-    this.delayNanos = delayMicros * 1000;
+    this.settings = settings;
+    this.firstAttempts = firstAttempts;
+    this.referral = referral;
   }
 
   void serve(
-      Counter counter, int stream, String path, @Nullable CharSequence key, BodyBuffer body) {
-    if (referral != null && key != null && setup.names().parse(body.parse().show) < 0) {
+      Counter counter, int stream, String path, @Nullable CharSequence key, BodyBuffer buffer) {
+    var body = buffer.parse();
+    int show = setup.names().parse(body.show);
+    if (referral != null && key != null && show == ShowNames.STRANGER) {
       Consumer<Verdict> answer =
           verdict -> {
             counter.write(stream, verdict);
@@ -75,59 +94,85 @@ final class Till {
           };
       var _ =
           referral
-              .ask(path, key.toString(), body.toString())
+              .ask(path, key.toString(), buffer.toString())
               .thenAcceptAsync(answer, loop.thread());
       return;
     }
-    var verdict = note(path, key, body);
-    pending.add(new Pending(System.nanoTime() + delayNanos, counter, stream, verdict));
-    if (pending.size() == 1) loop.thread().schedule(answerDue, delayNanos, TimeUnit.NANOSECONDS);
-  }
-
-  private Verdict note(String path, @Nullable CharSequence key, BodyBuffer buffer) {
-    var recorder = loop.recorder();
-    var body = buffer.parse();
     boolean refund = path.endsWith("/refunds");
-    var otherwise = refund ? Verdict.REFUNDED : Verdict.APPROVED;
+    var verdict = refund ? Verdict.REFUNDED : Verdict.APPROVED;
+    long delayMicros = settings.drawDelayMicros(random);
     if (key == null
         || body.show == null
         || body.hold == null
         || !(refund || path.endsWith("/charges"))) {
-      recorder.findings().wrong("the provider got " + path + " with key " + key + " and " + buffer);
-      return otherwise;
+      loop.recorder()
+          .findings()
+          .wrong("the provider got " + path + " with key " + key + " and " + buffer);
+    } else if (show == ShowNames.STRANGER) {
+      // It is left over from an earlier run on the same cluster, and is answered but not noted.
+    } else if (refund) {
+      noteRefund(show, body, key);
+    } else {
+      long buyer = Buyer.parse(show, body.buyer);
+      noteCharge(show, buyer, body, key);
+      if (Buyer.isDeclined(buyer)) verdict = Verdict.DECLINED;
+      else if (Buyer.abandons(buyer))
+        delayMicros = Math.max(delayMicros, untilAbandoned(show, buyer));
     }
-    int show = setup.names().parse(body.show);
-    if (show < 0) return otherwise; // Left over from an earlier run on the same cluster.
-    if (refund) {
-      recorder.note(show, new Fact.Refund(body.version, Hashes.of(body.hold), Hashes.of(key)));
-      return otherwise;
-    }
-    long buyer = Buyer.parse(show, body.buyer);
+    if (random.nextDouble() < settings.failures()) verdict = Verdict.FAILED;
+    long dueMicros = micros() + delayMicros;
+    pending.add(new Pending(dueMicros, counter, stream, verdict));
+    wakeBy(dueMicros);
+  }
+
+  private void noteRefund(int show, Body body, CharSequence key) {
+    loop.recorder().note(show, new Fact.Refund(body.version, Hashes.of(body.hold), Hashes.of(key)));
+    loop.recorder().note(show, new Fact.Moment(body.version, 0, setup.clock().micros()));
+  }
+
+  private void noteCharge(int show, long buyer, Body body, CharSequence key) {
+    var recorder = loop.recorder();
     recorder.note(
         show,
         new Fact.Charge(body.version, buyer, body.seats, Hashes.of(body.hold), Hashes.of(key)));
-    if (buyer != Buyer.STRANGER && !Buyer.isPreloaded(buyer)) {
+    if (buyer != Buyer.STRANGER
+        && !Buyer.isPreloaded(buyer)
+        && firstAttempts.isFirst(show, body.version)) {
       long now = setup.clock().micros();
       recorder
           .findings()
           .timeline()
           .record(Traffic.of(show), Measure.CHARGE_LAG, Buyer.dueMicros(buyer), now);
     }
-    return Buyer.isDeclined(buyer) ? Verdict.DECLINED : Verdict.APPROVED;
+  }
+
+  private long untilAbandoned(int show, long buyer) {
+    long expiry = Buyer.dueMicros(buyer) + setup.plan().holdMillis(show) * 1000L;
+    return expiry + ProviderSettings.ABANDONED_GRACE_MICROS - setup.clock().micros();
+  }
+
+  private void wakeBy(long dueMicros) {
+    if (dueMicros >= wakeMicros - TICK_MICROS) return;
+    wakeMicros = dueMicros;
+    loop.thread().schedule(answerDue, dueMicros - micros(), TimeUnit.MICROSECONDS);
   }
 
   private void answerDue() {
-    long now = System.nanoTime();
-    while (!pending.isEmpty() && pending.element().dueNanos() - now <= 0) {
+    long now = micros();
+    if (now < wakeMicros) return; // An earlier wake-up took this one's place.
+    var written = new HashSet<Counter>();
+    while (!pending.isEmpty() && pending.element().dueMicros() <= now) {
       var answer = pending.remove();
       answer.counter().write(answer.stream(), answer.verdict());
-      var next = pending.peek();
-      if (next == null || next.counter() != answer.counter() || next.dueNanos() - now > 0) {
-        answer.counter().flush();
-      }
+      written.add(answer.counter());
     }
-    if (pending.isEmpty()) return;
-    long wait = Math.max(pending.element().dueNanos() - now, TICK_MICROS * 1000);
-    loop.thread().schedule(answerDue, wait, TimeUnit.NANOSECONDS);
+    written.forEach(Counter::flush);
+    wakeMicros = Long.MAX_VALUE;
+    if (!pending.isEmpty()) wakeBy(Math.max(pending.element().dueMicros(), now + TICK_MICROS));
+  }
+
+  /** The run's clock will not do here, since it is set back when the load begins. */
+  private long micros() {
+    return (System.nanoTime() - originNanos) / 1000;
   }
 }

@@ -1,2 +1,2 @@
-/** The payment provider, which notes every call and answers after a fixed delay. */
+/** The payment provider, which notes every call and answers as its settings say. */
 package dev.holdfast.bench.provider;

@@ -1,5 +1,8 @@
 package dev.holdfast.bench.record;
 
+import dev.holdfast.bench.plan.Block;
+import dev.holdfast.bench.plan.Buyer;
+
 /**
  * Something that a buyer, a watcher or the provider was told about a show, to be held against the
  * show's history afterwards. A {@code hold} or a {@code key} is the hash of that string, {@code
@@ -22,6 +25,15 @@ public sealed interface Fact {
   record Charge(long version, long buyer, long seats, long hold, long key) implements Fact {}
 
   record Refund(long version, long hold, long key) implements Fact {}
+
+  /** A version was the show's at some moment between two times. The first is 0 if it is unknown. */
+  record Moment(long version, long fromMicros, long toMicros) implements Fact {}
+
+  /** A page of the listing, with the {@link Digests digest} of its records. */
+  record PageRead(long version, long after, long holds, long digest) implements Fact {}
+
+  /** An account's tickets, with their {@link Digests digest}. It is filed under the first date. */
+  record AccountRead(long account, long tickets, long digest, long sentMicros) implements Fact {}
 
   /** So many watchers went from one version to another in the millisecond before a time. */
   record Arrival(long version, long from, long atMicros, long watchers) implements Fact {}

@@ -39,6 +39,10 @@ public final class Facts {
       case Fact.SeatRead f -> put(begin(8, show), f.version(), f.seat(), f.state(), f.hold());
       case Fact.CountsRead f -> put(begin(9, show), f.version(), f.free(), f.held(), f.sold());
       case Fact.MapSeen f -> put(begin(10, show), f.version(), f.digest());
+      case Fact.Moment f -> put(begin(11, show), f.version(), f.fromMicros(), f.toMicros());
+      case Fact.PageRead f -> put(begin(12, show), f.version(), f.after(), f.holds(), f.digest());
+      case Fact.AccountRead f ->
+          put(begin(13, show), f.account(), f.tickets(), f.digest(), f.sentMicros());
     }
   }
 
@@ -75,6 +79,9 @@ public final class Facts {
       case 8 -> new Fact.SeatRead(in.next(), in.next(), in.next(), in.next());
       case 9 -> new Fact.CountsRead(in.next(), in.next(), in.next(), in.next());
       case 10 -> new Fact.MapSeen(in.next(), in.next());
+      case 11 -> new Fact.Moment(in.next(), in.next(), in.next());
+      case 12 -> new Fact.PageRead(in.next(), in.next(), in.next(), in.next());
+      case 13 -> new Fact.AccountRead(in.next(), in.next(), in.next(), in.next());
       default -> throw new IllegalArgumentException("unknown kind of fact: " + kind);
     };
   }

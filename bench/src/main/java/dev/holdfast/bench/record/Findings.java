@@ -7,23 +7,35 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** All that goes into the report. Findings add up, across threads, processes and machines. */
 public final class Findings {
+  /** The count of the objects whose final state no node would give. */
+  public static final String UNAUDITED = "objects never read for the audit";
+
   private static final int EXAMPLES_MAX = 20;
+  private static final int EXAMPLES_PER_CHECK_MAX = 4;
   private static final String WRONG = "wrong";
 
   private final Timeline timeline = new Timeline();
-  private final List<BitSet> answerMillis = List.of(new BitSet(), new BitSet());
+  private final List<BitSet> answerMillis =
+      Stream.generate(BitSet::new).limit(Traffic.values().length).toList();
+  private final NodeCounts nodeCounts = new NodeCounts();
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<String> examples = new ArrayList<>();
 
   public Timeline timeline() {
     return timeline;
+  }
+
+  public NodeCounts nodeCounts() {
+    return nodeCounts;
   }
 
   /** Notes how and when a request ended. */
@@ -65,6 +77,12 @@ public final class Findings {
     addExample(explanation);
   }
 
+  /** The same, for a check whose failures are also counted by themselves. */
+  public void wrong(Check check, String explanation) {
+    count(WRONG + ": " + check.label(), 1);
+    wrong(check.label() + ": " + explanation);
+  }
+
   public long wrongCount() {
     return counts.getOrDefault(WRONG, 0L);
   }
@@ -75,6 +93,7 @@ public final class Findings {
 
   public void add(Findings other) {
     timeline.add(other.timeline);
+    nodeCounts.add(other.nodeCounts);
     for (int i = 0; i < answerMillis.size(); i++) answerMillis.get(i).or(other.answerMillis.get(i));
     other.counts.forEach(this::count);
     other.examples.forEach(this::addExample);
@@ -84,6 +103,7 @@ public final class Findings {
     var bytes = new ByteArrayOutputStream();
     var out = new DataOutputStream(bytes);
     timeline.write(out);
+    nodeCounts.write(out);
     for (var answers : answerMillis) {
       out.writeInt(answers.cardinality());
       for (int millis : answers.stream().toArray()) out.writeInt(millis);
@@ -102,6 +122,7 @@ public final class Findings {
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
     var findings = new Findings();
     findings.timeline.read(in);
+    findings.nodeCounts.read(in);
     for (var answers : findings.answerMillis) {
       for (int left = in.readInt(); left > 0; left--) answers.set(in.readInt());
     }
@@ -111,8 +132,17 @@ public final class Findings {
   }
 
   private void addExample(String explanation) {
-    if (examples.size() < EXAMPLES_MAX) {
+    if (examples.size() < EXAMPLES_MAX && !hasEnoughLike(explanation)) {
       examples.add(explanation.substring(0, Math.min(explanation.length(), 1000)));
     }
+  }
+
+  /** One check that fails all the time must leave room for the examples of the others. */
+  private boolean hasEnoughLike(String explanation) {
+    return Arrays.stream(Check.values())
+        .map(check -> check.label() + ": ")
+        .filter(explanation::startsWith)
+        .anyMatch(label ->
+            examples.stream().filter(it -> it.startsWith(label)).count() >= EXAMPLES_PER_CHECK_MAX);
   }
 }

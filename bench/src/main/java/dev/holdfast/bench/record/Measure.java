@@ -8,7 +8,7 @@ public enum Measure {
   GRANTED,
   /** A hold answered 409. */
   TAKEN,
-  /** A read or a release, answered. */
+  /** A read, a release or the second half of a double click, answered. */
   SERVED,
   /** A request that was given up. */
   UNANSWERED,
@@ -26,8 +26,17 @@ public enum Measure {
   OWN_LAG,
   /** Until it also had a free connection, and was sent for the first time. */
   FIRST_SEND,
-  /** Until the provider had the hold's charge. */
+  /** Until the provider had the first attempt at the hold's charge. */
   CHARGE_LAG,
+  /** Until the show had the provider's verdict, at least. */
+  VERDICT_LAG,
+  /**
+   * For a read of an account, how long the first ticket that it lacked had been paid for, at least.
+   * It is filed under the moment of the read.
+   */
+  TICKET_LAG,
+  /** From a watcher's dialing to its first map, for those that join during the run. */
+  FIRST_MAP,
   /** Until a watcher had the hold, for every pair of a hold and a watcher. */
   WATCHER_LAG,
   /**

@@ -30,6 +30,15 @@ public final class Progress {
     return total;
   }
 
+  /**
+   * Whether so many of the hot show's requests were slow that the run's p99 cannot meet its goal.
+   */
+  public synchronized boolean hasMissedGoal() {
+    // Double clicks and chance add a few requests to those of the plan.
+    double requestsMax = 1.2 * plan.peakRate(Traffic.HOT) * plan.totalSeconds();
+    return total.nodeCounts().slowRequests() > requestsMax / 100;
+  }
+
   public synchronized void print(int second, Usage usage) {
     int measured = second - plan.warmupSeconds();
     var line = new StringBuilder(measured < 0 ? "warm " : "%4ds".formatted(measured + 1));
@@ -37,6 +46,10 @@ public final class Progress {
     double ownLag = 0;
     for (var traffic : plan.traffic()) {
       var waits = recent(traffic, Measure.WAITS);
+      if (traffic == Traffic.ACCOUNTS || traffic == Traffic.OFFICE) {
+        line.append(" %s %5s |".formatted(traffic.label(), Text.number(Text.millis(waits, 99))));
+        continue;
+      }
       line.append(
           String.format(
               Locale.ROOT,

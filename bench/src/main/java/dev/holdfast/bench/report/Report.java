@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a run's files, and prints its figures, ending in one line that sums it up. */
 public final class Report {
-  private static final String ROW = "  %-26s %9s %9s %9s %9s%n";
+  private static final String ROW = "  %-28s %9s %9s %9s %9s%n";
 
   private final JsonNode run;
   private final StringBuilder text = new StringBuilder();
@@ -38,7 +39,9 @@ public final class Report {
             + folder.resolve("chart.svg"));
     System.out.println(report.summary());
     if (run.path("wrong").asLong() > 0) return 1;
-    return run.path("unanswered").asLong() > 0 ? Fatal.EXIT_CODE : 0;
+    return run.path("unanswered").asLong() + run.path("unaudited").asLong() > 0
+        ? Fatal.EXIT_CODE
+        : 0;
   }
 
   private String details() {
@@ -46,13 +49,16 @@ public final class Report {
     text.append('\n').append(ROW.formatted("milliseconds", "p50", "p99", "p99.9", "max"));
     for (var label : labels()) {
       var traffic = measured.path(label);
-      row(label + ": buyers' wait", traffic.path("waitMs"));
+      row(label + ": wait", traffic.path("waitMs"));
       if (traffic.at("/retries/afterNoAnswer").asLong(0) > 0) {
         row(label + ": on one connection", traffic.path("waitOnOneConnectionMs"));
       }
       row(label + ": refusals", traffic.path("refusalMs"));
       row(label + ": hold to charge", traffic.path("holdToChargeMs"));
       row(label + ": hold to watcher", traffic.path("holdToWatcherMs"));
+      row(label + ": hold to verdict", traffic.path("holdToVerdictMs"));
+      row(label + ": missing ticket's age", traffic.path("ticketLagMs"));
+      row(label + ": joiner's first map", traffic.path("firstMapMs"));
       row(label + ": until first sent", traffic.path("untilSentMs"));
       row(label + ": generator's lag", traffic.path("ownLagMs"));
     }
@@ -76,6 +82,8 @@ public final class Report {
               + shards);
     }
     line("this worker's load", Text.number(measured.path("loadCores")) + " cores");
+    line(
+        "processor", run.path("processor").asString() + ", " + run.path("machineCores") + " cores");
     for (var count : run.path("counts").properties()) {
       if (count.getValue().asLong() != 0) line(count.getKey(), Text.whole(count.getValue()));
     }
@@ -105,6 +113,20 @@ public final class Report {
                 event.path("nodes").asString(),
                 Text.number(event.path("atSecond")),
                 Text.number(event.path("fullStrengthAfterSeconds"))));
+    if (event.has("refusals")) {
+      line("longest stall", event.path("longestStallMs") + " ms");
+      line(
+          "p99 within 10 ms again",
+          calmAfter(event.path("calmAfterSeconds"))
+              + "; at the other nodes, "
+              + calmAfter(event.path("calmAtOtherNodesAfterSeconds")));
+      line(
+          "refusals",
+          Text.whole(event.path("refusals"))
+              + " 429s, "
+              + Text.whole(event.path("unavailable"))
+              + " 503s");
+    }
     for (var kind : List.of("replicas", "owned")) {
       var held =
           event
@@ -138,6 +160,10 @@ public final class Report {
     }
   }
 
+  private static String calmAfter(JsonNode seconds) {
+    return seconds.isMissingNode() ? "never" : "after " + Text.number(seconds) + " s";
+  }
+
   private String summary() {
     var measured = run.path("measured");
     var main = measured.path(labels().getFirst());
@@ -155,21 +181,35 @@ public final class Report {
     add(parts, "worst second", main.at("/worstSecond/p99Ms"), " ms");
     parts.add("stall " + main.path("longestStallMs").asInt() + " ms");
     if (main.has("refusalMs")) add(parts, "refused", main.path("refusedPerSecond"), "/s");
-    if (labels().size() > 1) add(parts, "others", measured.at("/others/waitMs/p99"), " ms");
+    for (var label : labels().subList(1, labels().size())) {
+      add(parts, label, measured.path(label).at("/waitMs/p99"), " ms");
+    }
     add(parts, "gate", measured.at("/gateWaitMs/p99"), " ms");
     add(parts, "charge", main.at("/holdToChargeMs/p99"), " ms");
     add(parts, "watcher", main.at("/holdToWatcherMs/p99"), " ms");
     add(parts, "own lag", main.at("/ownLagMs/p99"), " ms");
+    if (measuredItself(main)) parts.add("THE GENERATOR LAGGED");
     add(parts, "servers", measured.path("serverCores"), " cores");
+    add(parts, "steal", measured.path("stealSeconds"), " s");
+    parts.add(run.path("processor").asString());
+    run.path("remarks").forEach(remark -> parts.add(remark.asString()));
     parts.add(verdict(run));
     return String.join(", ", parts);
   }
 
+  /** Whether the generator's own lag is too large a part of the wait that it reports. */
+  static boolean measuredItself(JsonNode traffic) {
+    double lag = traffic.at("/ownLagMs/p99").asDouble(0);
+    return lag > 1 && lag > traffic.at("/waitMs/p99").asDouble(0) / 5;
+  }
+
   static String verdict(JsonNode run) {
-    if (run.path("wrong").asLong() > 0) return Text.whole(run.path("wrong")) + " WRONG";
-    if (run.path("unanswered").asLong() > 0)
-      return Text.whole(run.path("unanswered")) + " UNANSWERED";
-    return "every answer right";
+    var failures =
+        Stream.of("wrong", "unanswered", "unaudited")
+            .filter(kind -> run.path(kind).asLong() > 0)
+            .map(kind -> Text.whole(run.path(kind)) + " " + kind.toUpperCase(Locale.ROOT))
+            .toList();
+    return failures.isEmpty() ? "every answer right" : String.join(" and ", failures);
   }
 
   private static void add(List<String> parts, String name, JsonNode value, String unit) {
@@ -196,6 +236,6 @@ public final class Report {
   }
 
   private void line(String name, String figures) {
-    text.append("  %-26s %s%n".formatted(name, figures));
+    text.append("  %-28s %s%n".formatted(name, figures));
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.bench.report;
 
 import dev.holdfast.bench.cluster.Event;
+import dev.holdfast.bench.cluster.Machine;
 import dev.holdfast.bench.cluster.Usage;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.Traffic;
@@ -9,6 +10,8 @@ import dev.holdfast.bench.record.Measure;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
@@ -18,14 +21,19 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A run's figures, as result.json holds them. Seconds count from the end of the warm-up. */
+/**
+ * A run's figures, as result.json holds them. Seconds count from the end of the warm-up.
+ *
+ * @param remarks the conditions that anyone who quotes the figures must know
+ */
 public record Results(
     Plan plan,
     int nodes,
     List<String> flags,
     Findings findings,
     List<Usage> usage,
-    List<Event.Outcome> events) {
+    List<Event.Outcome> events,
+    List<String> remarks) {
   private static final int FORMAT = 1;
 
   public ObjectNode toJson() {
@@ -35,8 +43,11 @@ public record Results(
         .put("flags", String.join(" ", flags));
     json.put("finished", Instant.now().toString()).put("nodes", nodes);
     json.put("machineCores", Runtime.getRuntime().availableProcessors());
+    json.put("processor", Machine.processor());
+    remarks.forEach(json.putArray("remarks")::add);
     json.set("plan", JsonMapper.shared().valueToTree(plan));
     json.put("wrong", findings.wrongCount()).put("unanswered", unanswered());
+    json.put("unaudited", findings.counts().getOrDefault(Findings.UNAUDITED, 0L));
     findings.wrongExamples().forEach(json.putArray("wrongExamples")::add);
     findings.counts().forEach(json.putObject("counts")::put);
     json.set("measured", period(0, plan.measuredSeconds()));
@@ -76,7 +87,30 @@ public record Results(
     json.set("before", period(index == 0 ? 0 : endOf(events.get(index - 1)), startOf(event)));
     json.set("during", period(startOf(event), endOf(event)));
     json.set("after", period(endOf(event), next));
+    if (plan.hot().rate() > 0) putCost(json, event);
     return json;
+  }
+
+  private void putCost(ObjectNode json, Event.Outcome event) {
+    int warmup = plan.warmupSeconds();
+    int end =
+        events.stream()
+            .filter(later -> later.startSeconds() > event.doneSeconds())
+            .mapToInt(this::startOf)
+            .min()
+            .orElse(plan.measuredSeconds());
+    var recovery =
+        new Recovery(
+            findings, warmup + startOf(event), warmup + end, warmup + (int) event.doneSeconds());
+    json.put("longestStallMs", recovery.longestStallMillis());
+    json.put("refusals", recovery.count(Measure.RETRIED_429, Measure.REFUSED));
+    json.put("unavailable", recovery.count(Measure.RETRIED_503));
+    Map.of("calmAfterSeconds", Set.<Integer>of(), "calmAtOtherNodesAfterSeconds", event.struck())
+        .forEach((name, leftOut) ->
+            recovery
+                .calmFrom(leftOut)
+                .ifPresent(second ->
+                    put(json, name, Math.max(0, second - warmup - event.startSeconds()))));
   }
 
   /** An event also catches the requests that are under way, which were due just before it. */
@@ -106,6 +140,7 @@ public record Results(
     put(json, "writesPerSync", sum.writesPerSync());
     put(json, "serverCores", sum.totalCpuSeconds() / (to - from));
     put(json, "loadCores", sum.loadCpuSeconds() / (to - from));
+    put(json, "stealSeconds", sum.stealSeconds());
     var peaks = sum.peakBytes();
     put(
         json,
@@ -147,6 +182,9 @@ public record Results(
     put(json, "waitOnOneConnectionMs", times.apply(Measure.STAYED));
     put(json, "refusalMs", times.apply(Measure.REFUSED));
     put(json, "holdToChargeMs", times.apply(Measure.CHARGE_LAG));
+    put(json, "holdToVerdictMs", times.apply(Measure.VERDICT_LAG));
+    put(json, "ticketLagMs", times.apply(Measure.TICKET_LAG));
+    put(json, "firstMapMs", times.apply(Measure.FIRST_MAP));
     put(json, "holdToWatcherMs", times.apply(Measure.WATCHER_LAG));
     put(json, "untilSentMs", times.apply(Measure.FIRST_SEND));
     put(json, "ownLagMs", times.apply(Measure.OWN_LAG));

@@ -1,6 +1,5 @@
 package dev.holdfast.bench.watch;
 
-import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Recorder;
 
@@ -12,6 +11,7 @@ final class ArrivalLog {
   private static final int KINDS_MAX = 16;
 
   private final Recorder recorder;
+  private final int[] shows = new int[KINDS_MAX];
   private final long[] froms = new long[KINDS_MAX];
   private final long[] versions = new long[KINDS_MAX];
   private final int[] counts = new int[KINDS_MAX];
@@ -22,13 +22,15 @@ final class ArrivalLog {
     this.recorder = recorder;
   }
 
-  void add(long from, long version, long nowMicros) {
+  void add(int show, long from, long version, long nowMicros) {
     long nowMillis = Math.ceilDiv(nowMicros, 1000);
     if (nowMillis != millis || kinds == KINDS_MAX) flush();
     millis = nowMillis;
     int kind = 0;
-    while (kind < kinds && (froms[kind] != from || versions[kind] != version)) kind++;
+    while (kind < kinds
+        && (shows[kind] != show || froms[kind] != from || versions[kind] != version)) kind++;
     if (kind == kinds) {
+      shows[kind] = show;
       froms[kind] = from;
       versions[kind] = version;
       counts[kinds++] = 0;
@@ -39,8 +41,7 @@ final class ArrivalLog {
   void flush() {
     for (int kind = 0; kind < kinds; kind++) {
       recorder.note(
-          Plan.HOT_SHOW,
-          new Fact.Arrival(versions[kind], froms[kind], millis * 1000, counts[kind]));
+          shows[kind], new Fact.Arrival(versions[kind], froms[kind], millis * 1000, counts[kind]));
     }
     kinds = 0;
   }

@@ -1,6 +1,7 @@
 package dev.holdfast.bench.watch;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.wire.Dozing;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
@@ -19,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The watchers of one thread. */
 final class Gallery {
@@ -27,12 +29,20 @@ final class Gallery {
   /** The largest buffer that Netty's pool keeps for each thread. */
   private static final int READ_BYTES = 32 * 1024;
 
+  /** A slow reader takes one buffer a second, and its kernel keeps little more for it. */
+  private static final int SLOW_WINDOW_BYTES = 2 * READ_BYTES;
+
+  private static final int TICKS_PER_SECOND = 50;
+
   private final Setup setup;
   private final Loop loop;
   private final int process;
   private final Bootstrap bootstrap;
   private final ArrivalLog arrivals;
   private final List<Watcher> watchers = new ArrayList<>();
+  private final List<Watcher> slowReaders = new ArrayList<>();
+  private boolean throttled;
+  private int ticks;
   private int started;
   private long messages;
   private long wholeMaps;
@@ -72,10 +82,11 @@ final class Gallery {
     return loop;
   }
 
-  void add(int number, boolean decodesAll) {
+  void add(int number, boolean decodesAll, boolean slow) {
     var node = setup.nodes().get(number % setup.nodes().size());
     var map = decodesAll ? new SeatMap(setup.plan().hot().seats()) : null;
-    watchers.add(new Watcher(this, number, node, new View(map)));
+    watchers.add(new Watcher(this, number, node, new View(map), slow));
+    if (slow) slowReaders.add(watchers.getLast());
   }
 
   /** Connects the watchers, a few at a time. */
@@ -83,14 +94,45 @@ final class Gallery {
     for (int i = 0; i < JOINING_MAX; i++) loop.thread().execute(Fatal.guard(this::startNext));
   }
 
+  /** Begins all that the watchers do during the load beside reading. */
+  void run(Dates dates, long seed) {
+    var turnover = new Turnover(setup, dates, loop.recorder(), watchers, seed);
+    throttle(true);
+    loop.thread()
+        .scheduleAtFixedRate(
+            Fatal.guard(() -> tick(turnover)), 0, 1000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether slow readers read slowly. They catch up once the load is over. */
+  void throttle(boolean slowly) {
+    loop.thread()
+        .execute(() -> {
+          throttled = slowly;
+          slowReaders.forEach(watcher -> watcher.throttle(slowly));
+        });
+  }
+
+  private void tick(Turnover turnover) {
+    turnover.advanceTo(setup.clock().micros());
+    if (!throttled) return;
+    for (int i = ticks++ % TICKS_PER_SECOND; i < slowReaders.size(); i += TICKS_PER_SECOND) {
+      slowReaders.get(i).sip();
+    }
+  }
+
   private void startNext() {
     if (started < watchers.size()) watchers.get(started++).start(this::startNext);
   }
 
   /** On Linux each process has a loopback address of its own, and so its own range of ports. */
-  ChannelFuture connect(URI node, ChannelHandler handler) {
+  ChannelFuture connect(URI node, ChannelHandler handler, boolean slow) {
     var remote = new InetSocketAddress(node.getHost(), node.getPort());
     var client = bootstrap.clone().handler(Trust.protect(node, handler));
+    if (slow) {
+      client
+          .option(ChannelOption.SO_RCVBUF, SLOW_WINDOW_BYTES)
+          .option(ChannelOption.AUTO_READ, !throttled);
+    }
     if (!Epoll.isAvailable() || !node.getHost().startsWith("127.")) return client.connect(remote);
     return client
         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
@@ -101,24 +143,34 @@ final class Gallery {
     bytes += count;
   }
 
-  void delivered(long from, long version, boolean wholeMap) {
+  /** A slow reader's lag is of its own making, so it is not timed. */
+  void delivered(Watcher watcher, long from, boolean wholeMap) {
     messages++;
     if (from < 0) return;
     if (wholeMap) wholeMaps++;
-    if (version > from) arrivals.add(from, version, setup.clock().micros());
+    if (watcher.version() > from && !watcher.isSlow()) {
+      arrivals.add(watcher.show(), from, watcher.version(), setup.clock().micros());
+    }
   }
 
-  long countBehind(long version) {
-    return loop.ask(() -> watchers.stream().filter(watcher -> watcher.version() < version).count());
+  long countBehind(int show, long version) {
+    return loop.ask(() ->
+        watchers.stream()
+            .filter(watcher -> watcher.show() != show || watcher.version() < version)
+            .count());
   }
 
-  /** Writes down the totals, and every watcher that is not at the show's last version. */
-  void finish(long lastVersion) {
+  /**
+   * Writes down the totals, and every watcher that is not at the show's last version, if that is
+   * known.
+   */
+  void finish(int show, long lastVersion) {
     loop.thread()
         .execute(() -> {
           arrivals.flush();
           for (var watcher : watchers) {
-            if (watcher.version() == lastVersion) continue;
+            if (lastVersion == 0 || (watcher.show() == show && watcher.version() == lastVersion))
+              continue;
             watcher.wrong("it ended at version " + watcher.version() + ", not " + lastVersion);
           }
           var findings = loop.recorder().findings();

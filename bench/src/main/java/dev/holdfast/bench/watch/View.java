@@ -42,6 +42,11 @@ final class View {
     needsWholeMap = true;
   }
 
+  /** Makes this the view of a browser that has seen nothing yet. */
+  void forget() {
+    version = -1;
+  }
+
   /** Returns whether the message was a whole map. */
   boolean apply(byte[] message, int length) {
     var in = ByteBuffer.wrap(message, 0, length);

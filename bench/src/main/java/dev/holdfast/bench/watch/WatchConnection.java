@@ -18,7 +18,7 @@ final class WatchConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The key is there to defeat caches, of which there are none here; the server must hash it. */
   private static final String KEY = "aG9sZGZhc3QgYmVuY2ghIQ==";
 
-  private static final String ACCEPT = "DQJjbTpYcA1MAJ4KzMduDtNnawA=";
+  static final String ACCEPT = "DQJjbTpYcA1MAJ4KzMduDtNnawA=";
   private static final int HANDSHAKE_BYTES_MAX = 4096;
 
   private final Watcher watcher;

@@ -4,9 +4,11 @@ import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Recorder;
 import dev.holdfast.bench.wire.Fatal;
+import io.netty.channel.Channel;
 import java.net.URI;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One browser. When its connection ends it tries another node, after up to a second. */
 final class Watcher {
@@ -15,15 +17,23 @@ final class Watcher {
   private final Gallery gallery;
   private final int number;
   private final View view;
+  private final boolean slow;
   private URI node;
+  private int show = Plan.HOT_SHOW;
+  private @Nullable Channel channel;
   private boolean watching;
   private Runnable onFirstMap = () -> {};
 
-  Watcher(Gallery gallery, int number, URI node, View view) {
+  Watcher(Gallery gallery, int number, URI node, View view, boolean slow) {
     this.gallery = gallery;
     this.number = number;
     this.node = node;
     this.view = view;
+    this.slow = slow;
+  }
+
+  int show() {
+    return show;
   }
 
   long version() {
@@ -35,24 +45,63 @@ final class Watcher {
     connect();
   }
 
-  private void connect() {
-    view.reconnected();
-    var show = gallery.setup().names().of(Plan.HOT_SHOW);
-    var connection = new WatchConnection(this, node, show, view.bytesNeeded());
-    gallery.connect(node, connection).channel().closeFuture().addListener(_ -> reconnectSoon());
+  /** This browser leaves, and a new one takes its place. */
+  void replace(int newShow, URI newNode, Runnable onNewMap) {
+    var old = channel;
+    channel = null;
+    if (old != null) old.close();
+    show = newShow;
+    node = newNode;
+    watching = false;
+    view.forget();
+    start(onNewMap);
   }
 
-  private void reconnectSoon() {
+  /** Has a slow reader read only when it is told to {@link #sip}, or else as fast as it can. */
+  void throttle(boolean throttled) {
+    if (channel != null) channel.config().setAutoRead(!throttled);
+  }
+
+  /** Reads one buffer. */
+  void sip() {
+    if (channel != null && channel.isActive()) channel.read();
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  private void connect() {
+    view.reconnected();
+    var connection =
+        new WatchConnection(this, node, gallery.setup().names().of(show), view.bytesNeeded());
+    var opened = gallery.connect(node, connection, slow).channel();
+    channel = opened;
+    opened
+        .closeFuture()
+        .addListener(_ -> {
+          if (channel == opened) reconnectSoon(opened);
+        });
+  }
+
+  private void reconnectSoon(Channel closed) {
     var thread = gallery.loop().thread();
     if (thread.isShuttingDown()) return;
-    if (watching) recorder().findings().count("watchers cut off by " + node.getRawAuthority(), 1);
+    if (watching) {
+      var what = slow ? "slow watchers cut off" : "watchers cut off by " + node.getRawAuthority();
+      recorder().findings().count(what, 1);
+    }
     watching = false;
     var random = ThreadLocalRandom.current();
     var nodes = gallery.setup().nodes();
     int step = 1 + random.nextInt(Math.max(1, nodes.size() - 1));
     node = nodes.get((nodes.indexOf(node) + step) % nodes.size());
+    Runnable unlessReplaced =
+        () -> {
+          if (channel == closed) connect();
+        };
     thread.schedule(
-        Fatal.guard(this::connect), random.nextInt(RECONNECT_MILLIS_MAX), TimeUnit.MILLISECONDS);
+        Fatal.guard(unlessReplaced), random.nextInt(RECONNECT_MILLIS_MAX), TimeUnit.MILLISECONDS);
   }
 
   void received(int bytes) {
@@ -63,9 +112,9 @@ final class Watcher {
     long before = view.version();
     boolean whole = view.apply(start, length);
     watching = true;
-    gallery.delivered(before, view.version(), whole);
+    gallery.delivered(this, before, whole);
     var map = view.map();
-    if (map != null) recorder().note(Plan.HOT_SHOW, new Fact.MapSeen(view.version(), map.digest()));
+    if (map != null) recorder().note(show, new Fact.MapSeen(view.version(), map.digest()));
     if (before < 0) onFirstMap.run();
   }
 

@@ -1,29 +1,38 @@
 package dev.holdfast.bench.watch;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.plan.Dates;
+import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** One process's share of the watchers. */
-public final class Watchers {
+public final class Watchers implements AutoCloseable {
   private static final int WATCHERS_PER_THREAD = 4000;
 
   /** One watcher in so many decodes every message. Being prime, it favours no node or thread. */
   private static final int SAMPLE_EVERY = 997;
 
+  /** Slow readers are few, and take paths of their own, so more of them decode. */
+  private static final int SAMPLE_SLOW_EVERY = 25;
+
   /** How long to wait with no watcher getting there. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final List<Gallery> galleries = new ArrayList<>();
+  private final Dates dates;
+  private final int first;
 
   /** Takes the share of the {@code index}-th watching process of this worker. */
   public Watchers(Setup setup, int index) {
     var plan = setup.plan();
     int processes = plan.workers() * plan.watcherProcessesPerWorker();
     int process = setup.worker() * plan.watcherProcessesPerWorker() + index;
-    int first = (int) ((long) plan.hot().watchers() * process / processes);
+    this.dates = new Dates(plan);
+    this.first = (int) ((long) plan.hot().watchers() * process / processes);
     int end = (int) ((long) plan.hot().watchers() * (process + 1) / processes);
     int threads =
         Math.clamp(
@@ -31,9 +40,14 @@ public final class Watchers {
             1,
             Runtime.getRuntime().availableProcessors());
     for (int i = 0; i < threads; i++) galleries.add(new Gallery(setup, process));
-    for (int number = first; number < end; number++) {
-      boolean sampled = number % SAMPLE_EVERY == 0 || number < setup.nodes().size();
-      galleries.get(number % threads).add(number, sampled);
+    var random = new SplittableRandom(process);
+    for (int number = first, slowReaders = 0; number < end; number++) {
+      boolean slow = random.nextDouble() < plan.hot().audience().slow();
+      boolean sampled =
+          number % SAMPLE_EVERY == 0
+              || number < setup.nodes().size()
+              || (slow && slowReaders++ % SAMPLE_SLOW_EVERY == 0);
+      galleries.get(number % threads).add(number, sampled, slow);
     }
   }
 
@@ -44,7 +58,7 @@ public final class Watchers {
   /** Returns once every watcher has its first map. */
   public void connect() throws InterruptedException {
     galleries.forEach(Gallery::open);
-    long missing = await(0);
+    long missing = await(Plan.HOT_SHOW, 0);
     if (missing > 0) {
       throw new IllegalStateException(
           missing
@@ -56,17 +70,28 @@ public final class Watchers {
     }
   }
 
-  /** Gives the watchers time to reach the show's last version; those that do not are wrong. */
-  public void finish(long lastVersion) throws InterruptedException {
-    await(lastVersion);
-    for (var gallery : galleries) gallery.finish(lastVersion);
+  /** Lets watchers come and go, read slowly and follow the sale, as the plan says. */
+  public void run() {
+    for (int i = 0; i < galleries.size(); i++) galleries.get(i).run(dates, first + i);
   }
 
-  private long await(long version) throws InterruptedException {
+  /** Gives the watchers time to reach the last date's last version; those that do not are wrong. */
+  public void finish(long lastVersion) throws InterruptedException {
+    for (var gallery : galleries) gallery.throttle(false);
+    await(dates.lastShow(), lastVersion);
+    for (var gallery : galleries) gallery.finish(dates.lastShow(), lastVersion);
+  }
+
+  @Override
+  public void close() {
+    loops().forEach(Loop::close);
+  }
+
+  private long await(int show, long version) throws InterruptedException {
     long behind = Long.MAX_VALUE;
     long deadline = 0;
     while (true) {
-      long now = galleries.stream().mapToLong(gallery -> gallery.countBehind(version)).sum();
+      long now = galleries.stream().mapToLong(gallery -> gallery.countBehind(show, version)).sum();
       if (now < behind) deadline = System.nanoTime() + PATIENCE.toNanos();
       behind = now;
       if (behind == 0 || System.nanoTime() - deadline > 0) return behind;

@@ -30,7 +30,12 @@ public final class Body {
   public long free = -1;
   public long held = -1;
   public long sold = -1;
-  public List<Body> holds = List.of();
+
+  /** Where a list that was cut short goes on. */
+  public long next = -1;
+
+  public @Nullable List<Body> holds;
+  public @Nullable List<Body> tickets;
 
   /** Malformed JSON gives a body with every field missing, which no check accepts. */
   public static Body parse(byte[] bytes, int length) {
@@ -60,14 +65,19 @@ public final class Body {
         case "free" -> body.free = number(parser);
         case "held" -> body.held = number(parser);
         case "sold" -> body.sold = number(parser);
-        case "holds" -> {
-          body.holds = new ArrayList<>();
-          while (parser.nextToken() == JsonToken.START_OBJECT) body.holds.add(read(parser));
-        }
+        case "next" -> body.next = number(parser);
+        case "holds" -> body.holds = list(parser);
+        case "tickets" -> body.tickets = list(parser);
         default -> parser.skipChildren();
       }
     }
     return body;
+  }
+
+  private static List<Body> list(JsonParser parser) {
+    var list = new ArrayList<Body>();
+    while (parser.nextToken() == JsonToken.START_OBJECT) list.add(read(parser));
+    return list;
   }
 
   private static @Nullable String text(JsonParser parser) {

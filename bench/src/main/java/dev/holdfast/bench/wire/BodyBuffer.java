@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
-/** Gathers the pieces of one small HTTP body. What is past the bound is dropped. */
+/** Gathers the pieces of one HTTP body. What is past the bound is dropped. */
 public final class BodyBuffer {
-  private static final int BYTES_MAX = 16 * 1024;
+  private static final int BYTES_MAX = 64 << 20;
+
+  private static final int QUOTED_BYTES_MAX = 16 * 1024;
 
   private byte[] bytes = new byte[256];
   private int length;
@@ -29,6 +31,6 @@ public final class BodyBuffer {
 
   @Override
   public String toString() {
-    return new String(bytes, 0, length, UTF_8);
+    return new String(bytes, 0, Math.min(length, QUOTED_BYTES_MAX), UTF_8);
   }
 }

@@ -78,6 +78,11 @@ public final class Loop implements AutoCloseable {
   }
 
   public InetSocketAddress listen(InetSocketAddress address, Consumer<Channel> onConnection) {
+    return (InetSocketAddress) bind(address, onConnection).localAddress();
+  }
+
+  /** Returns the listening channel. Not for the loop's thread. */
+  public Channel bind(InetSocketAddress address, Consumer<Channel> onConnection) {
     var server =
         new ServerBootstrap()
             .group(thread)
@@ -86,7 +91,7 @@ public final class Loop implements AutoCloseable {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(initializer(onConnection));
     if (canSharePort()) server.option(EpollChannelOption.SO_REUSEPORT, true);
-    return (InetSocketAddress) server.bind(address).syncUninterruptibly().channel().localAddress();
+    return server.bind(address).syncUninterruptibly().channel();
   }
 
   public static ChannelHandler initializer(Consumer<Channel> setUp) {

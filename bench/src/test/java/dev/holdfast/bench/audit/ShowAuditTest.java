@@ -6,8 +6,10 @@ import dev.holdfast.bench.Plans;
 import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Digests;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Facts;
+import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.Measure;
 import dev.holdfast.bench.record.Timeline;
 import dev.holdfast.bench.wire.HoldState;
@@ -209,26 +211,48 @@ class ShowAuditTest {
     assertThat(timeline.sum(Traffic.HOT, lags, 1, 2).getTotalCount()).isEqualTo(102);
   }
 
+  @Test
+  void aPageMustHaveBeenTrueAtItsVersion() {
+    long first = Digests.withHold(0, 11, GOOD, PAIR, HoldState.PAID, 1, 3, 0);
+    long both = Digests.withHold(first, 22, BAD, SINGLE, HoldState.HELD, 2, 0, 0);
+    facts.addAll(
+        List.of(
+            new Fact.PageRead(3, 0, 2, both),
+            new Fact.PageRead(3, 0, 1, first),
+            new Fact.PageRead(4, 2, 0, 0)));
+    assertThat(audit()).as("a whole page, a short one, and the end").isEmpty();
+
+    var stale = new Fact.PageRead(4, 0, 2, both);
+    var skipsOne =
+        new Fact.PageRead(3, 0, 1, Digests.withHold(0, 22, BAD, SINGLE, HoldState.HELD, 2, 0, 0));
+    var endsEarly = new Fact.PageRead(5, 2, 0, 0);
+    var fromTheFuture = new Fact.PageRead(8, 5, 0, 0);
+    for (var page : List.of(stale, skipsOne, endsEarly, fromTheFuture)) {
+      facts.add(page);
+      expect("was not true at version " + page.version());
+      facts.remove(page);
+    }
+  }
+
   private void expect(String complaint) {
     assertThat(audit()).anyMatch(wrong -> wrong.contains(complaint));
   }
 
   /** The facts go by way of their packed form, as they do in a run. */
   private List<String> audit() {
-    var wrongs = new ArrayList<String>();
+    var findings = new Findings();
+    var wrong = new Complaints(findings, "show");
     var holds =
         listing.stream()
             .map(
                 h -> new ListedHold(h.id, h.buyer, h.seats, h.state, h.heldAt, h.paidAt, h.endedAt))
             .toList();
-    var audit =
-        new ShowAudit(
-            Plans.small(), new History(100, lastVersion, holds, wrongs::add), wrongs::add);
+    var audit = new ShowAudit(Plans.small(), 0, new History(100, lastVersion, holds, wrong), wrong);
     var log = new Facts();
     facts.forEach(fact -> log.add(0, fact));
     log.takeBlocks().forEach(block -> Facts.read(block, (_, fact) -> audit.accept(fact)));
     audit.conclude(1_000_000);
-    return wrongs;
+    return findings.wrongExamples();
   }
 
   private static long digestOfSold(int... seats) {

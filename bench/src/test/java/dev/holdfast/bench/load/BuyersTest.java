@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.holdfast.bench.Plans;
+import dev.holdfast.bench.plan.Demand;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.plan.Traffic;
@@ -81,7 +82,7 @@ class BuyersTest {
 
   @Test
   void arrivalsArePoissonAtTheRateAskedFor() {
-    var arrivals = new Arrivals(1000, 0, 1);
+    var arrivals = new Arrivals(1000, new Demand(PLAN, Traffic.HOT), 1);
     long last = 0;
     int longGaps = 0;
     for (int i = 0; i < 100_000; i++) {
@@ -107,7 +108,8 @@ class BuyersTest {
                         new HttpObjectAggregator(1024),
                         new Server(statusOfAttempt)));
     var nodes = List.of(URI.create("http://127.0.0.1:" + address.getPort()));
-    var client = new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, List.of());
+    var client =
+        new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, List.of(), false, false);
     var clock = new RunClock(0);
     try (var buyers =
         new Buyers(new Setup(PLAN, client, new ShowNames("s"), nodes, Map.of(), 0, clock))) {
@@ -136,10 +138,7 @@ class BuyersTest {
       if (key != null) {
         int attempt =
             attemptsByKey.computeIfAbsent(key, _ -> new AtomicInteger()).incrementAndGet();
-        status =
-            request.headers().getInt("Attempt", 1) == attempt
-                ? statusOfAttempt.apply(attempt)
-                : 400;
+        status = statusOfAttempt.apply(attempt);
       }
       var body = "{\"code\":\"seat_taken\",\"version\":1}";
       var response =

@@ -17,7 +17,8 @@ class JudgeTest {
       "{'hold':'h','buyer':'b64','seats':[4,5],'state':'released','heldAt':7,'paidAt':null,'endedAt':8,'version':8}";
 
   private final Recorder recorder = new Recorder(Plans.small());
-  private final Judge judge = new Judge(1, recorder, _ -> {});
+  private final Judge judge =
+      new Judge(Plans.setup(Plans.small()), 2, recorder, new Judge.Listener() {});
 
   @Test
   void rightAnswersPassWhateverFieldsAreAdded() {
@@ -56,10 +57,54 @@ class JudgeTest {
     assertThat(isWrong(HOLD, 201, "{'hold':'h','seats':[4,5],'version':7}")).isTrue();
   }
 
+  @Test
+  void bothHalvesOfADoubleClickGetOneAnswer() {
+    var granted = "{'hold':'h','seats':[4,5],'version':7}";
+    var taken = "{'code':'seat_taken','version':7}";
+    assertThat(halvesDisagree(201, granted, 201, granted)).isFalse();
+    assertThat(halvesDisagree(409, taken, 409, taken)).isFalse();
+    assertThat(halvesDisagree(409, taken, 201, granted)).isTrue();
+    assertThat(halvesDisagree(409, taken, 409, taken.replace("7", "9"))).isTrue();
+    assertThat(halvesDisagree(201, granted, 201, granted.replace("'h'", "'g'"))).isTrue();
+  }
+
+  @Test
+  void aPageKeepsToItsLimitAndToOneVersion() {
+    var page = "{'holds':[" + RECORD + "," + RECORD + "],'version':8}";
+    assertThat(isWrong(new Request.ReadPage(0, 0, 2), 200, page)).isFalse();
+    assertThat(isWrong(new Request.ReadPage(0, 0, 1), 200, page)).isTrue();
+    assertThat(
+            isWrong(
+                new Request.ReadPage(0, 0, 2), 200, page.replace("],'version':8", "],'version':9")))
+        .isTrue();
+    assertThat(isWrong(new Request.ReadPage(0, 0, 2), 200, "{'version':9}")).isTrue();
+  }
+
+  @Test
+  void anAccountNeverLosesATicketThatItHasShown() {
+    var read = new Request.ReadAccount(1);
+    assertThat(isWrong(read, 200, "{'tickets':[]}")).isFalse();
+    assertThat(isWrong(read, 200, "{'tickets':[{'show':'s0','hold':'h','paidAt':8}]}")).isFalse();
+    assertThat(isWrong(read, 200, "{'tickets':[]}")).isTrue();
+  }
+
+  private boolean halvesDisagree(int firstStatus, String first, int secondStatus, String second) {
+    var one = new Call(HOLD, 0, true, 0);
+    var other = new Call(HOLD, 0, true, 0);
+    one.twin = other;
+    other.twin = one;
+    assertThat(isWrong(one, firstStatus, first)).isFalse();
+    return isWrong(other, secondStatus, second);
+  }
+
   private boolean isWrong(Request request, int status, String json) {
+    return isWrong(judge.begin(request, 0, true), status, json);
+  }
+
+  private boolean isWrong(Call call, int status, String json) {
     var body = new BodyBuffer();
     body.append(Unpooled.copiedBuffer(json.replace('\'', '"'), UTF_8));
-    judge.answered(judge.begin(request, 0, true), status, body);
+    judge.answered(call, status, body);
     return recorder.takeFindings().wrongCount() > 0;
   }
 }

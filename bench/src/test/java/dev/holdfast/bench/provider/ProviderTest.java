@@ -4,24 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.bench.Plans;
-import dev.holdfast.bench.load.ClientSettings;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
-import dev.holdfast.bench.plan.ShowNames;
+import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Facts;
-import dev.holdfast.bench.record.RunClock;
+import dev.holdfast.bench.record.Findings;
+import dev.holdfast.bench.record.Measure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,17 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class ProviderTest {
   private static final long DELAY_MICROS = 50_000;
 
-  private final Setup setup =
-      new Setup(
-          Plans.small(),
-          new ClientSettings(0, 0, 0, true, List.of()),
-          new ShowNames("s"),
-          List.of(),
-          Map.of(),
-          0,
-          new RunClock(0));
-  private final Provider provider =
-      new Provider(setup, new InetSocketAddress("127.0.0.1", 0), DELAY_MICROS, null);
+  private final Setup setup = Plans.setup(Plans.small());
+  private Provider provider = start(ProviderSettings.steady(DELAY_MICROS, List.of()));
 
   ProviderTest() throws IOException {}
 
@@ -76,8 +68,45 @@ class ProviderTest {
 
   @Test
   void aSecondProviderCannotShareThePort() {
-    assertThatThrownBy(() -> new Provider(setup, provider.address(), 0, null))
+    assertThatThrownBy(() ->
+            new Provider(setup, provider.address(), ProviderSettings.steady(0, List.of()), null))
         .hasMessageContaining("cannot listen");
+  }
+
+  @Test
+  void onlyTheFirstAttemptAtAChargeIsTimed() throws Exception {
+    restart(new ProviderSettings(0, 0, 1, 100, List.of()));
+    assertThat(charge(Buyer.of(5, 0, false), "Idempotency-Key")).contains("failed");
+    assertThat(charge(Buyer.of(5, 0, false), "Idempotency-Key")).contains("failed");
+
+    var findings = new Findings();
+    for (var loop : provider.loops()) findings.add(loop.ask(loop.recorder()::takeFindings));
+    assertThat(
+            findings.timeline().sum(Traffic.HOT, List.of(Measure.CHARGE_LAG), 0, 1).getTotalCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aConnectionBeyondTheLimitIsClosed() throws Exception {
+    restart(new ProviderSettings(0, 0, 0, 1, List.of()));
+    try (var first = new Socket("127.0.0.1", provider.address().getPort())) {
+      first
+          .getOutputStream()
+          .write("POST /charges HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      assertThat(first.getInputStream().read()).isEqualTo('H');
+      try (var second = new Socket("127.0.0.1", provider.address().getPort())) {
+        assertThat(second.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  private void restart(ProviderSettings settings) throws IOException {
+    provider.close();
+    provider = start(settings);
+  }
+
+  private Provider start(ProviderSettings settings) throws IOException {
+    return new Provider(setup, new InetSocketAddress("127.0.0.1", 0), settings, null);
   }
 
   private String charge(long buyer, String keyHeader) throws IOException, InterruptedException {

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +44,7 @@ class ReportTest {
         results(
             total,
             new Event.Outcome(
-                Event.Kind.KILL_OWNER, "n1", 2.5, 3, OptionalDouble.of(3.7), Map.of()));
+                Event.Kind.KILL_OWNER, "n1", 2.5, 3, OptionalDouble.of(3.7), Map.of(), Set.of(0)));
 
     assertThat(json.at("/measured/hot/grantedPerSecond").asDouble()).isEqualTo(100);
     assertThat(json.at("/measured/hot/waitMs/p50").asDouble()).isEqualTo(0.2);
@@ -75,8 +77,63 @@ class ReportTest {
     assertThat(results(findings).at("/measured/hot/grantedPerSecond").asDouble()).isEqualTo(50);
   }
 
+  @Test
+  void recoveryIsTimedWithAndWithoutTheNodeThatWasStruck() {
+    var findings = new Findings();
+    for (long due = 0; due < 7_000_000; due += 1000) {
+      int node = (int) (due / 1000 % 3);
+      boolean slow = due >= 2_500_000 && due < (node == 0 ? 4_500_000 : 2_900_000);
+      findings.nodeCounts().record(node, due, due + (slow ? 50_000 : 200));
+    }
+    findings.timeline().record(Traffic.HOT, Measure.RETRIED_429, 2_600_000, 2_600_100, 5);
+    var pause =
+        new Event.Outcome(
+            Event.Kind.PAUSE_OWNER, "n1", 1.5, 3.5, OptionalDouble.of(4), Map.of(), Set.of(0));
+
+    var event = results(findings, pause).at("/events/0");
+    assertThat(event.path("calmAfterSeconds").asDouble()).isEqualTo(2.5);
+    assertThat(event.path("calmAtOtherNodesAfterSeconds").asDouble()).isEqualTo(0.5);
+    assertThat(event.path("refusals").asInt()).isEqualTo(5);
+
+    for (int i = 0; i < 100; i++) findings.nodeCounts().record(1, 6_500_000, 6_600_000);
+    assertThat(results(findings, pause).at("/events/0").has("calmAfterSeconds")).isFalse();
+  }
+
+  @Test
+  void aGeneratorThatLagsByOverAMillisecondAndAFifthOfTheWaitSaysSo() {
+    assertThat(measuredItself(1500, 7000)).isTrue();
+    assertThat(measuredItself(1500, 8000)).isFalse();
+    assertThat(measuredItself(900, 1000)).isFalse();
+  }
+
+  @Test
+  void aTrialFailsOnItsP99OrOnABacklogThatGrows() {
+    assertThat(trial(9000, _ -> 300_000).failure()).isEmpty();
+    assertThat(trial(11_000, _ -> 300_000).failure().orElseThrow()).contains("p99");
+    assertThat(trial(9000, due -> 300_000 + due / 20).failure().orElseThrow()).contains("backlog");
+  }
+
+  private static boolean measuredItself(long lagMicros, long waitMicros) {
+    var findings = new Findings();
+    findings.timeline().record(Traffic.HOT, Measure.OWN_LAG, 2_000_000, 2_000_000 + lagMicros);
+    findings.finished(Traffic.HOT, Measure.GRANTED, 2_000_000, 2_000_000 + waitMicros);
+    return new Trial(results(findings)).measuredItself();
+  }
+
+  private static Trial trial(long waitMicros, LongUnaryOperator verdictLagMicros) {
+    var findings = new Findings();
+    for (long due = 0; due < 7_000_000; due += 10_000) {
+      findings.finished(Traffic.HOT, Measure.GRANTED, due, due + waitMicros);
+      findings
+          .timeline()
+          .record(Traffic.HOT, Measure.VERDICT_LAG, due, due + verdictLagMicros.applyAsLong(due));
+    }
+    return new Trial(results(findings));
+  }
+
   private static JsonNode results(Findings findings, Event.Outcome... events) {
     var usage = Stream.generate(Usage::new).limit(PLAN.totalSeconds()).toList();
-    return new Results(PLAN, 3, List.of("test"), findings, usage, List.of(events)).toJson();
+    return new Results(PLAN, 3, List.of("test"), findings, usage, List.of(events), List.of())
+        .toJson();
   }
 }

@@ -1,0 +1,66 @@
+package dev.holdfast.bench.cluster;
+
+import dev.holdfast.bench.wire.Scheduler;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Takes half of every core's time, as a shared host does on a bad day. A real-time thread on each
+ * core spins for half of every millisecond. All do so in the same half, or else Linux would move
+ * the cluster's threads to the free cores, which it cannot do when it is the host that takes them.
+ */
+public final class BusyHost implements AutoCloseable {
+  private static final long PERIOD_NANOS = 1_000_000;
+  private static final String NOT_ALLOWED =
+      "--busy-host needs Linux, and the right to run real-time threads (CAP_SYS_NICE)";
+
+  private final List<Integer> cores = Machine.cores();
+  private final long startNanos = System.nanoTime();
+  private final LongAdder takenNanos = new LongAdder();
+  private volatile boolean closed;
+
+  private BusyHost() {}
+
+  public static BusyHost start() throws IOException {
+    var host = new BusyHost();
+    if (host.cores.isEmpty() || !host.cores.stream().allMatch(host::occupy)) {
+      host.close();
+      throw new IOException(NOT_ALLOWED);
+    }
+    return host;
+  }
+
+  /** The share of all cores' time that it has really taken. */
+  public double shareTaken() {
+    return takenNanos.doubleValue() / (System.nanoTime() - startNanos) / cores.size();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private boolean occupy(int core) {
+    var seized = new CompletableFuture<Boolean>();
+    Thread.ofPlatform()
+        .daemon()
+        .name("busy-host-" + core)
+        .start(() -> {
+          seized.complete(Scheduler.seize(core));
+          while (!closed) takeHalfPeriod();
+        });
+    return seized.join();
+  }
+
+  private void takeHalfPeriod() {
+    LockSupport.parkNanos(PERIOD_NANOS - Math.floorMod(System.nanoTime(), PERIOD_NANOS));
+    long woke = System.nanoTime();
+    while (System.nanoTime() - woke < PERIOD_NANOS / 2) {
+      // No pause instruction here: a hypervisor takes that for a spin lock, and lends the core out.
+    }
+    takenNanos.add(PERIOD_NANOS / 2);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.holdfast.bench.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a traffic's rate moves over the run, as a multiple of the rate that the plan names. */
+public final class Demand {
+  /** Bursts and surges are whole multiples of this long, near enough to add them up by it. */
+  static final long STEP_MICROS = 10_000;
+
+  private static final long SECOND_MICROS = 1_000_000;
+
+  private final double rampMicros;
+  private final Mix.@Nullable Bursts bursts;
+  private final List<Plan.Surge> surges;
+
+  public Demand(Plan plan, Traffic traffic) {
+    boolean crowd = traffic == Traffic.HOT || traffic == Traffic.ACCOUNTS;
+    var mix = plan.hot().mix();
+    this.rampMicros = plan.warmupSeconds() * SECOND_MICROS / 2.0;
+    this.bursts = crowd && mix != null ? mix.bursts() : null;
+    this.surges = crowd ? plan.hot().surges() : List.of();
+  }
+
+  /**
+   * The rate climbs from nothing over the first half of the warm-up. Of two surges, the larger
+   * counts.
+   */
+  public double at(long micros) {
+    double surge = 1;
+    for (var each : surges)
+      if (each.span().contains(micros)) surge = Math.max(surge, each.factor());
+    double burst = bursts == null ? 1 : bursts.factorIn(micros / SECOND_MICROS);
+    return surge * burst * (micros < rampMicros ? micros / rampMicros : 1);
+  }
+
+  public double peak() {
+    double surge = surges.stream().mapToDouble(Plan.Surge::factor).max().orElse(1);
+    return surge * (bursts == null ? 1 : bursts.factor());
+  }
+
+  /** How many seconds at the plan's rate the surges add to the run, at most. */
+  double surplusSeconds() {
+    return surges.stream()
+        .mapToDouble(surge ->
+            (surge.factor() - 1)
+                * (surge.span().toMicros() - surge.span().fromMicros())
+                / SECOND_MICROS)
+        .sum();
+  }
+}

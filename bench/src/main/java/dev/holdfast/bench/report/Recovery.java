@@ -1,0 +1,44 @@
+package dev.holdfast.bench.report;
+
+import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Findings;
+import dev.holdfast.bench.record.Measure;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * What one event cost the hot show's buyers, from its start until the next event that began after
+ * it was done.
+ *
+ * @param from the first second of that time, and {@code to} the second after its last. Both count
+ *     from the start of the load, as {@code doneSecond} does
+ * @param doneSecond when the last node concerned was back
+ */
+record Recovery(Findings findings, int from, int to, int doneSecond) {
+  /** A slow second after so many calm ones is no longer blamed on the event. */
+  private static final int CALM_SECONDS = 5;
+
+  int longestStallMillis() {
+    return findings.longestStallMillis(Traffic.HOT, from, to);
+  }
+
+  long count(Measure... measures) {
+    return findings.timeline().sum(Traffic.HOT, List.of(measures), from, to).getTotalCount();
+  }
+
+  /**
+   * The second from which the p99 was within its goal again, or empty if the time ended first.
+   *
+   * @param nodesLeftOut requests that were first sent to these do not count
+   */
+  OptionalInt calmFrom(Set<Integer> nodesLeftOut) {
+    int calmFrom = from;
+    for (int second = from;
+        second < to && second < Math.max(calmFrom, doneSecond) + CALM_SECONDS;
+        second++) {
+      if (!findings.nodeCounts().metGoal(second, nodesLeftOut)) calmFrom = second + 1;
+    }
+    return calmFrom < to ? OptionalInt.of(calmFrom) : OptionalInt.empty();
+  }
+}
