@@ -38,7 +38,10 @@ final class Dispatcher implements Pool.Listener {
   private final Judge judge;
   private final RequestWriter writer;
   private final Pool pool;
-  private final Runnable onFinished;
+
+  /** Runs after an attempt has ended, or a call has been given up. */
+  private final Runnable onProgress;
+
   private final Rations rations;
   private final @Nullable Owners owners;
   private final HealthChecks checks;
@@ -52,7 +55,7 @@ final class Dispatcher implements Pool.Listener {
       Rations rations,
       @Nullable Owners owners,
       HealthChecks checks,
-      Runnable onFinished) {
+      Runnable onProgress) {
     this.loop = loop;
     this.traffic = traffic;
     for (var node : setup.nodes()) nodeNumbers.put(node, nodeNumbers.size());
@@ -64,7 +67,7 @@ final class Dispatcher implements Pool.Listener {
     this.rations = rations;
     this.owners = owners;
     this.checks = checks;
-    this.onFinished = onFinished;
+    this.onProgress = onProgress;
   }
 
   void open(List<URI> nodes, int connections) {
@@ -133,6 +136,7 @@ final class Dispatcher implements Pool.Listener {
         findings().count("over " + STALL_MILLIS + " ms at " + node.getRawAuthority(), 1);
       finish(call, judge.answered(call, status, body));
     }
+    onProgress.run();
   }
 
   @Override
@@ -141,6 +145,7 @@ final class Dispatcher implements Pool.Listener {
     call.lostConnection = true;
     failed(call, node, Measure.RETRIED_LOST);
     retry(call);
+    onProgress.run();
   }
 
   private void failed(Call call, URI node, Measure how) {
@@ -239,6 +244,7 @@ final class Dispatcher implements Pool.Listener {
     if (!call.timed) throw new IllegalStateException("the cluster never answered " + call.request);
     judge.gaveUp(call);
     finish(call, Measure.UNANSWERED);
+    onProgress.run();
   }
 
   private void finish(Call call, Measure outcome) {
@@ -250,7 +256,6 @@ final class Dispatcher implements Pool.Listener {
           .record(nodeNumbers.getOrDefault(call.firstNode, -1), call.dueMicros, now);
     }
     unfinished--;
-    onFinished.run();
   }
 
   private void record(Call call, Measure measure) {

@@ -88,20 +88,29 @@ final class Lane {
   }
 
   private void sendDue() {
+    advance();
+    if (nextDueMicros >= endMicros) return;
+    loop.thread().schedule(sendDue, nextDueMicros - setup.clock().micros(), TimeUnit.MICROSECONDS);
+  }
+
+  private void takeUpDue() {
     long now = setup.clock().micros();
     for (int sent = 0;
         sent < BURST_MAX && nextDueMicros <= now && nextDueMicros < endMicros;
         sent++) {
-      loop.recorder().findings().timeline().record(traffic, Measure.OWN_LAG, nextDueMicros, now);
-      dispatcher.submit(crowd.next(nextDueMicros), nextDueMicros, true);
+      long dueMicros = nextDueMicros;
       nextDueMicros = arrivals.nextMicros();
+      loop.recorder().findings().timeline().record(traffic, Measure.OWN_LAG, dueMicros, now);
+      dispatcher.submit(crowd.next(dueMicros), dueMicros, true);
       now = setup.clock().micros();
     }
-    if (nextDueMicros >= endMicros) advance();
-    else loop.thread().schedule(sendDue, nextDueMicros - now, TimeUnit.MICROSECONDS);
   }
 
+  /**
+   * Also runs after every attempt, or else thousands of answers at once would hold up the schedule.
+   */
   private void advance() {
+    takeUpDue();
     while (dispatcher.unfinished() < connections && errands.hasNext()) {
       dispatcher.submit(errands.next(), setup.clock().micros(), false);
     }

@@ -22,6 +22,9 @@ public record Plan(
   /** One thread keeps to its schedule up to about twice this rate. */
   private static final int RATE_PER_LANE = 15_000;
 
+  /** A sale's buyers repeat refused requests at once, which can double a thread's work. */
+  private static final int SPARE_LANES_MAX = 2;
+
   /** Leaves room under a limit of 20,000 open files. */
   private static final int WATCHERS_PER_PROCESS = 12_500;
 
@@ -99,7 +102,9 @@ public record Plan(
   }
 
   public int lanesPerWorker(Traffic traffic) {
-    return 1 + (int) (peakRate(traffic) / workers / RATE_PER_LANE);
+    double rate = peakRate(traffic) / workers;
+    int spare = hot.mix() == null ? 0 : Math.min(SPARE_LANES_MAX, (int) (2 * rate / RATE_PER_LANE));
+    return 1 + spare + (int) (rate / RATE_PER_LANE);
   }
 
   public int lanes(Traffic traffic) {
