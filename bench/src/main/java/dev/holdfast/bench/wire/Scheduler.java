@@ -33,14 +33,18 @@ public final class Scheduler {
   private static final int SCHED_FIFO = 1;
   private static final long RESET_ON_FORK = 1;
   private static final int NICE = 5;
+  private static final int URGENT = -15;
   private static final long USUAL_SLICE = 0;
   private static final long SHORT_SLICE_NANOS = 200_000;
 
   private Scheduler() {}
 
-  /** A short time slice gets a core sooner, and no more of it. Nodes ask for the same. */
+  /**
+   * A short time slice gets a core sooner, and nodes ask for the same. A higher priority, where the
+   * user may have one, keeps that so when the machine is full.
+   */
   public static void cutIn() {
-    set(SCHED_OTHER, 0, 0, SHORT_SLICE_NANOS);
+    if (!set(SCHED_OTHER, URGENT, 0, SHORT_SLICE_NANOS)) set(SCHED_OTHER, 0, 0, SHORT_SLICE_NANOS);
   }
 
   /** For work that real clients would do on machines of their own, or not at all. */
