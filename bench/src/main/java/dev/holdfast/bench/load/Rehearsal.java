@@ -46,7 +46,7 @@ public final class Rehearsal {
               .toList();
       var hasty =
           new ClientSettings(
-              CONNECTIONS, 500_000, 500_000, true, List.of(), real.client().browsers(), false);
+              CONNECTIONS, 150_000, 500_000, true, List.of(), real.client().browsers(), false);
       // Starting and ending throw compiled code away, so it is the last round's that stays.
       for (int round = 0; round < ROUNDS; round++) {
         var clock = new RunClock(0);

@@ -17,17 +17,21 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Gives buyers who rehearse every kind of answer that a cluster would, failures included, so that
- * none of those makes them compile again. Its answers look right one by one, but form no history.
- * One thread uses it.
+ * Gives buyers who rehearse every kind of answer that a cluster would, failures and stalls
+ * included, so that none of those makes them compile again. Its answers look right one by one, but
+ * form no history. One thread uses it.
  */
 @ChannelHandler.Sharable
 final class StandIn extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int KEPT_ANSWERS = 256;
   private static final int ROWS_MAX = 200;
+
+  /** Long enough for requests to queue for connections, and for some to time out there. */
+  private static final long STALL_NANOS = 300_000_000;
 
   private record Answer(HttpResponseStatus status, String fields) {}
 
@@ -45,7 +49,9 @@ final class StandIn extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (++version % 1009 == 0) {
+    if (++version % 20_011 == 0) LockSupport.parkNanos(STALL_NANOS);
+    if (version % 4999 == 0) return;
+    if (version % 1009 == 0) {
       context.close();
       return;
     }
