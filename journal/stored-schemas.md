@@ -83,6 +83,8 @@ store it, as WTF-8. That is plain UTF-8 for all other text, and keeps the order 
 - A cell kept the author's own instance, so an array that was changed after `set` or `get` read differently until the next takeover.
 - A null `Optional` read back as an empty one. It is now refused.
 - Records could nest without limit, so whether one could be read depended on the reader's stack. The limit is now 100.
+- After an upgrade a call's JSON passes through a tree, whose doubles rounded a `BigDecimal`. The tree now holds decimals, at the
+  price that `-0.0` reads as `0.0` in a call whose schema has changed.
 - The generated values of `ReadBackTest` found that Jackson writes half a pair in a map's key, and then refuses to read it. Such a call
   would never have been answered. We guessed that Jackson's parser of characters would accept it, and the test failed again. Now `post` reads back any JSON that
   is long or has an escape, and refuses what fails.

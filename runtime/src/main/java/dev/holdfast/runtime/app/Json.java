@@ -19,6 +19,7 @@ import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.introspect.Annotated;
@@ -54,7 +55,15 @@ public final class Json {
 
   private static final Dialect FOR_CLIENTS = new Dialect(MAPPER);
   private static final Dialect FOR_CALLS =
-      new Dialect(MAPPER.rebuild().annotationIntrospector(new StoredNames()).build());
+      new Dialect(
+          MAPPER
+              .rebuild()
+              .annotationIntrospector(new StoredNames())
+              // A call passes through a tree after an upgrade, where a double would round its
+              // decimals.
+              .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+              .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+              .build());
 
   /** A mapper, and what Jackson would otherwise look up in it for each value. */
   private static final class Dialect {

@@ -10,6 +10,7 @@ import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ class UpgradeTest {
   private record ChargeWithFee(String order, long fee) {}
 
   private record RenamedCharge(String purchase) {}
+
+  private record Price(BigDecimal exact) {}
+
+  private record TaxedPrice(BigDecimal exact, long tax) {}
 
   private record Verdict(String status) {}
 
@@ -122,6 +127,17 @@ class UpgradeTest {
   }
 
   @Test
+  void aDecimalInACallKeepsItsDigitsThroughAnUpgrade() {
+    var exact = new BigDecimal("1234567890123456789.10");
+    run(calls(Price.class, Long.class), calls -> calls.post("/", new Price(exact)));
+
+    run(calls(TaxedPrice.class, Long.class), _ -> {});
+    answerLastCall("1");
+
+    assertThat(handled).containsExactly(new TaxedPrice(exact, 0), 1L);
+  }
+
+  @Test
   void anAnswerThatLacksANumberThatItsCallExpectedIsNotRead() {
     run(calls(Charge.class, VerdictWithCode.class), calls -> calls.post("/", new Charge("o1")));
 
@@ -147,19 +163,17 @@ class UpgradeTest {
   }
 
   @Test
-  void aMessageWaitsForAJarThatCanReadIt() {
+  void aMessageIsParkedUntilAJarCanReadIt() {
     var sent = new Message<>("thing", "account", Account.class);
     run(self -> self.sender(sent), sender -> sender.send("y", new Account(100, 5_000)));
-    rig.passMillis(1_000);
 
     run(receiver(Renamed.class), _ -> {});
-    rig.retry("y");
-    rig.passMillis(1_000);
+    rig.passMillis(10_000);
     assertThat(handled).isEmpty();
+    assertThat(rig.parked()).singleElement().asString().contains("has lost [balance]");
 
     run(receiver(Swapped.class), _ -> {});
     rig.retry("y");
-    rig.passMillis(1_000);
     assertThat(handled).containsExactly(new Swapped(5_000, 100));
   }
 
