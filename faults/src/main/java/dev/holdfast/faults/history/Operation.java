@@ -5,10 +5,11 @@ public enum Operation {
   WRITE("POST", "/notebooks/{id}/notes"),
   SET_VISIBILITY("PUT", "/notebooks/{id}/visibility"),
   DELETE("DELETE", "/notebooks/{id}"),
-  FLUSH("POST", "/notebooks/{id}/flush"),
+  SEAL("POST", "/notebooks/{id}/seal"),
   READ("GET", "/notebooks/{id}"),
   READ_ARCHIVE("GET", "/archives/{id}"),
-  LIST("GET", "/notebooks");
+  /** The pages are small, so that faults can fall between them. */
+  LIST("GET", "/notebooks?limit=7");
 
   private final String method;
   private final String path;

@@ -24,7 +24,7 @@ final class Archive {
     COUNTED,
     /** The answer to a call was handled. */
     PRINTED,
-    FLUSH
+    SEAL
   }
 
   static final Message<Entry> REPORT = new Message<>("archive", "report", Entry.class);

@@ -53,6 +53,7 @@ final class Notebook {
 
   private final Context self;
   private final Cell<Cover> cover;
+  private final Cell<Boolean> sealed;
   private final OrderedMap<String, Note> notes;
   private final Publisher<Change> watchers;
   private final Sender<Entry> archive;
@@ -62,6 +63,7 @@ final class Notebook {
   Notebook(Context self) {
     this.self = self;
     cover = self.cell("cover", Cover.class);
+    sealed = self.cell("sealed", Boolean.class);
     notes = self.map("notes", String.class, Note.class);
     watchers = self.publisher(FEED, () -> page().filter(page -> !page.cover().hidden()));
     archive = self.sender(Archive.REPORT);
@@ -74,6 +76,7 @@ final class Notebook {
   }
 
   Reply write(Draft draft) {
+    requireUnsealed();
     Optional<Note> old = notes.get(draft.title());
     long count = cover.get().map(Cover::notes).orElse(0L) + (old.isPresent() ? 0 : 1);
     if (count > NOTES_MAX) {
@@ -96,6 +99,7 @@ final class Notebook {
 
   /** Withdraws the feed's view, or offers it again. The notebook can be read either way. */
   Reply setVisibility(Visibility wanted) {
+    requireUnsealed();
     Optional<Cover> old = cover.get();
     if (old.isEmpty()) {
       return MISSING;
@@ -105,6 +109,7 @@ final class Notebook {
   }
 
   Reply delete(Request request) {
+    requireUnsealed();
     String token = request.body(Token.class).token();
     if (cover.get().isEmpty()) {
       return MISSING;
@@ -114,10 +119,20 @@ final class Notebook {
     return Reply.noContent();
   }
 
-  /** Messages keep their order, so an archive that has this entry has all the earlier ones. */
-  Reply flush(Request request) {
-    report(Kind.FLUSH, request.body(Token.class).token(), 0);
+  /**
+   * Ends the notebook's history, so that a request whose client has given up cannot add to it after
+   * the check has read the archive. An archive that has this entry has every change.
+   */
+  Reply seal(Request request) {
+    sealed.set(true);
+    report(Kind.SEAL, request.body(Token.class).token(), 0);
     return Reply.noContent();
+  }
+
+  private void requireUnsealed() {
+    if (sealed.get().isPresent()) {
+      throw new IllegalStateException("the notebook is sealed");
+    }
   }
 
   private void counted(Note asked, Receipt receipt) {

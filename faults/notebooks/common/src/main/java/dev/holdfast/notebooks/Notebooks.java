@@ -20,7 +20,7 @@ public final class Notebooks implements Application {
         .post("/notebooks/{id}/notes", Notebook.Draft.class, Notebook::write)
         .put("/notebooks/{id}/visibility", Notebook.Visibility.class, Notebook::setVisibility)
         .delete("/notebooks/{id}", Notebook::delete)
-        .post("/notebooks/{id}/flush", Notebook::flush)
+        .post("/notebooks/{id}/seal", Notebook::seal)
         .watch("/notebooks/{id}/watch", Notebook.FEED);
     app.type("archive", Archive::new).get("/archives/{id}", Archive::read);
   }

@@ -94,7 +94,7 @@ final class AnswerCheck {
         }
       }
       case PRINTED -> checkAnswer(entry, openCalls.remove(token), Promise.CALLS);
-      case HIDE, SHOW, FLUSH -> {}
+      case HIDE, SHOW, SEAL -> {}
     }
   }
 

@@ -21,7 +21,7 @@ record Entry(Kind kind, String token, long jar, long serial, List<Note> notes, I
     DELETE,
     COUNTED,
     PRINTED,
-    FLUSH
+    SEAL
   }
 
   static Entry of(JsonNode json, Invocation page) {

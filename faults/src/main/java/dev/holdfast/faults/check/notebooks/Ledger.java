@@ -28,7 +28,7 @@ final class Ledger {
     for (Entry entry : dossier.entries()) {
       switch (entry.kind()) {
         case WRITE, HIDE, SHOW, DELETE -> replay(entry);
-        case COUNTED, PRINTED, FLUSH -> {}
+        case COUNTED, PRINTED, SEAL -> {}
       }
     }
   }

@@ -40,7 +40,7 @@ public final class NotebookJudge {
     var tokensByCallKey = new HashMap<String, String>();
     dossiers.forEach((id, dossier) -> {
       // Against part of an archive, every later answer would seem to be wrong.
-      if (dossier.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.FLUSH)) {
+      if (dossier.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.SEAL)) {
         dossier.report(
             Promise.MESSAGES,
             "its last message is not in the archive",
@@ -91,7 +91,7 @@ public final class NotebookJudge {
           listings.add(call);
         }
       }
-      case FLUSH -> {}
+      case SEAL -> {}
     }
   }
 

@@ -20,7 +20,7 @@ final class Audit {
   private final Set<String> printed;
   private final Set<String> written = new HashSet<>();
   private long entries;
-  private boolean flushed;
+  private boolean isSealed;
   private long answersDue;
 
   /** Takes the tokens of the notes that have reached the printer, to which more may be added. */
@@ -38,11 +38,10 @@ final class Audit {
       String token = last.body().path("cover").path("token").asString("");
       watchers.stream().filter(it -> it.notebook() == notebook).forEach(it -> it.await(token));
     }
-    // The flush comes last, so that the archive has even a late request that somebody has seen.
-    clients.send(clients.java(), notebook.flush());
+    clients.send(clients.java(), notebook.seal());
     Time.await(
         Workload.RECOVERY_LIMIT,
-        () -> readToTheEnd() && flushed && answersDue <= 0 && printed.containsAll(written));
+        () -> readToTheEnd() && isSealed && answersDue <= 0 && printed.containsAll(written));
   }
 
   private boolean readToTheEnd() {
@@ -65,7 +64,7 @@ final class Audit {
       }
       case "COUNTED", "PRINTED" -> answersDue--;
       case "DELETE" -> answersDue = 0;
-      case "FLUSH" -> flushed = true;
+      case "SEAL" -> isSealed = true;
       default -> {}
     }
   }

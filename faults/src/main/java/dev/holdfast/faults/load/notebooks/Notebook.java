@@ -82,8 +82,8 @@ final class Notebook {
     return write("a", "plain", "SUCCEED");
   }
 
-  Request flush() {
-    return change(Operation.FLUSH, Map.of());
+  Request seal() {
+    return change(Operation.SEAL, Map.of());
   }
 
   String newToken() {

@@ -114,6 +114,7 @@ public final class NotebookLoad implements Load {
     if (first != null) {
       throw new IllegalStateException("the load failed, so the record proves nothing", first);
     }
+    // Sealing gives every notebook some state, so the last listings come first.
     Stream.of(clients.java(), clients.typeScript())
         .forEach(driver -> clients.send(driver, Request.read(Operation.LIST, "")));
     atOnce(

@@ -7,10 +7,10 @@ import static dev.holdfast.faults.check.Promise.QUESTIONS;
 import static dev.holdfast.faults.check.Promise.VALUES;
 import static dev.holdfast.faults.check.notebooks.Story.COUNTED_3;
 import static dev.holdfast.faults.check.notebooks.Story.COUNTED_4;
-import static dev.holdfast.faults.check.notebooks.Story.FLUSH;
 import static dev.holdfast.faults.check.notebooks.Story.N1;
 import static dev.holdfast.faults.check.notebooks.Story.N4;
 import static dev.holdfast.faults.check.notebooks.Story.PRINTED_4;
+import static dev.holdfast.faults.check.notebooks.Story.SEAL;
 import static dev.holdfast.faults.check.notebooks.Story.entry;
 import static dev.holdfast.faults.check.notebooks.Story.note;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,9 +42,9 @@ class AnswersTest {
 
   @Test
   void noAnswerReachesTheSuccessorOfADeletedNotebook() {
-    assertThat(new Story().archive(FLUSH, entry("COUNTED", "t1", 2, 1, N1, N1), FLUSH).broken())
+    assertThat(new Story().archive(SEAL, entry("COUNTED", "t1", 2, 1, N1, N1), SEAL).broken())
         .containsExactly(DELETED_MEANS_GONE);
-    assertThat(new Story().archive(FLUSH, entry("PRINTED", "t1", 2, 0, N1), FLUSH).broken())
+    assertThat(new Story().archive(SEAL, entry("PRINTED", "t1", 2, 0, N1), SEAL).broken())
         .containsExactly(DELETED_MEANS_GONE);
   }
 

@@ -10,9 +10,9 @@ import static dev.holdfast.faults.check.Promise.ONE_ORDER;
 import static dev.holdfast.faults.check.Promise.OUTCOMES;
 import static dev.holdfast.faults.check.Promise.SAVED;
 import static dev.holdfast.faults.check.notebooks.Story.C3;
-import static dev.holdfast.faults.check.notebooks.Story.FLUSH;
 import static dev.holdfast.faults.check.notebooks.Story.N3;
 import static dev.holdfast.faults.check.notebooks.Story.N4;
+import static dev.holdfast.faults.check.notebooks.Story.SEAL;
 import static dev.holdfast.faults.check.notebooks.Story.change;
 import static dev.holdfast.faults.check.notebooks.Story.draft;
 import static dev.holdfast.faults.check.notebooks.Story.entry;
@@ -70,7 +70,7 @@ class ChangesTest {
 
   @Test
   void aChangeTakesEffectOnce() {
-    assertThat(new Story().archive(FLUSH, entry("SHOW", "t6", 2, 0), FLUSH).broken())
+    assertThat(new Story().archive(SEAL, entry("SHOW", "t6", 2, 0), SEAL).broken())
         .containsExactly(AT_MOST_ONCE);
   }
 
@@ -87,7 +87,7 @@ class ChangesTest {
 
   @Test
   void aChangeComesFromSomeRequest() {
-    assertThat(new Story().archive(FLUSH, entry("HIDE", "t9", 2, 0), FLUSH).broken())
+    assertThat(new Story().archive(SEAL, entry("HIDE", "t9", 2, 0), SEAL).broken())
         .containsExactly(NO_LOST_EFFECT);
   }
 
@@ -141,6 +141,6 @@ class ChangesTest {
 
   @Test
   void theLastMessageMustArrive() {
-    assertThat(new Story().archive(FLUSH).broken()).containsExactly(MESSAGES);
+    assertThat(new Story().archive(SEAL).broken()).containsExactly(MESSAGES);
   }
 }

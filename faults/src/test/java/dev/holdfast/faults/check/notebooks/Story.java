@@ -49,7 +49,7 @@ final class Story {
   static final String COUNTED_3 = entry("COUNTED", "t3", 2, 2, N3, N3);
   static final String COUNTED_4 = entry("COUNTED", "t4", 2, 3, N4, N4);
   static final String PRINTED_4 = entry("PRINTED", "t4", 2, 0, N4);
-  static final String FLUSH = entry("FLUSH", "t7", 2, 0);
+  static final String SEAL = entry("SEAL", "t7", 2, 0);
 
   private final List<Event> season = new ArrayList<>();
   private final List<Event> faults = new ArrayList<>(List.of(new Upgraded(700)));
@@ -66,7 +66,7 @@ final class Story {
           COUNTED_4,
           PRINTED_4,
           entry("PRINTED", "t3", 2, 0, N3),
-          FLUSH);
+          SEAL);
 
   Story() {
     invoke(100, WRITE, draft("t1", "a"), SUCCEEDED, 0, change(C1, N1));
