@@ -30,7 +30,7 @@ import javax.net.ssl.TrustManagerFactory;
 final class Clients implements AutoCloseable {
   private final Recorder recorder;
   private final Driver java;
-  private final Driver typeScript;
+  private final TypeScriptDriver typeScript;
 
   /**
    * Java clients that each know one node, which forwards. Only these keep trying a deposed owner.
@@ -71,7 +71,7 @@ final class Clients implements AutoCloseable {
     var random = ThreadLocalRandom.current();
     return switch (random.nextInt(5)) {
       case 0, 1 -> java;
-      case 2, 3 -> typeScript;
+      case 2, 3 -> typeScript.isCrowded() ? java : typeScript;
       default -> via(nodes().get(random.nextInt(pinned.size())));
     };
   }

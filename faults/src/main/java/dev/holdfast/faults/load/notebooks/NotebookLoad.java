@@ -40,6 +40,9 @@ public final class NotebookLoad implements Load {
   /** Long enough that many calls are made by one owner, or one jar, and answered to another. */
   private static final int PRINTING_MILLIS_MAX = 1500;
 
+  /** A client retries within this time, so a longer one would stretch the limit on recovery. */
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(5);
+
   private final Clients clients;
   private final Users users;
   private final Map<String, Notebook> notebooks = new LinkedHashMap<>();
@@ -98,7 +101,7 @@ public final class NotebookLoad implements Load {
   public Optional<String> missingService() {
     for (Notebook notebook : busy) {
       for (String node : clients.nodes()) {
-        if (!answers(notebook, node, Request.PATIENT)) {
+        if (!answers(notebook, node, PROBE_PATIENCE)) {
           return Optional.of(notebook.name() + " does not answer through " + node);
         }
       }
