@@ -61,6 +61,7 @@ Once values were stored by name, and before the keys, clients and feeds were men
 |---|---|---|---|
 | the defaults, seed 368079052 | 56,877 | 31 | no promise broken |
 | `--tls --faults 70`, seed 54265596, at a load average of about 85 on 32 cores | 106,641 | 70 | no promise broken, but see below |
+| `--tls --faults 9 --nodes 3 --coordinators 1`, seed 106293558, with the two changes below | 26,436 | 4 | **`SERVICE` broken**, by a quarantine |
 
 The second run passed, and its counts showed two things that its verdict did not.
 
@@ -68,6 +69,8 @@ The second run passed, and its counts showed two things that its verdict did not
 up to nine times. Two notebooks were quarantined "because 2 owners ended" before any process had ended, and an archive soon after. One answered 503 for 72 s, until its last trial.
 It seems that an owner which is only deposed during a slow turn counts as one that the turn killed. `SERVICE` should have failed, but the probe that began just before the minute was up was
 retried by its client for 15 s, and so saw the object come back. The probes now give up after 5 s.
+The third run then failed in the same way. After a partition and a SIGTERM of two nodes in turn, `lasting2` was quarantined for a feed's probe, and answered 503 for 72 s.
+Notebooks has no handler that can harm a node. The bug was still open when this was written.
 
 **The TypeScript client did little for half of the run.** A quarter of all calls ended as `OutcomeUnknown`, most of them that client's. In a second run with TLS, Node's one thread was busy
 all the time and held up to 1,600 descriptors, since each call that times out closes its connection and the next needs a handshake. The load now sends a call through the Java client when 32 are under way in Node.
