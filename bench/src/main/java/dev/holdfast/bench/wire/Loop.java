@@ -4,6 +4,7 @@ import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.record.Recorder;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -47,6 +48,8 @@ public final class Loop implements AutoCloseable {
     this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), io);
     this.thread = group.next();
     this.recorder = new Recorder(plan);
+    // A thread's first buffer clears megabytes of fresh memory, which must not delay a request.
+    thread.execute(() -> ByteBufAllocator.DEFAULT.ioBuffer().release());
   }
 
   public EventLoop thread() {
