@@ -28,7 +28,8 @@ waited six seconds now says what to check.
 **The caller is a name, found at the door.** Carrying headers to the owner would put credentials into mailboxes and frames, and
 let a stranger load objects. The authenticator runs on the HTTP thread instead, and only the name travels. That exposed a hole:
 a kept reply is returned without running a handler, so anybody who repeated another's key and body would have got their
-answer. The door now replaces the key by a hash of caller and key, and the owner needs no change.
+answer. The door now replaces the key by a hash of caller and key, and the owner needs no change. (That ran a repeat twice across an
+upgrade, and [was replaced](keys-across-callers.md).)
 
 **Hash flooding.** `Aa` and `BB` have one hash code, and so do all strings made of them, which are valid ids. Java's hash map
 survives that only if its keys are comparable, and an object's address was not. A seeded hash would have cost time on every

@@ -10,8 +10,10 @@ import java.util.Optional;
  * a signature, and do not ask a service. Holdfast neither stores nor logs what it reads.
  *
  * <p>A handler learns the answer from {@link Request#caller}, and decides what that caller may do.
- * Idempotency keys are then each caller's own, so nobody can get another's reply by repeating their
- * request. A watcher is asked about once, when it connects.
+ * Two callers may use one idempotency key for different requests. A caller who repeats another's
+ * key, path and body gets 422 {@code key_reused}: it must not read the other's reply, and must not
+ * run, as it may be the same caller under a new name. A watcher is asked about once, when it
+ * connects.
  */
 @FunctionalInterface
 public interface Authenticator {

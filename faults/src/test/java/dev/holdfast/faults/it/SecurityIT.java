@@ -191,7 +191,9 @@ class SecurityIT {
         var bob = as("bob", 1)) {
       Answer first = expect(200, ann.ask(call));
 
-      assertThat(expect(200, bob.ask(call)).text("caller")).isEqualTo("bob");
+      Site.expectProblem(422, "key_reused", bob.ask(call));
+      Call bobsOwn = Call.of("POST", "/shows/keys/add", "{}").withKey("same");
+      assertThat(expect(200, bob.ask(bobsOwn)).text("caller")).isEqualTo("bob");
       assertThat(ann.ask(call)).isEqualTo(first);
     }
   }

@@ -1,14 +1,10 @@
 package dev.holdfast.runtime.app;
 
 import dev.holdfast.api.Authenticator;
-import dev.holdfast.replication.wire.Wtf8;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Base64;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,19 +56,7 @@ public record Doorkeeper(Authenticator authenticator) {
     if (caller.length() > Authenticator.CALLER_LENGTH_MAX) {
       throw new IllegalStateException("the authenticator gave a caller too long a name");
     }
-    String key = request.idempotencyKey();
-    ObjectRequest signed = request.withCaller(caller);
-    return key == null ? signed : signed.withKey(ownKey(caller, key), request.mayHaveDuplicates());
-  }
-
-  /** No other caller can choose a key that comes to the same. */
-  private static String ownKey(String caller, String key) {
-    try {
-      byte[] both = Wtf8.encode(caller.length() + ":" + caller + key);
-      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-256").digest(both));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return request.withCaller(caller);
   }
 
   private record Knock(

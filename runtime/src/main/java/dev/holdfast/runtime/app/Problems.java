@@ -20,9 +20,12 @@ public final class Problems {
   public static final Response STOPPED =
       of(503, "unavailable", "The object is suspended or quarantined, and waits for an operator.");
 
-  /** The idempotency key belongs to another request. */
+  /** The key is taken, perhaps by an earlier form of this very request, which has then run. */
   public static final Response KEY_REUSED =
-      of(422, "key_reused", "This Idempotency-Key was used with another method, path or body.");
+      of(
+          422,
+          "key_reused",
+          "This Idempotency-Key was used with another method, path, body or caller.");
 
   /** A handler threw. The reason is for the node's log, and not for clients. */
   public static final Response HANDLER_FAILED =

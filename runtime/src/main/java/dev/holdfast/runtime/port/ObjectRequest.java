@@ -52,6 +52,12 @@ public record ObjectRequest(
     return method.equals(LIST);
   }
 
+  /** Returns the target without its query. */
+  public String path() {
+    int mark = target.indexOf('?');
+    return mark < 0 ? target : target.substring(0, mark);
+  }
+
   /** Returns this request under a key. */
   public ObjectRequest withKey(String key, boolean mayHaveDuplicates) {
     return new ObjectRequest(object, method, target, body, key, mayHaveDuplicates, caller, trace);

@@ -52,10 +52,9 @@ public record RequestEvent(
   /** The query is left out of the name, because it may hold the caller's credentials. */
   @Override
   public Label label() {
-    String path = request.target().split("\\?", 2)[0];
     return new Label(
         router.routeOf(request),
-        request.method() + " " + path,
+        request.method() + " " + request.path(),
         31 * request.target().hashCode() + Arrays.hashCode(request.body()));
   }
 

@@ -13,12 +13,9 @@ import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  * before. When the present one is as old as a key must live, another begins, and the one before
  * goes in a single range deletion. Age is time that some owner has seen pass on its monotonic
  * clock, so no setting of a wall clock can shorten it.
+ *
+ * <p>A key's first use in a generation has the key's own row, where every request looks, whoever
+ * its caller is. Other callers who use the key for other requests get rows after it ({@link
+ * KeyUse}).
  */
 public final class RequestKeys {
   private static final int GENERATIONS_KEPT = 2;
+  private static final byte[] MARK = {1};
 
   /** A takeover forgets the age gained since the last save, which only lengthens a key's life. */
   private static final int SAVES_PER_GENERATION = 16;
@@ -77,12 +79,12 @@ public final class RequestKeys {
     List<Key> prefixes = livePrefixes(turn.address());
     state.filterRequestKeysIfBusy(prefixes, host.ports().workers());
     for (Key prefix : prefixes) {
-      byte[] stored = state.get(prefix.text(key));
-      if (stored != null) {
-        var in = new Decoder(stored);
-        return in.number() == fingerprint(request)
-            ? KeptReplies.read(in, state, prefix)
-            : Problems.KEY_REUSED;
+      Key firstRow = prefix.text(key);
+      byte[] first = state.get(firstRow);
+      Response found =
+          first == null ? null : findAmongUses(state, prefix, firstRow, first, KeyUse.of(request));
+      if (found != null) {
+        return found;
       }
     }
     return null;
@@ -90,11 +92,36 @@ public final class RequestKeys {
 
   /** Within a turn: keeps its answer, in the same entry as its changes. */
   void remember(Turn turn, ObjectRequest request, String key, Response response) {
+    ObjectState state = turn.state();
     Key prefix = livePrefixes(turn.address()).getFirst();
-    var out = new Encoder(32 + response.body().length).number(fingerprint(request));
-    KeptReplies.write(response, out, turn.state(), prefix);
-    turn.state().write(prefix.text(key), out.toBytes());
+    KeyUse use = KeyUse.of(request);
+    var out = new Encoder(64 + response.body().length);
+    use.write(out);
+    KeptReplies.write(response, out, state, prefix);
+    Key row = prefix.text(key);
+    // An anonymous request runs only if nobody has used its key, so it need not look again.
+    if (request.caller() != null && state.get(row) != null) {
+      state.write(use.rowByContent(row), MARK);
+      row = use.rowByCaller(row);
+    }
+    state.write(row, out.toBytes());
     written = true;
+  }
+
+  /** Returns null if all the uses of a key in one generation are unrelated to this one. */
+  private static @Nullable Response findAmongUses(
+      ObjectState state, Key prefix, Key firstRow, byte[] first, KeyUse use) {
+    var in = new Decoder(first);
+    KeyUse earlier = KeyUse.read(in);
+    if (use.isUnrelatedTo(earlier)) {
+      byte[] own = state.get(use.rowByCaller(firstRow));
+      if (own == null) {
+        return state.get(use.rowByContent(firstRow)) == null ? null : Problems.KEY_REUSED;
+      }
+      in = new Decoder(own);
+      earlier = KeyUse.read(in);
+    }
+    return use.mayHaveReplyOf(earlier) ? KeptReplies.read(in, state, prefix) : Problems.KEY_REUSED;
   }
 
   private void save(boolean beginNext) {
@@ -125,18 +152,5 @@ public final class RequestKeys {
       lastPrefixes = last;
     }
     return last.live;
-  }
-
-  /** Two checksums that processors compute directly. It guards against mistakes, not attacks. */
-  private static long fingerprint(ObjectRequest request) {
-    byte[] line =
-        (request.method() + " " + request.target() + "\n").getBytes(StandardCharsets.UTF_8);
-    var high = new CRC32C();
-    high.update(line);
-    high.update(request.body());
-    var low = new CRC32();
-    low.update(line);
-    low.update(request.body());
-    return high.getValue() << Integer.SIZE | low.getValue();
   }
 }
