@@ -3,7 +3,9 @@ package dev.holdfast.server.cli.operate;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
+import dev.holdfast.server.admin.SteadyHealth;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +21,8 @@ public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;
   private static final int SHUT = 4;
   private static final int HELD_UP = 5;
+  private static final Duration HANDOVER_TIME_MAX = Duration.ofSeconds(3);
+  private static final Duration CENSUS_PAUSE = Duration.ofMillis(250);
 
   record Status(@JsonUnwrapped ClusterHealth health, Parked application) {}
 
@@ -28,7 +32,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterHealth health = admin.health();
+    ClusterHealth health = steadyHealth();
     Parked parked = admin.get("/parked", Parked.class);
     String heldUp = ParkedText.summary(parked);
     report.result(new Status(health, parked), StatusText.of(health) + heldUp);
@@ -39,5 +43,15 @@ public final class StatusCommand implements Callable<Integer> {
       return SHORT;
     }
     return heldUp.isEmpty() ? 0 : HELD_UP;
+  }
+
+  private ClusterHealth steadyHealth() throws IOException, InterruptedException {
+    var steady = new SteadyHealth(admin.health());
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIME_MAX.toNanos();
+    while (steady.isInDoubt() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(CENSUS_PAUSE);
+      steady.add(admin.health());
+    }
+    return steady.health();
   }
 }
