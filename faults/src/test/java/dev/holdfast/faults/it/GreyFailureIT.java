@@ -12,6 +12,7 @@ import dev.holdfast.faults.cluster.Shim;
 import dev.holdfast.faults.cluster.Shim.Disk;
 import dev.holdfast.faults.cluster.Switchboard.Trouble;
 import dev.holdfast.faults.http.Watcher;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,27 @@ class GreyFailureIT {
     }
     heal.run();
     await("it is ready again", first::isReady);
+  }
+
+  @Test
+  void aWatchInEitherClientLeavesANodeThatIsCutOffAndStaysAway() throws IOException {
+    int cutOffPort = first.http().address().getPort();
+    try (var java = ClientWatch.inJava(first, show);
+        var typeScript = ClientWatch.inTypeScript(List.of(first, second, owner), show)) {
+      List<ClientWatch> both = List.of(java, typeScript);
+      assertThat(both).allMatch(watch -> watch.portsTried().getLast() == cutOffPort);
+      int before = java.version();
+
+      cut((from, to) ->
+          (from == first && to instanceof Node) || (to == first && from instanceof Node));
+      site.hold(owner, show, "ann", 0);
+
+      await("both see the hold", () -> both.stream().allMatch(it -> it.version() > before));
+      List<List<Integer>> tried = both.stream().map(ClientWatch::portsTried).toList();
+      assertThat(tried).noneMatch(ports -> ports.getLast() == cutOffPort);
+      Time.sleep(Duration.ofSeconds(5)); // The Java client avoids a node that failed for 3 s.
+      assertThat(both).map(ClientWatch::portsTried).isEqualTo(tried);
+    }
   }
 
   @Test
