@@ -1,7 +1,7 @@
 # A client claims an outcome only when it is certain
 
 **Decision.** Once a change has left the client's process, only its object's answer settles it. Nodes mark an object's refusals with
-the header `Holdfast-Refusal: final`. `NotRun` is said of a change only if no connection was ever made for it. Keys and paths that
+the header `Holdfast-Refusal: final`. `NotRun` is said of a change only if it never left ([the proof changed later](proving-that-a-change-never-left.md)). Keys and paths that
 HTTP would alter are refused, by the node and by both clients.
 
 ## The problem

@@ -42,11 +42,15 @@ export declare class Refused extends Error {
         [field: string]: unknown;
     });
 }
-/** Time ran out on a read, or on a change that no node or proxy was sent. It is safe to send anew. */
+/** Time ran out on a read, or on a change that was never given to `fetch`. It is safe to send anew. */
 export declare class NotRun extends Error {
     readonly name = "NotRun";
 }
-/** The call may have taken effect, or may yet. To find out, send it again with `{ key }`. */
+/**
+ * The call may have taken effect, or may yet. To find out, send it again with `{ key }`. If the cause's
+ * code is `key_reused`, the key was first sent with other bytes or by another caller: repeat the call
+ * exactly as it was then, or else read the object.
+ */
 export declare class OutcomeUnknown extends Error {
     readonly key: string;
     readonly name = "OutcomeUnknown";

@@ -13,11 +13,15 @@ export class Refused extends Error {
         this.code = problem.code;
     }
 }
-/** Time ran out on a read, or on a change that no node or proxy was sent. It is safe to send anew. */
+/** Time ran out on a read, or on a change that was never given to `fetch`. It is safe to send anew. */
 export class NotRun extends Error {
     name = "NotRun";
 }
-/** The call may have taken effect, or may yet. To find out, send it again with `{ key }`. */
+/**
+ * The call may have taken effect, or may yet. To find out, send it again with `{ key }`. If the cause's
+ * code is `key_reused`, the key was first sent with other bytes or by another caller: repeat the call
+ * exactly as it was then, or else read the object.
+ */
 export class OutcomeUnknown extends Error {
     key;
     name = "OutcomeUnknown";
@@ -77,7 +81,7 @@ export class Holdfast {
         const wallDeadline = Date.now() + WALL_MILLIS_MAX;
         const [writes, body] = [method !== "GET", JSON.stringify(value)];
         const isOwnKey = options.key !== undefined; // It may have been sent before this call.
-        let sent = false; // Whether some attempt has left this process.
+        let sent = false; // Whether some attempt may have left this process.
         let timeoutMillis = FIRST_TIMEOUT_MILLIS;
         let cause;
         for (let failures = 0; !over.aborted && Date.now() < wallDeadline; failures++) {
@@ -101,9 +105,12 @@ export class Holdfast {
                 if (response.ok)
                     return text ? JSON.parse(text) : undefined;
                 const refusal = new Refused(status, problemIn(text));
+                cause = refusal;
+                // What ran under the key may be this change, with other bytes or another name for its caller.
+                if (writes && status === 422 && refusal.code === "key_reused")
+                    break;
                 if (response.headers.get("Holdfast-Refusal") === "final")
                     throw refusal;
-                cause = refusal;
                 restMillis = 1000 * (Number(response.headers.get("Retry-After")) || 0);
                 if (status >= 500) {
                     this.#leave(node);
@@ -119,12 +126,9 @@ export class Holdfast {
                 if (error instanceof Refused)
                     throw error;
                 cause = error;
-                const { name, cause: reason } = Object(error);
-                if (name === "TimeoutError")
+                // Even a refused connection leaves `sent` as it is: it may be the second that `fetch` made, as after a 421.
+                if (Object(error).name === "TimeoutError")
                     timeoutMillis *= 2;
-                // Browsers never say this, and the caller's own `fetch` may have tried more than once.
-                if (reason?.code === "ECONNREFUSED" && !this.#options.fetch)
-                    sent = sentBefore;
                 this.#leave(node);
             }
             await backOff(failures, restMillis, over);

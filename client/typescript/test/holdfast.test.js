@@ -75,17 +75,32 @@ test("a malformed request is refused, unless another attempt may have run", asyn
 });
 
 test("a change that never left was not run, unless its key may have been used before", async (t) => {
-  const dead = await node(t);
-  dead.server.close();
-  const post = (options) => {
-    const stop = new AbortController();
-    let attempts = 0;
-    const credentials = () => (++attempts > 1 && stop.abort(), {});
-    return clientOf(dead, { credentials }).post("/a", {}, { ...options, signal: stop.signal });
-  };
+  const one = await node(t, [201, {}]);
+  const credentials = () => assert.fail("no token is to be had");
+  const holdfast = clientOf(one, { credentials, patienceMillis: 200 });
 
-  await assert.rejects(post({}), NotRun);
-  await assert.rejects(post({ key: "k" }), OutcomeUnknown);
+  await assert.rejects(holdfast.post("/a", {}), NotRun);
+  await assert.rejects(holdfast.post("/a", {}, { key: "k" }), OutcomeUnknown);
+  assert.equal(one.seen.length, 0);
+});
+
+test("a refused connection proves nothing, as fetch may have sent the change before by itself", async (t) => {
+  for (const status of [407, 421]) {
+    const proxy = await node(t, [status, {}, { Connection: "close" }]);
+    proxy.server.prependListener("request", () => proxy.server.close());
+    const stop = new AbortController();
+    const credentials = () => (proxy.seen.length > 0 && stop.abort(), {});
+
+    await assert.rejects(clientOf(proxy, { credentials }).post("/a", {}, { signal: stop.signal }), OutcomeUnknown);
+  }
+});
+
+test("a key that is taken may have been taken by this very change", async (t) => {
+  const one = await node(t, HANG_UP, [422, { code: "key_reused" }, FINAL]);
+
+  await assert.rejects(clientOf(one).post("/a", {}), OutcomeUnknown);
+  await assert.rejects(clientOf(one).post("/a", {}, { key: "k" }), OutcomeUnknown);
+  assert.equal(one.seen.length, 3);
 });
 
 test("a change is not repeated once its key may have expired, as after a laptop's sleep", async (t) => {

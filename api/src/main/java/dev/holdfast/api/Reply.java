@@ -58,14 +58,19 @@ public sealed interface Reply {
   }
 
   /**
-   * A 4xx status, sent as {@code application/problem+json} (RFC 9457). Status 429 is the runtime's
-   * own, since it promises the client that no handler ran.
+   * A 4xx status, sent as {@code application/problem+json} (RFC 9457). Four are not allowed. Status
+   * 429 is the runtime's own, since it promises the client that no handler ran. HTTP libraries and
+   * browsers take 407, 421 and 425 for a proxy's word, and hide the answer or repeat the request.
    */
   record Problem(int status, String code, String detail, Map<String, Object> fields)
       implements Reply {
     public Problem {
-      if (status < 400 || status > 499 || status == 429) {
-        throw new IllegalArgumentException("a problem has a 4xx status but 429, not " + status);
+      if (status < 400 || status > 499) {
+        throw new IllegalArgumentException("a problem has a 4xx status, not " + status);
+      }
+      if (status == 407 || status == 421 || status == 425 || status == 429) {
+        throw new IllegalArgumentException(
+            "a handler may not answer " + status + ", which tells HTTP clients that nothing ran");
       }
     }
 

@@ -24,7 +24,10 @@ public final class Call<Q, A> {
     this.key = key;
   }
 
-  /** Returns this call with a body, which is sent as JSON. */
+  /**
+   * Returns this call with a body, which is sent as JSON. Sets and maps are sorted, so that any
+   * process repeats the call with the same bytes. Those that are sequenced keep their own order.
+   */
   public Call<Q, A> with(Q value) {
     return new Call<>(route, id, target, Holdfast.JSON.writeValueAsBytes(value), key);
   }

@@ -4,18 +4,16 @@ import dev.holdfast.client.HoldfastException.NotRun;
 import dev.holdfast.client.HoldfastException.OutcomeUnknown;
 import dev.holdfast.client.HoldfastException.Refused;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -40,7 +38,8 @@ final class Delivery {
   private final Wire wire;
   private final Guide guide;
   private final long deadlineNanos;
-  private final Instant wallDeadline = Instant.now().plus(WALL_TIME_MAX);
+  private final InstantSource wallClock;
+  private final Instant wallDeadline;
   private final String key;
   private int attempts;
   private Duration timeout = FIRST_TIMEOUT;
@@ -50,10 +49,12 @@ final class Delivery {
   /** Whether some attempt has left this process. */
   private boolean sent;
 
-  Delivery(Call<?, ?> call, Wire wire, Guide guide, Duration patience) {
+  Delivery(Call<?, ?> call, Wire wire, Guide guide, Duration patience, InstantSource wallClock) {
     this.call = call;
     this.wire = wire;
     this.guide = guide;
+    this.wallClock = wallClock;
+    wallDeadline = wallClock.instant().plus(WALL_TIME_MAX);
     deadlineNanos = System.nanoTime() + patience.toNanos();
     key = Objects.requireNonNullElseGet(call.key, () -> UUID.randomUUID().toString());
   }
@@ -63,7 +64,7 @@ final class Delivery {
     try {
       while (!wire.isClosed() && rest.compareTo(timeLeft()) < 0) {
         Thread.sleep(rest);
-        if (Instant.now().isAfter(wallDeadline)) {
+        if (wallClock.instant().isAfter(wallDeadline)) {
           break;
         }
         byte[] success = attempt(guide.nodeFor(call));
@@ -88,7 +89,8 @@ final class Delivery {
   private byte @Nullable [] attempt(URI node) throws InterruptedException {
     rest = Wire.backOff(attempts++);
     Duration left = timeLeft();
-    var pending = wire.send(request(node), left.compareTo(timeout) < 0 ? left : timeout);
+    var body = new Body(call.body);
+    var pending = wire.send(request(node, body), left.compareTo(timeout) < 0 ? left : timeout);
     boolean sentBefore = sent;
     sent = true;
     HttpResponse<byte[]> response;
@@ -96,7 +98,7 @@ final class Delivery {
       response = pending.get();
     } catch (ExecutionException e) {
       trouble = Objects.requireNonNullElse(e.getCause(), e);
-      sent = sentBefore || !neverLeft(trouble);
+      sent = sentBefore || !body.withdraw();
       timeout = trouble instanceof IOException ? timeout : timeout.multipliedBy(2);
       guide.failed(node);
       return null;
@@ -112,6 +114,10 @@ final class Delivery {
   private void onRefusal(URI node, HttpResponse<byte[]> response, boolean sentBefore) {
     int status = response.statusCode();
     var refusal = new Refused(status, response.body());
+    if (status == 422 && refusal.code().equals("key_reused")) {
+      // What ran under the key may be this change, with other bytes or another name for its caller.
+      throw new OutcomeUnknown(call, key, refusal);
+    }
     if (response.headers().allValues("Holdfast-Refusal").contains("final")) {
       throw refusal;
     }
@@ -129,10 +135,9 @@ final class Delivery {
     }
   }
 
-  private HttpRequest.Builder request(URI node) {
+  private HttpRequest.Builder request(URI node, Body body) {
     var request =
-        HttpRequest.newBuilder(node.resolve(call.target))
-            .method(call.route.method(), HttpRequest.BodyPublishers.ofByteArray(call.body));
+        HttpRequest.newBuilder(node.resolve(call.target)).method(call.route.method(), body);
     if (writes()) {
       request.header("Content-Type", "application/json");
       request.header("Idempotency-Key", key);
@@ -166,15 +171,5 @@ final class Delivery {
     } catch (JacksonException notJson) {
       return false;
     }
-  }
-
-  private static boolean neverLeft(Throwable failure) {
-    // With this set, the JDK itself sends a change again when its connection is dropped.
-    if (System.getProperty("jdk.httpclient.enableAllMethodRetry") != null) {
-      return false;
-    }
-    return failure instanceof ConnectException
-        || failure instanceof HttpConnectTimeoutException
-        || failure instanceof SSLHandshakeException;
   }
 }

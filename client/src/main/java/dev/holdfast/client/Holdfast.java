@@ -3,6 +3,7 @@ package dev.holdfast.client;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
  * A client of one cluster. It sends each call straight to its object's owner, under an idempotency
@@ -26,6 +28,7 @@ public final class Holdfast implements AutoCloseable {
       JsonMapper.builder()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .addModule(new SimpleModule().setSerializerModifier(new StableOrder()))
           .build();
 
   private final Wire wire;
@@ -52,7 +55,7 @@ public final class Holdfast implements AutoCloseable {
    * @throws HoldfastException that says whether it was refused, was not run, or may have been
    */
   public <A> A send(Call<?, A> call) {
-    byte[] body = new Delivery(call, wire, guide, patience).run();
+    byte[] body = new Delivery(call, wire, guide, patience, InstantSource.system()).run();
     boolean wanted = call.route.answerType() != Void.class && body.length > 0;
     return JSON.readValue(wanted ? body : JSON.writeValueAsBytes(null), call.route.answerType());
   }

@@ -15,14 +15,19 @@ import dev.holdfast.client.HoldfastException.Refused;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -31,8 +36,10 @@ import java.util.Scanner;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +157,105 @@ class HoldfastTest {
     assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(NotRun.class);
   }
 
+  @Test
+  void aChangeWhoseConnectionsWereAllRefusedWasNotRunWhenTimeRunsOut() throws IOException {
+    client = node("200 7").onlyTheseNodes().patience(Duration.ofSeconds(2)).build();
+    server.stop(0);
+
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(NotRun.class);
+    assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "POST"})
+  void aChangeWithNoBodyIsInDoubtOnceItHasLeft(String method) throws IOException {
+    client = node(HANG_UP).onlyTheseNodes().credentials(oneAttempt()).build();
+    Route<Void, Void> route =
+        method.equals("POST")
+            ? Route.post("/things/{id}", Void.class, Void.class)
+            : Route.delete("/things/{id}", Void.class);
+
+    assertThatThrownBy(() -> client.send(route.at("a"))).isInstanceOf(OutcomeUnknown.class);
+  }
+
+  @Test
+  void aChangeIsNotRepeatedOnceItsKeyMayHaveExpiredAsAfterALaptopsSleep() throws IOException {
+    client = node(HANG_UP, "201 7").build();
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    var node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    InstantSource wallClock = () -> Instant.EPOCH.plus(Duration.ofHours(2L * seen.size()));
+    var guide = new Guide(wire, List.of(node), false);
+
+    assertThatThrownBy(new Delivery(CALL, wire, guide, Duration.ofSeconds(30), wallClock)::run)
+        .isInstanceOf(OutcomeUnknown.class);
+    wire.close();
+  }
+
+  @Test
+  void aKeyThatIsTakenMayHaveBeenTakenByThisVeryChange() throws IOException {
+    client = node(HANG_UP, "422!{\"code\":\"key_reused\"}").build();
+
+    assertThatThrownBy(() -> client.send(CALL))
+        .isInstanceOf(OutcomeUnknown.class)
+        .hasMessageContaining("key_reused");
+    assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
+    assertThat(seen).hasSize(3);
+  }
+
+  @Test
+  void aHandshakeThatFailsAfterTheChangeHasLeftProvesNothing(@TempDir Path folder)
+      throws Exception {
+    SSLContext tls = selfSigned(folder.resolve("keys.p12"));
+    try (var proxy = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("https://127.0.0.1:" + proxy.getLocalPort())
+                .tls(tls)
+                .onlyTheseNodes()
+                .credentials(oneAttempt())
+                .build()) {
+      Thread.startVirtualThread(() -> renegotiateAndHangUp(proxy, tls));
+
+      assertThatThrownBy(() -> holdfast.send(CALL)).isInstanceOf(OutcomeUnknown.class);
+    }
+  }
+
+  /** The JDK reads its setting once, so the call is made by a process of its own. */
+  @Test
+  @Timeout(120)
+  void norDoesARefusedConnectionIfTheJdkRepeatsChangesByItself() throws Exception {
+    Process caller =
+        new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-Djdk.httpclient.enableAllMethodRetry",
+                "-cp",
+                System.getProperty("java.class.path"),
+                CallToADyingNode.class.getName())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(caller.inputReader().readAllAsString()).contains("OutcomeUnknown");
+  }
+
+  /** The node reads one request, stops listening, and hangs up. */
+  static final class CallToADyingNode {
+    public static void main(String[] args) throws IOException {
+      var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+      Thread.startVirtualThread(() -> {
+        try (Socket socket = node.accept();
+            node) {
+          awaitBody(socket);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+      Holdfast.at("http://127.0.0.1:" + node.getLocalPort())
+          .onlyTheseNodes()
+          .credentials(oneAttempt())
+          .build()
+          .send(CALL);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "é", "ключ", " k", "k ", "k\n", "a\tb"})
   void aKeyThatWouldBeChangedOnItsWayIsRefused(String key) {
@@ -216,7 +322,7 @@ class HoldfastTest {
             .onlyTheseNodes()
             .patience(Duration.ofSeconds(1))
             .build()) {
-      assertThatThrownBy(() -> wary.send(CALL)).isInstanceOf(HoldfastException.class);
+      assertThatThrownBy(() -> wary.send(CALL)).isInstanceOf(NotRun.class);
     }
     client = builder.tls(tls).build();
 
@@ -234,6 +340,34 @@ class HoldfastTest {
 
   private Holdfast.Builder node(String... answers) throws IOException {
     return serve(HttpServer.create(ANY_PORT, 0), "http", answers);
+  }
+
+  /** Ends a call before its second attempt. The exception comes through if nothing is in doubt. */
+  private static Supplier<Map<String, String>> oneAttempt() {
+    var attempts = new AtomicInteger();
+    return () -> {
+      if (attempts.incrementAndGet() > 1) {
+        throw new IllegalStateException("give up between two attempts");
+      }
+      return Map.of();
+    };
+  }
+
+  private static void awaitBody(Socket socket) throws IOException {
+    new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("\"x", 0);
+  }
+
+  private static void renegotiateAndHangUp(ServerSocket proxy, SSLContext tls) {
+    try (Socket plain = proxy.accept()) {
+      var secure = (SSLSocket) tls.getSocketFactory().createSocket(plain, null, false);
+      secure.setEnabledProtocols(new String[] {"TLSv1.2"});
+      awaitBody(secure);
+      secure.startHandshake();
+      secure.getOutputStream().write('H');
+      plain.getInputStream().read(); // The client has begun its side of the new handshake.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Completes a WebSocket's handshake, and sends a message of one byte. */

@@ -159,6 +159,12 @@ class BadInputIT {
     assertThat(untilClosed(port, request.replace("PATH", "no-such-route")))
         .contains(" 404 ")
         .doesNotContain("holdfast-refusal");
+
+    String keyed = request.replace("Connection", "Idempotency-Key: final\r\nConnection");
+    untilClosed(port, keyed.replace("PATH", "holds/none"));
+    assertThat(untilClosed(port, keyed.replace("PATH", "holds/other")))
+        .contains(" 422 ")
+        .doesNotContain("holdfast-refusal");
   }
 
   private String refusalOf(Node node, String option) throws IOException, InterruptedException {

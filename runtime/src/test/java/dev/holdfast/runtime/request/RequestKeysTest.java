@@ -128,6 +128,34 @@ class RequestKeysTest {
     assertThat(rig.a.send(fragile.withKey("k", false)).status).isEqualTo(500);
   }
 
+  @Test
+  void aRepeatWhoseTurnFailsStillGetsTheFirstAnswerAndLeavesItInPlace() {
+    rig.a.send(increment.withKey("k", true));
+    rig.takeOver(rig.b);
+    var reads = new AtomicInteger();
+    rig.store.beforeGet =
+        key -> {
+          if (key.isIn(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS.end())
+              && reads.incrementAndGet() == 1) {
+            throw new OutOfMemoryError("while the kept answer is read");
+          }
+        };
+
+    assertThat(rig.b.send(increment.withKey("k", true)).body).isEqualTo("1");
+    assertThat(rig.b.send(increment.withKey("k", true)).body).isEqualTo("1");
+    assertThat(reads).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {407, 421, 425, 429})
+  void aHandlerCannotAnswerWithAStatusThatHttpClientsActOn(int status) {
+    ObjectRequest request =
+        rig.post("x", thing -> Reply.problem(status, "mine", "Turn " + thing.count.next()));
+
+    assertThat(rig.a.send(request).status).isEqualTo(500);
+    assertThat(rig.a.send(increment).body).isEqualTo("1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 64, 67, 68, 69, 135})
   void aKeyLivesAnHourWhateverTheWallClockDoes(int minutesBefore) {

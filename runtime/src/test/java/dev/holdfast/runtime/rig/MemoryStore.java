@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One shard's store, which records how it is read. */
 public final class MemoryStore implements StoreReader, Changes.Visitor {
@@ -18,6 +19,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
   public long scanBytesMax;
 
   public boolean broken;
+  public Consumer<Key> beforeGet = _ -> {};
   private final TreeMap<Key, byte[]> rows = new TreeMap<>();
 
   public int count(Key prefix) {
@@ -43,6 +45,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
     if (broken) {
       throw new IllegalStateException("the disk is gone");
     }
+    beforeGet.accept(new Key(key));
     gets++;
     return rows.get(new Key(key));
   }

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -43,10 +44,13 @@ public record Answer(int status, String contentType, byte[] body, String moreHea
   /**
    * Returns the answer to a request that was carried to its object. The object's own refusals are
    * marked, because only they are kept under the request's key. A 401 or 404 from anywhere else may
-   * be the answer to the duplicate of a request that has run.
+   * be the answer to the duplicate of a request that has run. So may {@code key_reused}.
    */
   static Answer fromOwner(Response response) {
-    boolean refused = response.status() >= 400 && !response.retryable();
+    boolean refused =
+        response.status() >= 400
+            && !response.retryable()
+            && !Arrays.equals(response.body(), Problems.KEY_REUSED.body());
     String mark = refused ? "holdfast-refusal: final\r\n" : "";
     return new Answer(response.status(), response.contentType(), response.body(), mark);
   }

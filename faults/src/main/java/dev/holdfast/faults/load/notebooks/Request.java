@@ -3,6 +3,7 @@ package dev.holdfast.faults.load.notebooks;
 import dev.holdfast.faults.history.Operation;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,8 @@ record Request(
   }
 
   static Request change(Operation operation, String notebook, Map<String, Object> body) {
-    return new Request(operation, notebook, body, 0, "", PATIENT);
+    // Either client may repeat what the other sent, so both must write the fields in one order.
+    return new Request(operation, notebook, new TreeMap<>(body), 0, "", PATIENT);
   }
 
   Request withKey(String newKey) {

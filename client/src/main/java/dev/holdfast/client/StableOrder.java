@@ -1,0 +1,97 @@
+package dev.holdfast.client;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+
+/**
+ * Sorts the sets and maps that have no order of their own, so that a value has the same JSON in
+ * every process. A node knows a repeat by its bytes, and each JVM shuffles {@code Set.of} anew.
+ */
+final class StableOrder extends ValueSerializerModifier {
+  @Override
+  public ValueSerializer<?> modifyCollectionSerializer(
+      SerializationConfig config,
+      CollectionType type,
+      BeanDescription.Supplier description,
+      ValueSerializer<?> serializer) {
+    return new Sorting(serializer);
+  }
+
+  @Override
+  public ValueSerializer<?> modifyMapSerializer(
+      SerializationConfig config,
+      MapType type,
+      BeanDescription.Supplier description,
+      ValueSerializer<?> serializer) {
+    return new Sorting(serializer);
+  }
+
+  private static Object sorted(Object value) {
+    return switch (value) {
+      case SequencedSet<?> _, SequencedMap<?, ?> _, EnumSet<?> _, EnumMap<?, ?> _ -> value;
+      case Set<?> set -> new LinkedHashSet<>(byJson(set, element -> element));
+      case Map<?, ?> map -> {
+        var ordered = new LinkedHashMap<Object, Object>();
+        byJson(map.keySet(), key -> Collections.singletonMap(key, 0))
+            .forEach(key -> ordered.put(key, map.get(key)));
+        yield ordered;
+      }
+      default -> value;
+    };
+  }
+
+  /** Elements need not be comparable, so they are ordered by the JSON of their {@code form}. */
+  private static <T> List<T> byJson(Collection<T> elements, Function<T, Object> form) {
+    record Encoded<T>(T element, String json) {}
+    if (elements.size() < 2) {
+      return elements.stream().toList();
+    }
+    return elements.stream()
+        .map(it -> new Encoded<>(it, Holdfast.JSON.writeValueAsString(form.apply(it))))
+        .sorted((one, other) -> one.json().compareTo(other.json()))
+        .map(Encoded::element)
+        .toList();
+  }
+
+  private static final class Sorting extends DelegatingSerializer {
+    Sorting(ValueSerializer<?> plain) {
+      super(plain);
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> plain) {
+      return new Sorting(plain);
+    }
+
+    @Override
+    public void serialize(Object value, JsonGenerator out, SerializationContext context) {
+      super.serialize(sorted(value), out, context);
+    }
+
+    @Override
+    public void serializeWithType(
+        Object value, JsonGenerator out, SerializationContext context, TypeSerializer types) {
+      super.serializeWithType(sorted(value), out, context, types);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class StableOrderTest {
+  record Group(Set<String> seats) {}
+
+  record Order(Collection<Group> groups, Map<Integer, Set<Long>> prices) {}
+
+  @Test
+  void setsAndMapsWithNoOrderOfTheirOwnAreSortedAtAnyDepth() {
+    var order =
+        new Order(
+            Set.of(new Group(Set.of("d", "b", "e")), new Group(Set.of("f", "a", "c"))),
+            Map.of(4, Set.of(), 2, Set.of(7L, 5L, 6L), 3, Set.of(), 1, Set.of()));
+
+    assertThat(bodyOf(order))
+        .isEqualTo(
+            "{'groups':[{'seats':['a','c','f']},{'seats':['b','d','e']}],"
+                + "'prices':{'1':[],'2':[5,6,7],'3':[],'4':[]}}");
+  }
+
+  @Test
+  void anOrderThatTheCallerChoseIsKept() {
+    var set = new LinkedHashSet<>(List.of("b", "a"));
+    var map = new LinkedHashMap<String, Integer>();
+    set.forEach(key -> map.put(key, 0));
+
+    assertThat(bodyOf(List.of(set, map, EnumSet.of(TimeUnit.SECONDS, TimeUnit.DAYS))))
+        .isEqualTo("[['b','a'],{'b':0,'a':0},['SECONDS','DAYS']]");
+    assertThat(bodyOf(Collections.unmodifiableSet(set))).isEqualTo("['a','b']");
+  }
+
+  private static String bodyOf(Object value) {
+    byte[] body = Route.post("/things", Object.class, Void.class).at().with(value).body;
+    return new String(body, UTF_8).replace('"', '\'');
+  }
+}
