@@ -7,7 +7,10 @@ only for shards that no census found at full strength (`SteadyHealth`). Every ot
 
 `LossAfterRestoreIT` failed once on a loaded machine, because `status` exited with 4 after the cluster had reached full strength. All six nodes were
 up, and two shards had "no owner at this moment". One node owned 1 shard and the others 4 or 5, so the balancer was most likely handing shards
-to it. We did not reproduce the failure. The test was right: scripts act on that exit code, and a handover only delays requests for a moment.
+to it. The test was right: scripts act on that exit code, and a handover only delays requests for a moment.
+
+We then polled `GET /cluster` for 35 s while a restarted node took back 15 of 48 shards. With that node at full speed, none of 2,463 censuses
+saw a trouble. With it stopped for 45 ms of every 53, 4 of 634 found a shard with no owner. None of 22 runs of the old `status` fell into such a moment.
 
 ## Options
 
