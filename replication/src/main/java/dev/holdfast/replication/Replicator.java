@@ -43,6 +43,7 @@ public final class Replicator {
   public static final byte PROTOCOL = MessageCodec.PROTOCOL;
 
   private final Peer self;
+  private final long previousRun;
   private final Host host;
   private final ShardMap map;
   private final Coordinator coordinator;
@@ -65,6 +66,7 @@ public final class Replicator {
       Tenant.Factory tenants,
       LongSupplier nanoClock) {
     self = registration.self();
+    previousRun = registration.previousRun();
     host = new Host(registration, ports, settings, tenants, nanoClock);
     map = host.map();
     coordinator = ports.coordinator();
@@ -100,6 +102,11 @@ public final class Replicator {
       started.run();
     });
     host.flush();
+  }
+
+  /** Has this run tell its peers that the last one ran out of heap. Call it before the start. */
+  public void reportOutOfMemory() {
+    host.liveness().onOwnOutOfMemory(previousRun);
   }
 
   public Peer self() {
@@ -234,7 +241,7 @@ public final class Replicator {
   }
 
   private void onHeartbeat(Peer from, Message.Heartbeat heartbeat) {
-    host.liveness().onHeartbeat(from.node());
+    host.liveness().onHeartbeat(from, heartbeat.outOfMemoryRun());
     for (Message.Serving serving : heartbeat.serving()) {
       Replica replica = replicas.get(serving.shard());
       if (replica != null) {

@@ -1,5 +1,8 @@
 package dev.holdfast.replication;
 
+import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.Peer;
+
 /**
  * One node's ownership of one shard for one epoch: all that the runtime needs to write and to gate.
  * Use it only on the loop, and not at all once its {@link Tenant} has been fenced.
@@ -11,6 +14,12 @@ public interface Tenure {
   int shard();
 
   long epoch();
+
+  /** The run that holds this tenure. */
+  Peer owner();
+
+  /** What this node has heard of the end of an earlier owner. No gate may depend on it. */
+  Fate fateOf(Peer earlierOwner);
 
   /**
    * Adds an entry to the shard's log, to be shipped at the next flush. It never refuses: ask {@link

@@ -2,15 +2,23 @@ package dev.holdfast.replication.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
-/** The newest run heard from each node, and whether its heartbeats still come. */
+/**
+ * The newest run heard from each node, whether its heartbeats still come, and what they say of its
+ * last run.
+ */
 public final class Liveness {
-  private final NodeId self;
+  private final Peer self;
   private final LongSupplier clock;
   private final long silenceNanos;
   private final Map<NodeId, Long> newestRuns = new HashMap<>();
   private final Map<NodeId, Long> heartbeatTimes = new HashMap<>();
+  private final Map<NodeId, Word> words = new HashMap<>();
+
+  /** What a run has said in its heartbeats. */
+  private record Word(long run, long outOfMemoryRun) {}
 
   /** Which run of its node a sender is. */
   public enum Run {
@@ -20,10 +28,11 @@ public final class Liveness {
     NEW
   }
 
-  public Liveness(NodeId self, LongSupplier clock, long silenceNanos) {
+  public Liveness(Peer self, LongSupplier clock, long silenceNanos) {
     this.self = self;
     this.clock = clock;
     this.silenceNanos = silenceNanos;
+    onOwnOutOfMemory(0);
   }
 
   public Run meet(Peer peer) {
@@ -39,8 +48,27 @@ public final class Liveness {
     return peer.run() < newestRuns.getOrDefault(peer.node(), 0L);
   }
 
-  public void onHeartbeat(NodeId node) {
-    heartbeatTimes.put(node, clock.getAsLong());
+  public void onHeartbeat(Peer from, long outOfMemoryRun) {
+    heartbeatTimes.put(from.node(), clock.getAsLong());
+    words.put(from.node(), new Word(from.run(), outOfMemoryRun));
+  }
+
+  /** Notes that an earlier run of this node ran out of heap. */
+  public void onOwnOutOfMemory(long run) {
+    words.put(self.node(), new Word(self.run(), run));
+  }
+
+  /** Returns the run of this node that ran out of heap, or 0 if the last one did not. */
+  public long ownOutOfMemoryRun() {
+    return Objects.requireNonNull(words.get(self.node())).outOfMemoryRun;
+  }
+
+  public Fate fateOf(Peer peer) {
+    Word word = words.get(peer.node());
+    if (word == null || word.run < peer.run() || (word.run == peer.run() && !isUp(peer.node()))) {
+      return Fate.UNKNOWN;
+    }
+    return word.outOfMemoryRun == peer.run() ? Fate.OUT_OF_MEMORY : Fate.NOT_OUT_OF_MEMORY;
   }
 
   public void onLinkClosed(NodeId node) {
@@ -49,6 +77,7 @@ public final class Liveness {
 
   public boolean isUp(NodeId node) {
     Long heardAt = heartbeatTimes.get(node);
-    return node.equals(self) || (heardAt != null && clock.getAsLong() - heardAt < silenceNanos);
+    return node.equals(self.node())
+        || (heardAt != null && clock.getAsLong() - heardAt < silenceNanos);
   }
 }

@@ -33,8 +33,12 @@ public sealed interface Message {
     }
   }
 
-  /** The sender is alive and well, and really serves these of the receiver's shards. */
-  record Heartbeat(List<Serving> serving) implements Message {}
+  /**
+   * The sender is alive and well, and really serves these of the receiver's shards.
+   *
+   * @param outOfMemoryRun the sender's previous run if that ran out of heap, and otherwise 0
+   */
+  record Heartbeat(List<Serving> serving, long outOfMemoryRun) implements Message {}
 
   /** One line of a heartbeat. */
   record Serving(int shard, long epoch) {}

@@ -65,7 +65,9 @@ public final class MessageCodec {
     out.tag(PROTOCOL);
     switch (message) {
       case Heartbeat m ->
-          out.tag(HEARTBEAT).list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()));
+          out.tag(HEARTBEAT)
+              .list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()))
+              .number(m.outOfMemoryRun());
       case OnProbation m -> out.tag(ON_PROBATION).number(m.nanosLeft());
       case Load m ->
           out.tag(LOAD).list(m.shards(), (s, o) -> o.number(s.shard()).number(s.writesPerSecond()));
@@ -142,7 +144,8 @@ public final class MessageCodec {
 
   private static Message read(Decoder in) {
     return switch (in.tag()) {
-      case HEARTBEAT -> new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())));
+      case HEARTBEAT ->
+          new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())), in.number());
       case ON_PROBATION -> new OnProbation(in.number());
       case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
       case MOVE -> new Move(ShardRecord.read(in), in.list(ReplicaId::read));

@@ -61,7 +61,7 @@ public final class Host {
     this.tenants = tenants;
     map = new ShardMap(registration.shardCount());
     clock = new AwakeClock(nanoClock, settings.heartbeatNanos());
-    liveness = new Liveness(self.node(), clock, settings.silenceNanos());
+    liveness = new Liveness(self, clock, settings.silenceNanos());
     probation = new Probation(self.node(), clock, settings.probationNanos());
     ledger = new Ledger(ports.log(), ports.mark(), self.run(), clock);
     copies = new Copies(ledger, ports.store(), settings, clock);

@@ -4,6 +4,7 @@ import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -69,6 +70,16 @@ final class Owner implements Role, Tenure {
   @Override
   public long epoch() {
     return epoch;
+  }
+
+  @Override
+  public Peer owner() {
+    return host.self;
+  }
+
+  @Override
+  public Fate fateOf(Peer earlierOwner) {
+    return host.liveness.fateOf(earlierOwner);
   }
 
   @Override

@@ -36,7 +36,7 @@ class DecodersTest {
 
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Heartbeat(List.of(new Message.Serving(5, 2))),
+          new Message.Heartbeat(List.of(new Message.Serving(5, 2)), 3),
           new Message.Load(List.of(new Message.ShardLoad(5, 20_000))),
           new Message.Move(RECORD, RECORD.voters()),
           new Message.HandOver(RECORD, PEER.node()),

@@ -21,11 +21,13 @@ import org.slf4j.LoggerFactory;
  * Stops the objects of one shard whose events kill their owners, and those that an operator has
  * suspended. For the loop only.
  *
- * <p>A process that dies cannot say why. So while a risky turn runs, the log holds an
- * <em>accusation</em>: the {@link Restriction} that the next owner shall apply if this one ends
- * first. It is withdrawn when the turn ends. A turn is risky if it is slow, as exhausting a heap
- * is, or if it is a {@linkplain Trials trial}. A quick turn of an object with no restriction writes
- * nothing.
+ * <p>Blame takes two pieces of evidence. The log says what an owner was doing: while a risky turn
+ * runs, it holds an <em>accusation</em>, which is withdrawn when the turn ends. The node's next run
+ * says how that owner ended, and only a heap that ran out counts as a death. So an owner that is
+ * deposed, stopped or killed from outside leaves a suspect, which simply runs again.
+ *
+ * <p>A turn is risky if it is slow, as exhausting a heap is, or if it is a {@linkplain Trials
+ * trial}. A quick turn of an object with no restriction writes nothing.
  */
 public final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -33,7 +35,10 @@ public final class Quarantine {
   /** Two deaths may be chance, so the object gets one more trial after this long. */
   private static final long LAST_TRIAL_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private static final int DEATHS_BY_CHANCE_MAX = 2;
+  private static final int DEATHS_TO_QUARANTINE = 2;
+
+  /** A node that has not been restarted in this time is not waited for. */
+  private static final long RESTART_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** An event that has not come again in this time was a request that nobody repeats. */
   private static final long SUSPICION_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -52,11 +57,7 @@ public final class Quarantine {
           Restriction found = Restriction.decode(stored);
           restricted.put(object, new InForce(found, host.beganAtNanos()));
           if (found.state() == State.QUARANTINED) {
-            LOG.error(
-                "{} is quarantined, because {} owners ended while they ran its {}",
-                object,
-                found.deaths(),
-                found.event().name());
+            logQuarantine(object, found);
           }
         });
   }
@@ -67,9 +68,7 @@ public final class Quarantine {
     LOG.warn("{} is suspended", object);
     apply(
         object,
-        before == null
-            ? new Restriction(State.SUSPENDED, Label.NONE, 0)
-            : before.in(State.SUSPENDED));
+        before == null ? new Restriction(State.SUSPENDED, Label.NONE) : before.in(State.SUSPENDED));
   }
 
   /** Lets an object run again if it was stopped, and has its parked events tried. */
@@ -114,7 +113,7 @@ public final class Quarantine {
       return;
     }
     for (ObjectAddress object : List.copyOf(restricted.keySet())) {
-      InForce inForce = restricted.get(object);
+      InForce inForce = review(object);
       if (inForce != null && host.tenure().hasRoom()) {
         expire(object, inForce.restriction, nowNanos - inForce.sinceNanos);
       }
@@ -127,6 +126,19 @@ public final class Quarantine {
   }
 
   /**
+   * Returns whether an object's trial may begin. Once its event has seen one heap run out, the
+   * trial waits to hear how any later owner ended, or it might cost a third before the second has
+   * spoken.
+   */
+  boolean mayTry(ObjectAddress object, long nowNanos) {
+    InForce inForce = review(object);
+    return inForce == null
+        || inForce.restriction.deaths() == 0
+        || inForce.restriction.lostOwners().isEmpty()
+        || nowNanos - inForce.sinceNanos >= RESTART_NANOS;
+  }
+
+  /**
    * Records that an event is running, and returns the position of that entry. Only a trial can lead
    * to quarantine, because a heap that is running out makes its neighbours' turns slow as well.
    */
@@ -135,11 +147,8 @@ public final class Quarantine {
     if (before != null && before.stopsObject()) {
       return host.tenure().durable();
     }
-    return log(
-        object,
-        alone && before != null
-            ? new Restriction(State.QUARANTINED, event, before.deaths() + 1)
-            : new Restriction(State.SUSPECT, event, 1));
+    Restriction history = alone && before != null ? before : new Restriction(State.SUSPECT, event);
+    return log(object, history.ifLostDuring(event, host.tenure().owner()));
   }
 
   /** Records that an accused event has ended without harm. */
@@ -152,11 +161,36 @@ public final class Quarantine {
     }
   }
 
+  /** Takes in what has been heard of an object's lost owners, and returns what is then in force. */
+  private @Nullable InForce review(ObjectAddress object) {
+    InForce before = restricted.get(object);
+    if (before == null || before.restriction.lostOwners().isEmpty()) {
+      return before;
+    }
+    Restriction after = before.restriction.given(host.tenure()::fateOf);
+    if (after.deaths() > before.restriction.deaths() && after.deaths() >= DEATHS_TO_QUARANTINE) {
+      logQuarantine(object, after);
+      apply(object, after.in(State.QUARANTINED));
+    } else {
+      // Not logged, because that would replace the accusation of a turn that is running.
+      restricted.put(object, new InForce(after, before.sinceNanos));
+    }
+    return restricted.get(object);
+  }
+
+  private static void logQuarantine(ObjectAddress object, Restriction restriction) {
+    LOG.error(
+        "{} is quarantined, because {} owners ran out of heap while they ran its {}",
+        object,
+        restriction.deaths(),
+        restriction.event().name());
+  }
+
   private void expire(ObjectAddress object, Restriction restriction, long ageNanos) {
     if (!restriction.stopsObject() && ageNanos >= SUSPICION_NANOS) {
       apply(object, null);
     } else if (restriction.state() == State.QUARANTINED
-        && restriction.deaths() <= DEATHS_BY_CHANCE_MAX
+        && restriction.deaths() <= DEATHS_TO_QUARANTINE
         && ageNanos >= LAST_TRIAL_AFTER_NANOS) {
       resume(object);
     }

@@ -1,20 +1,28 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * What stops an object from simply running its events. Most objects have none.
  *
  * @param event the event that is to blame, or {@link Label#NONE}
- * @param deaths how many owners have ended while they ran that event
+ * @param deaths how many owners are known to have run out of heap while they ran that event
+ * @param lostOwners the latest owners that were lost while they ran it, and have not said why
  */
-record Restriction(State state, Label event, int deaths) {
+record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) {
+  private static final int LOST_OWNERS_MAX = 4;
+
   /** Stored by position. */
   enum State {
-    /** An owner ended during the event, so its next run is a {@linkplain Trials trial}. */
+    /** An owner was lost during the event, so its next run is a {@linkplain Trials trial}. */
     SUSPECT,
-    /** An owner ended during the trial too. All the object's events are parked. */
+    /** Two owners ran out of heap during the event. All the object's events are parked. */
     QUARANTINED,
     /** An operator has stopped the object. All its events are parked. */
     SUSPENDED,
@@ -22,17 +30,44 @@ record Restriction(State state, Label event, int deaths) {
     DROPPED
   }
 
+  Restriction(State state, Label event) {
+    this(state, event, 0, List.of());
+  }
+
   static Restriction decode(byte[] stored) {
     var in = new Decoder(stored);
-    return new Restriction(in.choice(State.values()), Label.read(in), in.count());
+    return new Restriction(
+        in.choice(State.values()), Label.read(in), in.count(), in.list(Peer::read));
   }
 
   byte[] encode() {
-    return event.write(new Encoder().choice(state)).number(deaths).toBytes();
+    return event
+        .write(new Encoder().choice(state))
+        .number(deaths)
+        .list(lostOwners, Peer::write)
+        .toBytes();
   }
 
   Restriction in(State other) {
-    return new Restriction(other, event, deaths);
+    return new Restriction(other, event, deaths, List.of());
+  }
+
+  /** Returns what the next owner shall find if {@code owner} is lost while it runs {@code next}. */
+  Restriction ifLostDuring(Label next, Peer owner) {
+    var owners = new ArrayList<>(lostOwners);
+    owners.remove(owner);
+    owners.add(owner);
+    if (owners.size() > LOST_OWNERS_MAX) {
+      owners.removeFirst();
+    }
+    return new Restriction(State.SUSPECT, next, deaths, owners);
+  }
+
+  /** Counts the lost owners that ran out of heap, and forgets those that did not. */
+  Restriction given(Function<Peer, Fate> fates) {
+    int more = (int) lostOwners.stream().map(fates).filter(Fate.OUT_OF_MEMORY::equals).count();
+    List<Peer> silent = lostOwners.stream().filter(it -> fates.apply(it) == Fate.UNKNOWN).toList();
+    return new Restriction(state, event, deaths + more, silent);
   }
 
   boolean stopsObject() {

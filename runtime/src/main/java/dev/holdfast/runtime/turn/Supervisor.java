@@ -30,6 +30,9 @@ final class Supervisor {
   /** The worker has left this letter, and is sent back once its accusation is durable. */
   private @Nullable Letter held;
 
+  /** The letter that is held is a trial, which the {@link Quarantine} has not allowed yet. */
+  private boolean trialPutOff;
+
   private long accusedAtPosition;
 
   Supervisor(Resident resident, Mailbox mailbox, Trials trials) {
@@ -41,6 +44,9 @@ final class Supervisor {
 
   /** Looks at the object, once a tick for as long as it has work. */
   void inspect(long nowNanos) {
+    if (trialPutOff) {
+      askForTrial(nowNanos);
+    }
     Letter current = mailbox.current();
     if (accused != null && !accused.isSame(current)) {
       acquit();
@@ -59,7 +65,7 @@ final class Supervisor {
     acquit();
     held = letter;
     if (alone) {
-      trials.add(this, nowNanos);
+      askForTrial(nowNanos);
     } else {
       accuse(false);
     }
@@ -120,6 +126,13 @@ final class Supervisor {
       accused = null;
       trials.remove(this);
       host.quarantine().acquit(resident.address(), label);
+    }
+  }
+
+  private void askForTrial(long nowNanos) {
+    trialPutOff = !host.quarantine().mayTry(resident.address(), nowNanos);
+    if (!trialPutOff) {
+      trials.add(this, nowNanos);
     }
   }
 

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A tenure whose syncs, rounds and folds a test can hold back, and then let through by hand. */
 public final class HandLog implements Tenure {
@@ -17,6 +21,7 @@ public final class HandLog implements Tenure {
 
   private final long epoch;
   private final MemoryStore store;
+  private final Map<Peer, Fate> fates;
   private final Tenant tenant;
   private final List<byte[]> entries = new ArrayList<>();
   private long durable;
@@ -25,7 +30,8 @@ public final class HandLog implements Tenure {
   private long confirmed;
   private boolean fenced;
 
-  HandLog(long epoch, MemoryStore store, Tenant.Factory tenants) {
+  HandLog(long epoch, MemoryStore store, Map<Peer, Fate> fates, Tenant.Factory tenants) {
+    this.fates = fates;
     this.epoch = epoch;
     this.store = store;
     tenant = tenants.open(this);
@@ -89,6 +95,17 @@ public final class HandLog implements Tenure {
   @Override
   public long epoch() {
     return live(epoch);
+  }
+
+  /** Each tenure passes for a run of its own, so that a test can give each its own fate. */
+  @Override
+  public Peer owner() {
+    return new Peer(new NodeId("owner"), 1, epoch);
+  }
+
+  @Override
+  public Fate fateOf(Peer earlierOwner) {
+    return live(fates.getOrDefault(earlierOwner, Fate.UNKNOWN));
   }
 
   @Override

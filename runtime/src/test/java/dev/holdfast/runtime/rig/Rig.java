@@ -6,6 +6,7 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Reply;
+import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -33,6 +34,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,9 @@ public final class Rig implements Clock {
 
   /** A handler throws when it is given one of these. */
   public final Set<String> poison = new HashSet<>();
+
+  /** What has been heard of the ends of earlier owners. */
+  public final Map<Peer, Fate> fates = new HashMap<>();
 
   /** Attempts at calls, until the test takes them. */
   public final List<Call> calls = new ArrayList<>();
@@ -210,7 +215,7 @@ public final class Rig implements Clock {
     record = record.claimedBy(successor.self);
     a.map.learn(record);
     b.map.learn(record);
-    log = new HandLog(record.epoch(), store, successor.shards);
+    log = new HandLog(record.epoch(), store, fates, successor.shards);
     settle();
   }
 

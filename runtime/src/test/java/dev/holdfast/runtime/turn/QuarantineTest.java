@@ -3,6 +3,8 @@ package dev.holdfast.runtime.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
@@ -12,18 +14,25 @@ import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A handler "kills" its owner by having the shard taken over while its turn still runs. */
+/**
+ * A handler "kills" its owner by having the shard taken over while its turn still runs. Unless a
+ * test says otherwise, the next owner hears at once that the heap ran out.
+ */
 class QuarantineTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
 
   private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withBacklog(20));
+  private final List<Peer> lost = new ArrayList<>();
+  private Fate fate = Fate.OUT_OF_MEMORY;
   private int deaths;
   private int deathsMax = 20;
   private long millisToKill = 50;
@@ -61,6 +70,41 @@ class QuarantineTest {
     rig.retry("x");
     assertThat(rig.diary("x")).hasSize(1);
     assertThat(rig.store.count(Layout.RESTRICTIONS)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,UNKNOWN", "50,UNKNOWN", "0,NOT_OUT_OF_MEMORY", "50,NOT_OUT_OF_MEMORY"})
+  void ownersThatAreLostForOtherReasonsQuarantineNothing(int millis, Fate heard) {
+    fate = heard;
+    millisToKill = millis;
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(deathsMax);
+    assertThat(stopped()).isEmpty();
+    assertThat(rig.diary("x")).containsExactly("lethal");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OUT_OF_MEMORY,true", "NOT_OUT_OF_MEMORY,false", "UNKNOWN,false"})
+  void afterOneDeathTheTrialWaitsToHearHowTheSecondOwnerEnded(Fate second, boolean quarantined) {
+    fate = Fate.UNKNOWN;
+    deathsMax = 2;
+    rig.onLine =
+        _ -> {
+          if (deaths == 1) {
+            rig.fates.put(lost.getFirst(), Fate.OUT_OF_MEMORY);
+          }
+          kill();
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(20_000);
+    assertThat(rig.store.count(Layout.TIMERS)).as("it has not run").isOne();
+
+    rig.fates.put(lost.getLast(), second);
+    rig.passMillis(second == Fate.UNKNOWN ? 41_000 : 100);
+
+    assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(quarantined ? 503 : 200);
   }
 
   @Test
@@ -201,6 +245,8 @@ class QuarantineTest {
     if (deaths < deathsMax) {
       deaths++;
       rig.passMillis(millisToKill);
+      lost.add(rig.log.owner());
+      rig.fates.put(lost.getLast(), fate);
       rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
     }
     return "survived";

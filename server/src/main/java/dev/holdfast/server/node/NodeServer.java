@@ -1,5 +1,7 @@
 package dev.holdfast.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.runtime.Node;
@@ -24,10 +26,12 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.HeapBudget;
+import dev.holdfast.server.process.OutOfMemoryNote;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -154,6 +158,7 @@ public final class NodeServer implements AutoCloseable {
     var schemaFile = new SchemaFile(config.data(), coordinator.clusterId());
     Schemas schemas = Schemas.admit(JarSchema.of(blueprint), coordinator.schemas(), schemaFile);
     Engine engine = assembly.join(coordinator);
+    reportOutOfMemory(engine.node().replicator(), coordinator.clusterId());
     schemas.save();
     assembly.data().keepSettings(coordinator.settings().encode());
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
@@ -181,6 +186,14 @@ public final class NodeServer implements AutoCloseable {
     var desk = new Desk(inspector, orders, schemas, exports, imports);
     running = new Running(node, http, desk);
     log.info("{} is ready for requests on {}", config.name(), http.address());
+  }
+
+  private void reportOutOfMemory(Replicator replicator, String cluster) throws IOException {
+    String name = URLEncoder.encode(cluster + "." + config.name(), UTF_8) + ".out-of-memory";
+    if (OutOfMemoryNote.renew(config.runFolder().resolve(name))) {
+      log.warn("The last run of {} ended because its heap ran out", config.name());
+      loop.execute(replicator::reportOutOfMemory);
+    }
   }
 
   private Service guardedAdminService(Loop thread) {
