@@ -47,6 +47,10 @@ final class JavaDriver implements Driver {
     } catch (HoldfastException.NotRun notRun) {
       return new Result(Outcome.NOT_RUN, 0, StringNode.valueOf(String.valueOf(notRun.getCause())));
     } catch (HoldfastException.OutcomeUnknown unknown) {
+      // The load never reuses a key, so the checker must see a 422 and not pass it as a doubt.
+      if (unknown.getCause() instanceof HoldfastException.Refused reused) {
+        return new Result(Outcome.REFUSED, reused.status(), reused.as(JsonNode.class));
+      }
       return new Result(Outcome.UNKNOWN, 0, StringNode.valueOf(unknown.key()));
     } catch (RuntimeException other) {
       return new Result(Outcome.THREW, 0, StringNode.valueOf(other.toString()));

@@ -26,6 +26,8 @@ async function outcomeOf(call) {
     return { outcome: "SUCCEEDED", body: (await call()) ?? null };
   } catch (error) {
     if (error instanceof Refused) return { outcome: "REFUSED", status: error.status, body: error.problem };
+    // The load never reuses a key, so the checker must see a 422 and not pass it as a doubt.
+    if (error.cause?.code === "key_reused") return { outcome: "REFUSED", status: 422, body: error.cause.problem };
     if (error instanceof NotRun) return { outcome: "NOT_RUN", body: String(error.cause) };
     if (error instanceof OutcomeUnknown) return { outcome: "UNKNOWN", body: error.key };
     return { outcome: "THREW", body: String(error) };
