@@ -34,7 +34,7 @@ Measured on records like Larkfield's, in bytes:
 | the schema of a hold, once for each show | | 96 |
 | a change of the seat feed | 6 | 7, and 22 once in each push |
 | a ticket message | 26 | 50 |
-| a call | | 2 more |
+| a call | | 2 more, and since then [its request as a stored value](call-requests.md) |
 
 The message is the real price. It leaves its object, so it carries its whole schema. The outbox could store a number and add the
 schema when it sends, which is worth doing if messages come to be sent in frames. We did not time the encoding.
@@ -88,3 +88,5 @@ store it, as WTF-8. That is plain UTF-8 for all other text, and keeps the order 
 - The generated values of `ReadBackTest` found that Jackson writes half a pair in a map's key, and then refuses to read it. Such a call
   would never have been answered. We guessed that Jackson's parser of characters would accept it, and the test failed again. Now `post` reads back any JSON that
   is long or has an escape, and refuses what fails.
+
+The last two no longer apply: [a request is no longer read from its JSON](call-requests.md).

@@ -16,8 +16,12 @@ package dev.holdfast.api;
  * <p>The request and the answer may change between versions as {@linkplain Context stored values}
  * may. A call that is under way is sent with the JSON that it was made with.
  *
- * @param <Q> what is sent, as JSON. It may hold stored values, sets, arrays and the JDK's value
- *     classes, such as {@code BigDecimal}, and must read back from that JSON.
+ * <p>In the JSON a record is its components and an enum is its constant's name, unless Jackson's
+ * annotations say otherwise. The handler's request is not read from the JSON, so it is equal to the
+ * one that was posted, whatever the JSON leaves out.
+ *
+ * @param <Q> what is sent, as JSON. It must be a stored value, so send a date or a time with a zone
+ *     as a {@code String}.
  */
 public interface Calls<Q> {
   /** Sends {@code POST} to {@code path}, which starts with a slash, under the destination's URL. */

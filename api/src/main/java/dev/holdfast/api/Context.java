@@ -16,10 +16,11 @@ import java.util.function.Supplier;
  *
  * <h2>Stored values</h2>
  *
- * <p>State and messages may be a {@code boolean}, {@code int}, {@code long}, {@code double} (or
- * their boxes), {@code String}, {@code Instant}, {@code Duration}, {@code UUID}, an enum, {@code
- * byte[]}, {@code int[]}, {@code long[]}, or a record of those. A record's components may also be
- * null, or a {@code List}, {@code Map} or {@code Optional} of stored values.
+ * <p>State, messages and the requests of calls may be a {@code boolean}, {@code int}, {@code long},
+ * {@code double} (or their boxes), {@code String}, {@code BigDecimal}, {@code Instant}, {@code
+ * Duration}, {@code UUID}, an enum, {@code byte[]}, {@code int[]}, {@code long[]}, or a record of
+ * those. A record's components may also be null, or a {@code List}, {@code Map} or {@code Optional}
+ * of stored values.
  *
  * <p>An {@code Optional} may not be null, and records may nest 100 deep. Whatever is accepted reads
  * back the same on any node, even text that is cut in the middle of a surrogate pair. A value is

@@ -11,7 +11,8 @@ import java.lang.annotation.Target;
  * {@code record Account(@StoredAs("balance") long cents) {}}.
  *
  * <p>The component keeps the old name in state, messages and feeds, and in the JSON of {@link
- * Calls}. The JSON that clients send and receive has the Java name.
+ * Calls}, where any {@code JsonNaming} applies to the old name. The JSON that clients send and
+ * receive has the Java name.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

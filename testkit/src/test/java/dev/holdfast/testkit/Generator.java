@@ -3,6 +3,7 @@ package dev.holdfast.testkit;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -69,6 +70,8 @@ final class Generator {
       case "Instant" ->
           oneOf(Instant.MIN, Instant.MAX, Instant.ofEpochSecond(number() >> 12, nanos()));
       case "Duration" -> Duration.ofSeconds(number(), nanos());
+      case "BigDecimal" ->
+          BigDecimal.valueOf(number(), (int) number()).multiply(BigDecimal.valueOf(number()));
       case "UUID" -> new UUID(number(), number());
       default -> throw new AssertionError("no values of " + type);
     };

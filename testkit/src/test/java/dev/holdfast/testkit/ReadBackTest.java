@@ -18,6 +18,7 @@ import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,6 +97,7 @@ class ReadBackTest {
         Instant.class,
         Duration.class,
         UUID.class,
+        BigDecimal.class,
         Suit.class,
         byte[].class,
         int[].class,
@@ -121,7 +123,7 @@ class ReadBackTest {
       box.map.entries().forEach(entry -> note("map before", entry.getValue()));
       values.forEach(value -> box.notes.send("other", value));
       values.forEach(value -> box.echoes.send("other", value));
-      values.forEach(value -> call(box, value));
+      values.forEach(value -> box.calls.post("/", value));
     });
     cluster.crashOwner();
     cluster.advance(Duration.ofSeconds(2));
@@ -136,11 +138,9 @@ class ReadBackTest {
       assertThat(given(place)).as(place).isEqualTo(expected);
     }
     // A turn that the crash took back has been noted too, and runs again.
-    for (String place : List.of("message", "question", "answer")) {
+    for (String place : List.of("message", "question", "answer", "call")) {
       assertThat(given(place)).as(place).hasSameElementsAs(expected);
     }
-    assertThat(given("call accepted")).hasSizeGreaterThan(VALUES / 5);
-    assertThat(given("call")).hasSameElementsAs(given("call accepted"));
   }
 
   @ParameterizedTest
@@ -241,15 +241,6 @@ class ReadBackTest {
   private void run(String id, Consumer<Box> turn) {
     script = turn;
     assertThat(cluster.post("/boxes/" + id, "").status()).isEqualTo(204);
-  }
-
-  private void call(Box box, Object request) {
-    try {
-      box.calls.post("/", request);
-      note("call accepted", request);
-    } catch (IllegalArgumentException refused) {
-      assertThat(refused).rootCause().hasMessageContainingAll("surrogate", "property name");
-    }
   }
 
   private void note(String place, Object value) {

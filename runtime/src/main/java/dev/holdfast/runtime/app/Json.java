@@ -1,7 +1,8 @@
 package dev.holdfast.runtime.app;
 
-import dev.holdfast.api.StoredAs;
+import java.lang.reflect.Parameter;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -15,14 +16,13 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
-import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.exc.ValueInstantiationException;
-import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,11 +58,11 @@ public final class Json {
       new Dialect(
           MAPPER
               .rebuild()
-              .annotationIntrospector(new StoredNames())
-              // A call passes through a tree after an upgrade, where a double would round its
-              // decimals.
-              .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-              .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+              .annotationIntrospector(new RenamesAreHidden())
+              // A service relies on this JSON, so no helper method or toString() may change it.
+              .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+              .disable(EnumFeature.WRITE_ENUMS_USING_TO_STRING)
+              .disable(EnumFeature.READ_ENUMS_USING_TO_STRING)
               .build());
 
   /** A mapper, and what Jackson would otherwise look up in it for each value. */
@@ -101,22 +101,10 @@ public final class Json {
     }
   }
 
-  /** A call outlives the jar that made it, so its components keep their stored names. */
-  private static final class StoredNames extends PrimitivesAreRequired {
+  private static final class RenamesAreHidden extends PrimitivesAreRequired {
     @Override
-    public @Nullable PropertyName findNameForSerialization(MapperConfig<?> config, Annotated it) {
-      StoredAs stored = it.getAnnotation(StoredAs.class);
-      return stored == null
-          ? super.findNameForSerialization(config, it)
-          : PropertyName.construct(stored.value());
-    }
-
-    @Override
-    public @Nullable PropertyName findNameForDeserialization(MapperConfig<?> config, Annotated it) {
-      StoredAs stored = it.getAnnotation(StoredAs.class);
-      return stored == null
-          ? super.findNameForDeserialization(config, it)
-          : PropertyName.construct(stored.value());
+    public @Nullable Object findNamingStrategy(MapperConfig<?> config, AnnotatedClass type) {
+      return StoredNames.of(type.getRawType(), super.findNamingStrategy(config, type));
     }
   }
 
@@ -151,22 +139,31 @@ public final class Json {
    * @throws IllegalArgumentException with a reason that names no Java class, fit for a client
    */
   public static <V> V read(byte[] json, Class<V> type) {
-    return read(json, type, FOR_CLIENTS);
+    return read(json, type, FOR_CLIENTS, Set.of());
   }
 
-  /** Like {@link #read}, for what a call sent or what its service answered. */
-  public static <V> V readOfCall(byte[] json, Class<V> type) {
-    return read(json, type, FOR_CALLS);
+  /**
+   * Like {@link #read}, for what a service answered to a call.
+   *
+   * @param optional the components that read as zero or false if they are missing
+   */
+  public static <V> V readAnswer(byte[] json, Class<V> type, Set<Parameter> optional) {
+    return read(json, type, FOR_CALLS, optional);
   }
 
-  private static <V> V read(byte[] json, Class<V> type, Dialect dialect) {
+  private static <V> V read(byte[] json, Class<V> type, Dialect dialect, Set<Parameter> optional) {
     V value;
     try {
       Optional<ObjectReader> reader = dialect.recordReaders.get(type);
-      value =
-          reader.isPresent() && JsonStreams.canRead(json)
-              ? type.cast(withStreams(streams -> streams.read(json, reader.orElseThrow())))
-              : dialect.mapper.readValue(json, type);
+      if (!optional.isEmpty()) {
+        value =
+            DirectConstructors.allowMissing(optional, dialect.mapper.readerFor(type))
+                .readValue(json);
+      } else if (reader.isPresent() && JsonStreams.canRead(json)) {
+        value = type.cast(withStreams(streams -> streams.read(json, reader.orElseThrow())));
+      } else {
+        value = dialect.mapper.readValue(json, type);
+      }
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);
     }

@@ -51,7 +51,7 @@ public final class CallOutbox {
     String signed = turn.life().sign(kind.name());
     instance.register(CallKind.class, signed, kind);
     instance.sendsTo(this::isFull);
-    return (path, request) -> post(turn, signed, kind, path, kind.encode(request));
+    return (path, request) -> post(turn, signed, path, kind.encode(request));
   }
 
   /** Loads more calls, if there is room. */
@@ -88,7 +88,7 @@ public final class CallOutbox {
   static void handle(Turn turn, StoredCall call, byte[] answer) {
     turn.join(call.trace());
     if (turn.life().hasSigned(call.handler())) {
-      turn.instance().handler(CallKind.class, call.handler()).handle(call, answer);
+      turn.instance().handler(CallKind.class, call.handler()).handle(call.content(), answer);
     }
   }
 
@@ -117,21 +117,12 @@ public final class CallOutbox {
     }
   }
 
-  private void post(Turn turn, String handler, CallKind<?, ?> kind, String path, byte[] body) {
+  private void post(Turn turn, String handler, String path, StoredCall.Content content) {
     if (!path.startsWith("/") || !path.chars().allMatch(c -> c > ' ' && c <= '~')) {
       throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
     }
     long number = made.incrementAndGet();
-    var call =
-        new StoredCall(
-            turn.address(),
-            handler,
-            kind.schemaNumbers(),
-            series,
-            number,
-            path,
-            body,
-            turn.trace());
+    var call = new StoredCall(turn.address(), handler, series, number, path, content, turn.trace());
     Key key = tenurePrefix.number(number);
     byte[] value = call.encode();
     turn.state().write(key, value);

@@ -56,7 +56,8 @@ final class PendingCall extends Row {
   }
 
   Attempt attempt(Destination destination) {
-    return new Attempt(destination, call.path(), call.idempotencyKey(), call.body(), call.trace());
+    return new Attempt(
+        destination, call.path(), call.idempotencyKey(), call.content().json(), call.trace());
   }
 
   void retry() {

@@ -18,34 +18,36 @@ import org.jspecify.annotations.Nullable;
 record StoredCall(
     ObjectAddress caller,
     String handler,
-    Schemas schemas,
     long series,
     long number,
     String path,
-    byte[] body,
+    Content content,
     @Nullable Trace trace) {
 
-  /** The numbers that the two schemas have in the caller's {@code SchemaTable}. */
-  record Schemas(int request, int answer) {}
+  /**
+   * @param json is what every attempt sends, whichever jar makes the attempt
+   * @param request is the same request as a stored value, for the handler of the answer
+   * @param answerSchema the number, in the caller's {@code SchemaTable}, of the answer it expects
+   */
+  record Content(byte[] json, byte[] request, int answerSchema) {}
 
   static StoredCall decode(byte[] stored) {
     var in = new Decoder(stored);
     return new StoredCall(
         ObjectAddress.read(in),
         in.text(),
-        new Schemas(in.count(), in.count()),
         in.number(),
         in.number(),
         in.text(),
-        in.bytes(),
+        new Content(in.bytes(), in.bytes(), in.count()),
         Trace.readIfAny(in));
   }
 
   byte[] encode() {
-    var out = new Encoder(128 + body.length);
+    var out = new Encoder(128 + content.json.length + content.request.length);
     caller.write(out);
-    out.text(handler).number(schemas.request).number(schemas.answer);
-    out.number(series).number(number).text(path).bytes(body);
+    out.text(handler).number(series).number(number).text(path);
+    out.bytes(content.json).bytes(content.request).number(content.answerSchema);
     return Trace.write(trace, out).toBytes();
   }
 

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.codec;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.time.DateTimeException;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public final class Codec<V> {
   private record Resolved(Schema stored, boolean hasUnknown) {}
 
   private Codec(Class<V> javaClass) {
-    var derivation = new Derivation(RecordComponent::getName, Codec::refuse);
+    var derivation = new Derivation(Codec::refuse);
     name = javaClass.getSimpleName();
     type = derivation.derive(javaClass);
     schema = Schema.of(type);

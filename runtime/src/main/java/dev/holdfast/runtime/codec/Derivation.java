@@ -20,16 +20,11 @@ final class Derivation {
   /** The records met so far, so that one may contain itself. */
   private final Map<Class<?>, RecordType> records = new LinkedHashMap<>();
 
-  private final Function<RecordComponent, String> naming;
   private final Function<Type, ValueType> others;
   private boolean hasArrays;
 
-  /**
-   * @param naming gives the name of a component that has no {@link StoredAs}
-   * @param others is given each type that has no binary form
-   */
-  Derivation(Function<RecordComponent, String> naming, Function<Type, ValueType> others) {
-    this.naming = naming;
+  /** {@code others} is given each type that has no binary form. */
+  Derivation(Function<Type, ValueType> others) {
     this.others = others;
   }
 
@@ -84,7 +79,7 @@ final class Derivation {
     records.put(type, record);
     for (RecordComponent declared : type.getRecordComponents()) {
       StoredAs storedAs = declared.getAnnotation(StoredAs.class);
-      String name = storedAs == null ? naming.apply(declared) : storedAs.value();
+      String name = storedAs == null ? declared.getName() : storedAs.value();
       if (record.component(name) != null || record.retired().contains(name)) {
         throw new IllegalArgumentException(type.getName() + " uses the name " + name + " twice");
       }

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.codec;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class RecordClass {
 
   Sources sources() {
     return sources;
+  }
+
+  Parameter parameter(int index) {
+    return constructor.getParameters()[index];
   }
 
   @Nullable Object component(Object record, int index) {

@@ -2,6 +2,9 @@ package dev.holdfast.runtime.codec;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -19,7 +22,8 @@ enum Scalar implements ValueType {
   LONGS(long[].class),
   INSTANT(Instant.class),
   DURATION(Duration.class),
-  ID(UUID.class);
+  ID(UUID.class),
+  DECIMAL(BigDecimal.class);
 
   final Class<?> javaClass;
 
@@ -44,6 +48,7 @@ enum Scalar implements ValueType {
       case ID ->
           out.number(((UUID) value).getMostSignificantBits())
               .number(((UUID) value).getLeastSignificantBits());
+      case DECIMAL -> writeDecimal((BigDecimal) value, out);
     }
   }
 
@@ -61,6 +66,7 @@ enum Scalar implements ValueType {
       case INSTANT -> Instant.ofEpochSecond(signed(in), in.number());
       case DURATION -> Duration.ofSeconds(signed(in), in.number());
       case ID -> new UUID(in.number(), in.number());
+      case DECIMAL -> readDecimal(in);
     };
   }
 
@@ -75,6 +81,18 @@ enum Scalar implements ValueType {
 
   private static void writeDuration(Duration value, Encoder out) {
     signed(out, value.toSeconds()).number(value.toNanosPart());
+  }
+
+  private static void writeDecimal(BigDecimal value, Encoder out) {
+    signed(out.bytes(value.unscaledValue().toByteArray()), value.scale());
+  }
+
+  private static BigDecimal readDecimal(Decoder in) {
+    byte[] digits = in.bytes();
+    if (digits.length == 0) {
+      throw new MalformedException("a stored decimal has no digits");
+    }
+    return new BigDecimal(new BigInteger(digits), Math.toIntExact(signed(in)));
   }
 
   private static void writeInts(int[] values, Encoder out) {

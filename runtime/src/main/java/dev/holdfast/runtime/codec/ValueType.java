@@ -105,7 +105,7 @@ sealed interface ValueType
     }
   }
 
-  /** A class that only the JSON of a call may hold. A schema knows nothing of it but its name. */
+  /** A class that only a call's answer may hold. A schema knows nothing of it but its name. */
   record JsonOnly(String className) implements ValueType {
     @Override
     public void write(Object value, Encoder out, int depth) {

@@ -99,7 +99,13 @@ final class ObjectContext implements Context {
       Class<A> answerType,
       BiConsumer<Q, A> handler) {
     var kind =
-        new CallKind<>(ObjectAddress.requireName(name), requestType, answerType, handler, schemas);
+        new CallKind<>(
+            ObjectAddress.requireName(name),
+            requestType,
+            answerType,
+            handler,
+            turn.state(),
+            schemas);
     return shard.calls(destination).declare(turn, instance, kind);
   }
 

@@ -7,8 +7,11 @@ import dev.holdfast.runtime.codec.Header;
 import dev.holdfast.runtime.codec.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes the values of one cell or map. Each starts with the number of its schema. */
-final class Values<V> implements Header {
+/**
+ * Reads and writes the values of one cell, map or kind of call. Each starts with the number of its
+ * schema.
+ */
+public final class Values<V> implements Header {
   private final ObjectState state;
   private final SchemaTable schemas;
   private final String name;
@@ -18,7 +21,8 @@ final class Values<V> implements Header {
   /** Whether any value here may have a component that this jar lacks. Null until it is needed. */
   private @Nullable Boolean hasUnknown;
 
-  Values(ObjectState state, SchemaTable schemas, String name, Class<V> type) {
+  /** {@code name} is the declaration's, under which its schemas are listed in the table. */
+  public Values(ObjectState state, SchemaTable schemas, String name, Class<V> type) {
     this.state = state;
     this.schemas = schemas;
     this.name = name;
@@ -26,7 +30,13 @@ final class Values<V> implements Header {
     ownNumber = schemas.numbering(name, codec.schema());
   }
 
-  V decode(byte[] stored) {
+  /** Within a turn that may write: encodes a value that overwrites none. */
+  public byte[] encode(V value) {
+    return codec.encode(value, this, null);
+  }
+
+  /** Reads a value that any version of the declaration has encoded. */
+  public V decode(byte[] stored) {
     var in = new Decoder(stored);
     return codec.decode(read(in), in, hasUnknown());
   }

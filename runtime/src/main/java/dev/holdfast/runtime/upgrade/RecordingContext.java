@@ -11,8 +11,8 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
-import dev.holdfast.runtime.codec.JsonSchema;
 import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.runtime.upgrade.Declaration.Kind;
@@ -104,7 +104,7 @@ final class RecordingContext implements Context {
     declare(
         Kind.CALLS,
         name,
-        () -> List.of(JsonSchema.ofRequest(requestType), JsonSchema.ofAnswer(answerType)));
+        () -> List.of(Codec.of(requestType).schema(), AnswerSchema.of(answerType).schema()));
     return (_, _) -> refuse();
   }
 

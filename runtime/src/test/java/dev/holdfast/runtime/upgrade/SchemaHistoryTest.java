@@ -12,6 +12,7 @@ import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.rig.Rig;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,7 +157,10 @@ class SchemaHistoryTest {
     assertRefused(shop(self -> self.cell("it", Shape.class)), "shop/it", "Shape cannot be stored");
     assertRefused(
         shop(self -> self.calls("it", "service", Object.class, Long.class, (_, _) -> {})),
-        "Object cannot be sent in a call");
+        "Object cannot be stored");
+    assertRefused(
+        shop(self -> self.calls("it", "service", ZonedDateTime.class, Long.class, (_, _) -> {})),
+        "ZonedDateTime cannot be stored");
   }
 
   @Test
