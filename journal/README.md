@@ -23,6 +23,7 @@ were only weighed, or tried and thrown away.
 - [Takeover and handover](takeover.md): who claims, why a claimant now fetches, a handover that is never final, and where the time goes after a kill.
 - [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
 - [Snapshots that freeze nothing](snapshots-without-freezing.md): copying a shard that keeps growing, and how fast.
+- [A snapshot that starts over](a-snapshot-that-starts-over.md): pinning the entries that a replica needs while it catches up, and what that does not cure.
 - [Links](links.md): one connection for a pair of nodes, and how its death is noticed.
 
 ## Objects
@@ -74,6 +75,7 @@ were only weighed, or tried and thrown away.
 ## Speed, and too much load
 
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
+- [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
 - [The baseline](baseline.md): the first version that was right, and how slow it was.
 - [The hot turn](the-hot-turn.md): profiles of the one thread that limits a show, and the choice of collector.
 - [Beside the hot turn](beside-the-hot-turn.md): cores that run at half speed, buyers before answers, who gets a core, and the collector.

@@ -54,5 +54,6 @@ because two restores of one backup have the same epochs.
 ## A wrong guess in the simulation
 
 Its first version demanded full strength while the clients kept writing, and 3 of 150 seeds never got there. All three had drawn less
-than 1 KB for `retainedBytesMax`. In the one that we traced, a lagging replica needed one snapshot after another for two minutes. That
-is the bound at work and has nothing to do with a loss, so the clients now pause during that wait, as they do in the other seeds.
+than 1 KB for `retainedBytesMax`. In the one that we traced, a lagging replica needed one snapshot after another for two minutes. We
+took that for the bound at work, and had the clients pause during the wait. That hid a real failure to heal. The clients write throughout
+again, and [the snapshot was mended](a-snapshot-that-starts-over.md).

@@ -64,6 +64,7 @@ final class LossSimulation {
   private void play() {
     cluster.machines().forEach(Machine::start);
     awaitFullStrength();
+    clients.arrive();
     for (int losses = dice.between(1, 3); losses > 0; losses--) {
       runWithFaults();
       List<DataFolder> images = cluster.machines().stream().map(it -> it.folder().image()).toList();
@@ -167,18 +168,13 @@ final class LossSimulation {
     }
   }
 
-  /**
-   * The clients pause meanwhile. Some seeds keep less than one entry for a replica that lags, and
-   * under a steady load such a replica needs one snapshot after another.
-   */
+  /** The clients go on sending meanwhile, since a replica must be able to catch up under load. */
   private void awaitFullStrength() {
-    clients.leave();
     // An owner may not have noticed yet that a voter has restarted.
     scheduler.runFor(seconds(1));
     PROGRESS.check(
         scheduler.runUntil(cluster::isAtFullStrength, seconds(PATIENCE_SECONDS)),
         () -> "the cluster is not at full strength:" + cluster.describe());
-    clients.arrive();
     scheduler.runFor(dice.scaled(millis(10), seconds(1)));
   }
 

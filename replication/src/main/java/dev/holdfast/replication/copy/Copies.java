@@ -31,6 +31,9 @@ public final class Copies {
   private long checkpointEnd;
   private long unfoldedBytes;
 
+  /** Whether the node retains more than it may, so that pinned entries take the room for writes. */
+  private boolean overRetaining;
+
   public Copies(Ledger ledger, Store store, Settings settings, LongSupplier clock) {
     this.ledger = ledger;
     this.store = store;
@@ -57,7 +60,7 @@ public final class Copies {
 
   /** Whether an owner may write more. */
   public boolean hasRoom(Copy copy) {
-    return allows(copy.unfoldedBytes());
+    return allows(writeRoomUsed(copy));
   }
 
   /** Whether a follower should wait. An undecided tail must not stop it: appends decide that. */
@@ -107,6 +110,10 @@ public final class Copies {
     ledger.afterSync(() -> store.checkpoint(checkpoint, release));
   }
 
+  private long writeRoomUsed(Copy copy) {
+    return copy.unfoldedBytes() + (overRetaining ? copy.pinnedBytes() : 0);
+  }
+
   private boolean allows(long shardBytes) {
     long bytesMax = settings.unfoldedBytesMax();
     return shardBytes <= bytesMax / MODEST_SHARE
@@ -147,11 +154,14 @@ public final class Copies {
     for (Copy copy : copies) {
       copy.trim();
       retainedBytes += copy.retainedBytes();
-      unfoldedBytes += copy.unfoldedBytes();
+      unfoldedBytes += writeRoomUsed(copy);
     }
-    if (retainedBytes > settings.retainedBytesMax()) {
+    overRetaining = retainedBytes > settings.retainedBytesMax();
+    if (overRetaining) {
       // Whoever needed these will get a snapshot.
-      Collections.max(copies, Comparator.comparingLong(Copy::retainedBytes)).shed();
+      Collections.max(
+              copies, Comparator.comparingLong(copy -> copy.retainedBytes() - copy.pinnedBytes()))
+          .shed();
     }
   }
 }

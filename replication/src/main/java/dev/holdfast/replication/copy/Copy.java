@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>base ≤ folded ≤ folding ≤ min(durable, synced);  synced ≤ written ≤ end</pre>
  */
 public final class Copy {
+  /** What {@link #pinAfter} is given when no entry need be pinned. */
+  public static final long NO_PIN = Long.MAX_VALUE;
+
   private final int shard;
   private final ShardLog log;
   private final Ledger ledger;
@@ -33,6 +36,7 @@ public final class Copy {
   private long folding;
   private long folded;
   private long retainAfter;
+  private long pinAfter = NO_PIN;
   private long truncations;
   private boolean installing;
   private boolean dropped;
@@ -135,6 +139,14 @@ public final class Copy {
   }
 
   /**
+   * Insists on the retained entries after {@code position}: if the node has no room for them, the
+   * shard's writes wait instead.
+   */
+  public void pinAfter(long position) {
+    pinAfter = position;
+  }
+
+  /**
    * D3: the copy has caught up with a current owner, and that much of it is synced. It says so only
    * once the verdict is synced too. Otherwise it could be made a voter on its word, and then be
    * "lost" again after a mere kill.
@@ -229,6 +241,10 @@ public final class Copy {
     unlessDropped(onProgress).run();
   }
 
+  long pinnedBytes() {
+    return log.weight(pinAfter, folded);
+  }
+
   long retainedBytes() {
     return log.weight(0, folded);
   }
@@ -238,9 +254,9 @@ public final class Copy {
     log.dropThrough(Math.min(folded, retainAfter));
   }
 
-  /** Lets go of the older half of the folded entries, needed or not. */
+  /** Lets go of the older half of the folded entries, needed or not, unless they are pinned. */
   void shed() {
-    log.dropThrough(folded - (folded - log.base().position()) / 2);
+    log.dropThrough(Math.min(pinAfter, folded - (folded - log.base().position()) / 2));
   }
 
   /** Writes again all that the store will not have, so that no older record is needed. */

@@ -37,6 +37,11 @@ final class Shipper {
   private long activeAt;
   private long recordSentAt;
 
+  /** Whether the member is installing a snapshot or taking the entries after it, and since when. */
+  private boolean finishing;
+
+  private long finishingSince;
+
   /** What is known of one copy in one run of the member. None of it carries over to the next. */
   private static final class Contact {
     final ReplicaId disk;
@@ -98,6 +103,21 @@ final class Shipper {
     return snapshot == null ? needsAfter : snapshot.position();
   }
 
+  /**
+   * Whether the entries that the member needs must stay even if writes have to wait for room.
+   * Otherwise a shard that fills the node's memory during one install would start a new snapshot
+   * for ever. Keys are sent only to a member that keeps up, so a slow one never gets this far, and
+   * one that hangs at the end is soon given up.
+   */
+  boolean pinsEntries() {
+    if (!host.liveness.isUp(node)) {
+      return false;
+    }
+    return finishing
+        ? !host.hasPassed(SnapshotSender.PATIENCE * host.settings.retryNanos(), finishingSince)
+        : snapshot != null && snapshot.isKeepingUp();
+  }
+
   boolean isCloseBehind() {
     return streaming
         && host.liveness.isUp(node)
@@ -121,6 +141,10 @@ final class Shipper {
   }
 
   void tick() {
+    if (snapshot != null && !finishing && snapshot.isFullySent()) {
+      beginFinishing();
+    }
+    finishing &= !isCloseBehind();
     if (snapshot != null) {
       if (snapshot.isOverdue() && !host.liveness.isUp(node)) {
         ask(); // A member that may never return must not hold this shard's entries in memory.
@@ -192,7 +216,8 @@ final class Shipper {
       ackWanted = true;
       replica.flushSoon();
     } else {
-      snapshot = new SnapshotSender(replica, node, contact.addressee, this::ask);
+      finishing = false;
+      snapshot = new SnapshotSender(replica, node, contact.addressee, this::onSnapshotEnd);
       snapshot.start();
     }
   }
@@ -213,6 +238,16 @@ final class Shipper {
         replica.flushSoon();
       }
     }
+  }
+
+  private void onSnapshotEnd() {
+    beginFinishing();
+    ask();
+  }
+
+  private void beginFinishing() {
+    finishing = true;
+    finishingSince = host.now();
   }
 
   /** Stops whatever is under way, and asks the member where its log stands. */

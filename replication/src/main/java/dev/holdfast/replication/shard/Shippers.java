@@ -65,6 +65,7 @@ final class Shippers {
 
   void stop() {
     byNode.values().forEach(Shipper::stopSnapshot);
+    replica.copy.pinAfter(Copy.NO_PIN);
   }
 
   void ship(long round) {
@@ -76,14 +77,19 @@ final class Shippers {
   void tick() {
     Copy copy = replica.copy;
     long retainAfter = copy.durable();
+    long pinAfter = Copy.NO_PIN;
     for (Shipper shipper : byNode.values()) {
       shipper.tick();
       // Once part of what a follower needs is gone, the rest is of no use to it.
       if (shipper.needsAfter() >= copy.log().base().position()) {
         retainAfter = Math.min(retainAfter, shipper.needsAfter());
+        if (shipper.pinsEntries()) {
+          pinAfter = Math.min(pinAfter, shipper.needsAfter());
+        }
       }
     }
     copy.retainAfter(retainAfter);
+    copy.pinAfter(pinAfter);
   }
 
   /** The highest value that a majority of each electorate has reached, given this node's own. */

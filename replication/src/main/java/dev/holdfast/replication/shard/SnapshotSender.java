@@ -68,6 +68,18 @@ final class SnapshotSender {
     return position;
   }
 
+  /** Whether the member takes entries as fast as the shard folds them, give or take a pipeline. */
+  boolean isKeepingUp() {
+    long pipelineBytes = (long) UNCONFIRMED_MAX * ENTRY_BATCHES_MAX * host.settings.batchBytes();
+    long behindBytes = replica.copy.log().weight(position, replica.copy.folded());
+    return behindBytes <= pipelineBytes + host.settings.windowBytes();
+  }
+
+  /** Whether the last part has been sent, so that only the install remains. */
+  boolean isFullySent() {
+    return !unconfirmed.isEmpty() && unconfirmed.getLast().last() != null;
+  }
+
   void start() {
     replica.report(Event.Kind.SNAPSHOT_STARTED);
     prepareNext();

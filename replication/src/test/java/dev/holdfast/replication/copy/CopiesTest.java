@@ -43,6 +43,25 @@ class CopiesTest {
         .isBetween(4 * SHARD_BYTES_MAX, 5 * SHARD_BYTES_MAX);
   }
 
+  @Test
+  void pinnedEntriesOutlastTheBoundOnRetentionAndTakeTheRoomForWritesInstead() {
+    Copy copy = open(0);
+    copy.pinAfter(0);
+    long bytesMax = Settings.DEFAULTS.retainedBytesMax();
+    while (copies.hasRoom(copy) && copy.retainedBytes() < 2 * bytesMax) {
+      copy.append(ENTRY);
+      copy.endFold(copy.log().end());
+      copies.tick();
+    }
+    assertThat(copy.log().base()).isEqualTo(LogPoint.ORIGIN);
+    assertThat(copy.retainedBytes()).isBetween(bytesMax, bytesMax + ENTRY.weight());
+
+    copy.pinAfter(Copy.NO_PIN);
+    copies.tick();
+    assertThat(copy.retainedBytes()).isLessThan(bytesMax);
+    assertThat(copies.hasRoom(copy)).isTrue();
+  }
+
   private Copy open(int shard) {
     var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.TRUSTED);
     return copies.open(shard, empty, () -> {});
