@@ -51,9 +51,8 @@ still true, and the runtime cannot tell `set(new Account(balance + 1))` from `se
 prevent, while inheriting is prevented by one word, so `set` keeps and `replace` does not. We also considered treating a request's body
 as a replacement. That would have lost data for a `PUT` of a profile, and would have made the rule depend on where a value came from.
 
-A list has no places. Pairing by index gives every element its neighbour's data as soon as one is removed. `ListMatch` pairs elements that look
-the same, then changed ones that kept their index and a distinguishing value, and refuses the write where it would have to guess.
-The refusal costs a 500 on a node whose code lacks a component, and only for such a list.
+A list has no places. We first paired its elements by the values that they shared, which gave some of them another's components.
+[A write that leaves a doubt is now refused](unknown-components-without-guessing.md).
 
 ## Renames
 

@@ -14,7 +14,8 @@ public interface Cell<V> {
 
   /**
    * Updates the value, and keeps any components that another version of the code has stored in it.
-   * The whole of it is logged, so keep what grows in an {@link OrderedMap}.
+   * It fails if it is not certain where those belong, as when an element of a list is rebuilt. The
+   * whole of it is logged, so keep what grows in an {@link OrderedMap}.
    */
   void set(V value);
 

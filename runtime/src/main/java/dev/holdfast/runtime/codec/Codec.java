@@ -5,6 +5,8 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import java.lang.reflect.Type;
 import java.time.DateTimeException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ public final class Codec<V> {
   private final ValueType type;
   private final Schema schema;
   private final Sources[] sources;
-  private final boolean hasArrays;
+  private final boolean isBuiltIn;
 
   /** The other schema that was last found readable, so that it is not parsed for every value. */
   private volatile @Nullable Resolved lastResolved;
@@ -37,7 +39,7 @@ public final class Codec<V> {
     schema = Schema.of(type);
     sources =
         derivation.records().stream().map(it -> it.javaClass().sources()).toArray(Sources[]::new);
-    hasArrays = derivation.hasArrays();
+    isBuiltIn = Schema.BUILT_IN.contains(schema);
   }
 
   /**
@@ -55,14 +57,31 @@ public final class Codec<V> {
     return schema;
   }
 
-  /** Returns whether nobody can change a value that this codec has decoded. */
-  public boolean decodesImmutable() {
-    return !hasArrays;
+  /** Returns whether the type is one such as {@code Long}, whose schema never changes. */
+  public boolean isBuiltIn() {
+    return isBuiltIn;
+  }
+
+  /** Returns whether nobody can change a value that this codec has just decoded. */
+  public boolean isImmutable(V decoded) {
+    return Immutability.holds(type, Objects.requireNonNull(decoded));
+  }
+
+  /** Returns whether a value of this codec, or a record in it, can be part of one of the other. */
+  public boolean overlaps(Codec<?> other) {
+    return this == other || !Collections.disjoint(List.of(sources), List.of(other.sources));
   }
 
   /** Returns whether values of {@code stored} can hold anything that this version cannot. */
   public boolean lacksPartOf(Schema stored) {
-    return !stored.equals(schema) && Compatibility.hasUnknown(stored.type(), type);
+    if (stored.equals(schema)) {
+      return false;
+    }
+    Resolved resolved = lastResolved;
+    if (resolved != null && resolved.stored.equals(stored)) {
+      return resolved.hasUnknown;
+    }
+    return Compatibility.hasUnknown(stored.type(), type);
   }
 
   /** Encodes a value with its schema. */
@@ -85,10 +104,7 @@ public final class Codec<V> {
       return out.toBytes();
     }
     Object tree = Trees.fromJava(type, value, 0);
-    if (previous != null) {
-      var in = new Decoder(previous);
-      Merge.keepUnknown(type, tree, read(resolve(header.read(in)).stored.type(), in), name);
-    }
+    Merge.keepUnknown(type, tree, previous == null ? null : treeOf(previous, header), name);
     Schema wide = Widening.schemaFor(type, tree, name);
     header.write(wide, out);
     wide.type().write(tree, out, 0);
@@ -104,8 +120,8 @@ public final class Codec<V> {
   /**
    * Reads the value that follows a header, whichever version of the class encoded it.
    *
-   * @param amongUnknown whether its neighbours may have components that this version lacks. It is
-   *     then remembered to have none, so that it gets none by overwriting one of them.
+   * @param amongUnknown whether its object may have components that this version lacks. It is then
+   *     remembered even if it has none, so that it gets none by overwriting one of them.
    * @throws SchemaConflictException if this version cannot read it safely
    */
   @SuppressWarnings("unchecked") // The type was derived from V.
@@ -116,6 +132,11 @@ public final class Codec<V> {
     Resolved resolved = resolve(stored);
     Object tree = read(resolved.stored.type(), in);
     return (V) Trees.toJava(type, tree, amongUnknown || resolved.hasUnknown);
+  }
+
+  private Object treeOf(byte[] stored, Header header) {
+    var in = new Decoder(stored);
+    return read(resolve(header.read(in)).stored.type(), in);
   }
 
   private Resolved resolve(Schema stored) {

@@ -21,7 +21,6 @@ final class Derivation {
   private final Map<Class<?>, RecordType> records = new LinkedHashMap<>();
 
   private final Function<Type, ValueType> others;
-  private boolean hasArrays;
 
   /** {@code others} is given each type that has no binary form. */
   Derivation(Function<Type, ValueType> others) {
@@ -47,10 +46,6 @@ final class Derivation {
     return records.values();
   }
 
-  boolean hasArrays() {
-    return hasArrays;
-  }
-
   private ValueType argument(ParameterizedType type, int index) {
     return derive(type.getActualTypeArguments()[index]);
   }
@@ -59,7 +54,6 @@ final class Derivation {
     Class<?> boxed = MethodType.methodType(type).wrap().returnType();
     for (Scalar scalar : Scalar.values()) {
       if (scalar.javaClass == boxed) {
-        hasArrays |= type.isArray();
         return scalar;
       }
     }

@@ -13,10 +13,13 @@ final class Fields {
   final SortedMap<String, Object> values = new TreeMap<>();
 
   /**
-   * In a tree that is about to be written: the components to keep although {@link #type} lacks
-   * them. It is null until the stored record that this one continues has been found.
+   * In a tree that is about to be written: the stored record that this one continues, if any. Those
+   * of its components that {@link #type} lacks are written too.
    */
-  @Nullable Fields kept;
+  @Nullable Fields source;
+
+  /** Whether {@link #source} is what this very record was read from, and not what it overwrites. */
+  boolean wasRead;
 
   /** {@code values} has null for each absent component. */
   Fields(RecordType type, @Nullable Object[] values) {
@@ -29,12 +32,10 @@ final class Fields {
     }
   }
 
-  /** Returns those of the components that {@code reader} does not have. */
-  Fields unknownTo(RecordType reader) {
-    var unknown = new Fields(type, new Object[0]);
-    unknown.values.putAll(values);
-    reader.components().forEach(known -> unknown.values.remove(known.name()));
-    return unknown;
+  /** Returns whether {@link #source} has a component that {@link #type} lacks. */
+  boolean keepsUnknown() {
+    return source != null
+        && source.values.keySet().stream().anyMatch(name -> type.component(name) == null);
   }
 
   /** Returns the components, kept ones too, in the order of {@code writer}. */
@@ -43,7 +44,10 @@ final class Fields {
     @Nullable Object[] ordered = new Object[components.size()];
     for (int i = 0; i < ordered.length; i++) {
       String name = components.get(i).name();
-      ordered[i] = values.getOrDefault(name, kept == null ? null : kept.values.get(name));
+      ordered[i] =
+          source != null && type.component(name) == null
+              ? source.values.get(name)
+              : values.get(name);
     }
     return ordered;
   }

@@ -7,61 +7,97 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a value that is about to be written the components of its predecessor that the writing code
- * does not know.
+ * Finds the stored record that each record of a value continues, so that it keeps the components
+ * that the writing code does not know. Records are never matched by what they hold.
  *
- * <p>A record that was read, and is written as the same instance, has brought its own (see {@link
- * Sources}). A record that the author has built continues the one in the same place: the same
- * component, the same key of a map, or the element of a list that {@link ListMatch} finds.
+ * <p>A record that was read continues itself, wherever it is written (see {@link Sources}). A
+ * record that the author has built continues the one in the same place: the same component, or the
+ * same key of a map. An index in a list is not a place, so an element that was built continues
+ * nothing. {@link MergeCheck} refuses the write if that leaves any doubt.
  */
 final class Merge {
-  private Merge() {}
+  private final String place;
 
-  /** Both values are trees, and {@code type} is the writer's. */
-  static void keepUnknown(ValueType type, Object next, Object previous, String place) {
+  /** Whether the values are parts of a record that was read, and not of one that was built. */
+  private final boolean withinRead;
+
+  private Merge(String place, boolean withinRead) {
+    this.place = place;
+    this.withinRead = withinRead;
+  }
+
+  /**
+   * Gives the records of {@code next} their sources. Both values are trees.
+   *
+   * @param type the writer's type
+   * @param previous the value that {@code next} overwrites, if any
+   * @throws SchemaConflictException if a component could be lost, or go to the wrong record
+   */
+  static void keepUnknown(ValueType type, Object next, @Nullable Object previous, String place) {
+    new Merge(place, false).merge(type, next, previous);
+    if (previous != null) {
+      MergeCheck.requireCertain(type, next, previous, place);
+    }
+  }
+
+  private void merge(ValueType type, Object next, @Nullable Object previous) {
     switch (type) {
-      case RecordType record -> mergeRecords(record, (Fields) next, (Fields) previous, place);
+      case RecordType record -> mergeRecords(record, (Fields) next, (Fields) previous);
       case OptionalOf optional -> {
-        if (((Optional<?>) next).isPresent() && ((Optional<?>) previous).isPresent()) {
-          Object before = ((Optional<?>) previous).orElseThrow();
-          keepUnknown(optional.element(), ((Optional<?>) next).orElseThrow(), before, place);
-        }
+        Object before = previous == null ? null : ((Optional<?>) previous).orElse(null);
+        ((Optional<?>) next).ifPresent(content -> merge(optional.element(), content, before));
       }
-      case MapOf map -> mergeMaps(map, (Map<?, ?>) next, (Map<?, ?>) previous, place);
-      case ListOf list when !(list.element() instanceof Scalar) ->
-          new ListMatch(list.element(), (List<?>) next, (List<?>) previous, place)
-              .forEachPair((is, was) -> keepUnknown(list.element(), is, was, place + "[]"));
+      case MapOf map -> mergeMaps(map, (Map<?, ?>) next, (Map<?, ?>) previous);
+      case ListOf list -> mergeLists(list, (List<?>) next, (List<?>) previous);
       default -> {}
     }
   }
 
-  private static void mergeRecords(RecordType type, Fields next, Fields previous, String place) {
-    if (next.kept != null) {
+  private void mergeRecords(RecordType type, Fields next, @Nullable Fields previous) {
+    Fields own = next.source;
+    if (own == null) {
+      next.source = previous;
+      mergeComponents(type, next, previous);
       return;
     }
-    next.kept = previous.unknownTo(type);
+    // Its parts need not be the instances that were read, since its constructor may copy them.
+    new Merge(place, true).mergeComponents(type, next, own);
+    MergeCheck.requireCertain(type, next, own, place);
+    Trees.forEachRecord(type, next, (_, part) -> part.wasRead = part.source != null);
+  }
+
+  private void mergeComponents(RecordType type, Fields next, @Nullable Fields previous) {
     Trees.forEachKnown(
         type,
         next,
         (component, value) -> {
-          Object before = previous.values.get(component.name());
-          if (before != null) {
-            keepUnknown(component.type(), value, before, place + "." + component.name());
-          }
+          Object before = previous == null ? null : previous.values.get(component.name());
+          merge(component.type(), value, before);
         });
   }
 
-  private static void mergeMaps(MapOf type, Map<?, ?> next, Map<?, ?> previous, String place) {
+  private void mergeLists(ListOf type, List<?> next, @Nullable List<?> previous) {
+    boolean isAsRead =
+        withinRead
+            && previous != null
+            && Trees.visible(type, next).equals(Trees.visible(type, previous));
+    for (int i = 0; i < next.size(); i++) {
+      merge(type.element(), next.get(i), isAsRead && previous != null ? previous.get(i) : null);
+    }
+  }
+
+  private void mergeMaps(MapOf type, Map<?, ?> next, @Nullable Map<?, ?> previous) {
     var before = new HashMap<Object, Map.Entry<?, ?>>();
-    previous.entrySet().forEach(was -> before.put(Trees.visible(type.key(), was.getKey()), was));
+    if (previous != null) {
+      previous.entrySet().forEach(was -> before.put(Trees.visible(type.key(), was.getKey()), was));
+    }
     next.forEach((key, value) -> {
       Map.Entry<?, ?> was = before.get(Trees.visible(type.key(), key));
-      if (was != null) {
-        keepUnknown(type.key(), key, was.getKey(), place + "[key]");
-        keepUnknown(type.value(), value, was.getValue(), place + "[]");
-      }
+      merge(type.key(), key, was == null ? null : was.getKey());
+      merge(type.value(), value, was == null ? null : was.getValue());
     });
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.codec;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.RecordComponent;
@@ -20,24 +21,34 @@ final class RecordClass {
 
   private final Constructor<?> constructor;
   private final Method[] accessors;
+  private final Field[] fields;
   private final Sources sources = new Sources();
 
   private RecordClass(Class<?> type) {
     RecordComponent[] declared = type.getRecordComponents();
+    fields = new Field[declared.length];
     try {
       constructor =
           type.getDeclaredConstructor(
               Arrays.stream(declared).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    } catch (NoSuchMethodException e) {
-      throw new IllegalArgumentException(type.getName() + " has no canonical constructor", e);
+      for (int i = 0; i < fields.length; i++) {
+        fields[i] = type.getDeclaredField(declared[i].getName());
+      }
+    } catch (NoSuchMethodException | NoSuchFieldException e) {
+      throw new IllegalArgumentException(type.getName() + " is not a well-formed record", e);
     }
     constructor.setAccessible(true);
     accessors = Arrays.stream(declared).map(RecordComponent::getAccessor).toArray(Method[]::new);
     AccessibleObject.setAccessible(accessors, true);
+    AccessibleObject.setAccessible(fields, true);
   }
 
   static RecordClass of(Class<?> type) {
     return BY_CLASS.get(type);
+  }
+
+  String name() {
+    return constructor.getDeclaringClass().getSimpleName();
   }
 
   Sources sources() {
@@ -53,6 +64,15 @@ final class RecordClass {
       return accessors[index].invoke(record);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read " + accessors[index], e);
+    }
+  }
+
+  /** Returns what a record really holds, of which its accessor may give a copy or a view. */
+  @Nullable Object field(Object record, int index) {
+    try {
+      return fields[index].get(record);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read " + fields[index], e);
     }
   }
 

@@ -8,12 +8,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers, for as long as a record instance lives, the components that it had in storage and that
- * its class lacks. So they go along when the author stores or sends that same instance elsewhere.
- * It is empty unless two versions of the class have met, and any thread may use it.
+ * Remembers, for as long as a record instance lives, the stored record that it was read from. So
+ * the components that its class lacks go along when the author stores or sends that instance
+ * elsewhere. It is empty unless two versions of the class have met, and any thread may use it.
  */
 final class Sources {
-  private final Map<Instance, Fields> unknown = new HashMap<>();
+  private final Map<Instance, Fields> stored = new HashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
   private volatile boolean inUse;
 
@@ -43,21 +43,21 @@ final class Sources {
     return inUse;
   }
 
-  synchronized void put(Object record, Fields components) {
+  synchronized void put(Object record, Fields source) {
     forgetCollected();
-    unknown.put(new Instance(record, collected), components);
+    stored.put(new Instance(record, collected), source);
     inUse = true;
   }
 
   synchronized @Nullable Fields get(Object record) {
     forgetCollected();
-    inUse = !unknown.isEmpty();
-    return unknown.get(new Instance(record, null));
+    inUse = !stored.isEmpty();
+    return stored.get(new Instance(record, null));
   }
 
   private void forgetCollected() {
     for (Reference<?> dead = collected.poll(); dead != null; dead = collected.poll()) {
-      unknown.remove((Instance) dead);
+      stored.remove((Instance) dead);
     }
   }
 }

@@ -39,7 +39,7 @@ final class Trees {
     };
   }
 
-  /** Returns a Java value as a tree. Its records keep whatever their {@link Sources} say. */
+  /** Returns a Java value as a tree. Its records that were read have their {@link Sources}. */
   static Object fromJava(ValueType type, Object value, int depth) {
     return switch (type) {
       case RecordType record -> fromRecord(record, value, depth);
@@ -111,7 +111,7 @@ final class Trees {
     }
     Object record = type.construct(values);
     if (notesSources) {
-      type.javaClass().sources().put(record, fields.unknownTo(type));
+      type.javaClass().sources().put(record, fields);
     }
     return record;
   }
@@ -126,7 +126,8 @@ final class Trees {
       }
     }
     var fields = new Fields(type, values);
-    fields.kept = type.javaClass().sources().get(record);
+    fields.source = type.javaClass().sources().get(record);
+    fields.wasRead = fields.source != null;
     return fields;
   }
 

@@ -33,8 +33,8 @@ final class Widening {
   }
 
   private void note(RecordType own, Fields fields) {
-    if (fields.kept != null && !fields.kept.values.isEmpty()) {
-      keptFrom.computeIfAbsent(own, _ -> new LinkedHashSet<>()).add(fields.kept.type);
+    if (fields.source != null && fields.keepsUnknown()) {
+      keptFrom.computeIfAbsent(own, _ -> new LinkedHashSet<>()).add(fields.source.type);
     }
   }
 

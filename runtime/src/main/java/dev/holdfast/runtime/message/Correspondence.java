@@ -10,6 +10,7 @@ import dev.holdfast.runtime.forward.Envelope;
 import dev.holdfast.runtime.forward.Envelope.Kind;
 import dev.holdfast.runtime.forward.MessageNumber;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.UnknownComponents;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.function.BiConsumer;
@@ -24,14 +25,19 @@ import java.util.function.Function;
  * the answer. So the asker need not store the question while it waits.
  */
 public record Correspondence(
-    Turn turn, Instance instance, MessageOutbox outbox, AskedQuestions askedQuestions) {
+    Turn turn,
+    Instance instance,
+    MessageOutbox outbox,
+    AskedQuestions askedQuestions,
+    UnknownComponents unknown) {
   private record Handler(Consumer<Envelope> body) {}
 
   /** Declares the handler of a message. */
   public <M> void on(Message<M> message, Consumer<M> handler) {
     requireOwnType(message.receiverType(), message.name());
     Codec<M> codec = Codec.of(message.type());
-    register(Kind.MESSAGE, message.name(), got -> handler.accept(codec.decode(got.payload())));
+    register(
+        Kind.MESSAGE, message.name(), got -> handler.accept(unknown.decode(codec, got.payload())));
   }
 
   /** Declares the handler of a question. */
@@ -46,7 +52,7 @@ public record Correspondence(
           var in = new Decoder(got.payload());
           String asker = in.text();
           byte[] asked = in.bytes();
-          byte[] answer = answers.encode(handler.apply(questions.decode(asked)));
+          byte[] answer = answers.encode(handler.apply(unknown.decode(questions, asked)));
           byte[] payload = got.number().write(new Encoder()).bytes(asked).bytes(answer).toBytes();
           outbox.post(turn, got.sender(), Kind.ANSWER, asker, payload);
         });
@@ -69,7 +75,8 @@ public record Correspondence(
         got -> {
           var in = new Decoder(got.payload());
           if (askedQuestions.contains(turn, MessageNumber.read(in))) {
-            handler.accept(questions.decode(in.bytes()), answers.decode(in.bytes()));
+            handler.accept(
+                unknown.decode(questions, in.bytes()), unknown.decode(answers, in.bytes()));
           }
         });
     return sender(

@@ -45,8 +45,10 @@ final class ObjectContext implements Context {
     this.shard = shard;
     this.turn = turn;
     this.instance = instance;
-    messages = new Correspondence(turn, instance, shard.messages(), shard.askedQuestions());
     schemas = new SchemaTable(turn.state(), turn.address());
+    messages =
+        new Correspondence(
+            turn, instance, shard.messages(), shard.askedQuestions(), schemas.unknown());
   }
 
   @Override

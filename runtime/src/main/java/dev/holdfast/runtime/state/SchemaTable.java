@@ -27,12 +27,18 @@ public final class SchemaTable {
 
   private final ObjectState state;
   private final Key key;
+  private final UnknownComponents unknown = new UnknownComponents(this);
   private @Nullable List<Entry> entries;
 
   /** Makes the table of an object. It is read when it is first needed. */
   public SchemaTable(ObjectState state, ObjectAddress object) {
     this.state = state;
     key = Layout.Part.SCHEMAS.of(object);
+  }
+
+  /** Returns what the object's schemas have that this jar lacks. */
+  public UnknownComponents unknown() {
+    return unknown;
   }
 
   /** Returns the number of the schema that a declaration writes with. It stores nothing yet. */

@@ -15,6 +15,9 @@ public final class StoredCell<V> implements Cell<V> {
   private boolean known;
   private @Nullable V value;
 
+  /** Once this changes, the value is decoded again so that it is known as one that was read. */
+  private boolean readAmongUnknown;
+
   /** Makes the cell that is stored at {@code key}. */
   public StoredCell(ObjectState state, SchemaTable schemas, String name, Key key, Class<V> type) {
     this.state = state;
@@ -25,10 +28,11 @@ public final class StoredCell<V> implements Cell<V> {
   @Override
   public Optional<V> get() {
     state.requireTurn();
-    if (!known) {
+    if (!known || (value != null && readAmongUnknown != values.mayMeetUnknown())) {
       byte[] stored = state.get(key);
       value = stored == null ? null : values.decode(stored);
-      known = stored == null || values.canShareDecoded();
+      known = value == null || values.canShare(value);
+      readAmongUnknown = value != null && values.mayMeetUnknown();
     }
     return Optional.ofNullable(value);
   }

@@ -5,7 +5,6 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Header;
 import dev.holdfast.runtime.codec.Schema;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the values of one cell, map or kind of call. Each starts with the number of its
@@ -18,9 +17,6 @@ public final class Values<V> implements Header {
   private final Codec<V> codec;
   private final SchemaNumber ownNumber;
 
-  /** Whether any value here may have a component that this jar lacks. Null until it is needed. */
-  private @Nullable Boolean hasUnknown;
-
   /** {@code name} is the declaration's, under which its schemas are listed in the table. */
   public Values(ObjectState state, SchemaTable schemas, String name, Class<V> type) {
     this.state = state;
@@ -28,6 +24,7 @@ public final class Values<V> implements Header {
     this.name = name;
     codec = Codec.of(type);
     ownNumber = schemas.numbering(name, codec.schema());
+    schemas.unknown().declare(name, codec);
   }
 
   /** Within a turn that may write: encodes a value that overwrites none. */
@@ -38,18 +35,18 @@ public final class Values<V> implements Header {
   /** Reads a value that any version of the declaration has encoded. */
   public V decode(byte[] stored) {
     var in = new Decoder(stored);
-    return codec.decode(read(in), in, hasUnknown());
+    return codec.decode(read(in), in, mayMeetUnknown());
   }
 
   /** Reads the old value first only if it may have something to keep, which is seldom. */
   void put(Key key, V value) {
     state.requireWritable();
-    state.write(key, codec.encode(value, this, hasUnknown() ? state.get(key) : null));
+    state.write(key, codec.encode(value, this, mayMeetUnknown() ? state.get(key) : null));
   }
 
-  /** Returns whether a decoded value may be given to the author more than once. */
-  boolean canShareDecoded() {
-    return codec.decodesImmutable();
+  /** Returns whether a value that was just decoded may be given to the author more than once. */
+  boolean canShare(V decoded) {
+    return codec.isImmutable(decoded);
   }
 
   @Override
@@ -57,7 +54,7 @@ public final class Values<V> implements Header {
     if (schema.equals(codec.schema())) {
       out.number(ownNumber.get());
     } else {
-      hasUnknown = true;
+      schemas.unknown().add(codec);
       out.number(schemas.numberOf(name, schema));
     }
   }
@@ -67,12 +64,7 @@ public final class Values<V> implements Header {
     return schemas.get(in.count());
   }
 
-  private boolean hasUnknown() {
-    if (hasUnknown == null) {
-      hasUnknown =
-          !Schema.BUILT_IN.contains(codec.schema())
-              && schemas.usedBy(name).stream().anyMatch(codec::lacksPartOf);
-    }
-    return hasUnknown;
+  boolean mayMeetUnknown() {
+    return schemas.unknown().mayAffect(codec);
   }
 }

@@ -8,13 +8,18 @@ import dev.holdfast.api.StoredAs;
 import dev.holdfast.replication.wire.Decoder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** One version of a type reads, and writes back, what another has stored. */
@@ -52,6 +57,31 @@ class SchemaChangeTest {
   private record Items(List<Item> items) {}
 
   private record NotedItems(List<NotedItem> items) {}
+
+  private record Shelves(List<List<Item>> rows, Map<String, Item> named) {}
+
+  private record NotedShelves(List<List<NotedItem>> rows, Map<String, NotedItem> named) {}
+
+  /** Its constructor rebuilds every element, and changes those that are not in lower case. */
+  private record Tidy(Item first, List<Item> items) {
+    Tidy {
+      first = tidy(first);
+      items = items.stream().map(Tidy::tidy).toList();
+    }
+
+    static Item tidy(Item item) {
+      return new Item(item.sku.toLowerCase(Locale.ROOT), item.count);
+    }
+  }
+
+  private record History(Item first, List<Item> items) {}
+
+  private record NotedHistory(NotedItem first, List<NotedItem> items) {}
+
+  @Retired({"colour", "note"})
+  private record BareItem(String sku, int count) {}
+
+  private record BareItems(List<BareItem> items) {}
 
   private record Stock(Map<Item, Long> counts) {}
 
@@ -127,7 +157,7 @@ class SchemaChangeTest {
             cart ->
                 new Cart(
                     oneMore(cart.first),
-                    cart.items.stream().map(SchemaChangeTest::oneMore).toList(),
+                    cart.items,
                     Map.of("key", oneMore(cart.saved.get("key"))),
                     cart.gift.map(SchemaChangeTest::oneMore)));
 
@@ -143,16 +173,95 @@ class SchemaChangeTest {
   }
 
   @Test
-  void aListMaySlideAndBeSorted() {
+  void aListMayBeSortedAndEitherShrinkOrGrow() {
+    var before = List.of(noted("a", 1), noted("b", 2));
+
+    assertThat(afterEditing(before, Collections::reverse)).isEqualTo(before.reversed());
+    assertThat(afterEditing(before, List::removeFirst)).containsExactly(noted("b", 2));
+    assertThat(afterEditing(before, items -> items.addFirst(new Item("c", 1))))
+        .containsExactly(plain("c", 1), noted("a", 1), noted("b", 2));
+  }
+
+  @Test
+  void aListSlidesInTwoWrites() {
+    byte[] value = stored(new NotedItems(List.of(noted("a", 1), noted("b", 2))));
+    Item b = read(value, Items.class).items.getLast();
+
+    value = rewrite(value, Items.class, _ -> new Items(List.of(b)));
+    value = rewrite(value, Items.class, _ -> new Items(List.of(b, new Item("c", 3))));
+
+    assertThat(read(value, NotedItems.class).items).containsExactly(noted("b", 2), plain("c", 3));
+  }
+
+  @Test
+  void anElementIsNeverTakenForTheOneThatItResembles() {
+    var before = List.of(noted("tv", 1), noted("cable", 3));
+
+    assertRefused(() -> afterEditing(before, items -> items.set(0, new Item("pen", 1))));
+    assertRefused(() -> afterEditing(before, items -> items.set(0, new Item("tv", 2))));
+  }
+
+  @Test
+  void aRebuiltElementThatResemblesNoneIsNotTakenForNew() {
+    assertRefused(() ->
+        afterEditing(
+            List.of(noted("open", 0), noted("open", 1)),
+            items -> items.add(new Item("done", items.removeFirst().count))));
+  }
+
+  @Test
+  void anElementMayBeRebuiltIfItHasNothingToLose() {
     assertThat(
             afterEditing(
-                List.of(noted("a", 1), noted("b", 2), noted("c", 3)),
-                items -> {
-                  items.removeFirst();
-                  Collections.reverse(items);
-                  items.add(new Item("d", 4));
-                }))
-        .containsExactly(noted("c", 3), noted("b", 2), plain("d", 4));
+                List.of(plain("a", 1), noted("b", 2)), items -> items.set(0, new Item("a", 5))))
+        .containsExactly(plain("a", 5), noted("b", 2));
+  }
+
+  @Test
+  void aRetiredComponentNeverCausesARefusal() {
+    byte[] value = stored(new NotedItems(List.of(noted("a", 1))));
+
+    value = rewrite(value, BareItems.class, _ -> new BareItems(List.of(new BareItem("a", 2))));
+
+    assertThat(read(value, NotedItems.class).items).containsExactly(plain("a", 2));
+  }
+
+  @Test
+  void aRebuiltRecordThatMovesWithinAValueIsNotTakenForNew() {
+    byte[] value = stored(new NotedShelves(List.of(), Map.of("old", noted("a", 1))));
+    var rebuilt = new Item("a", 2);
+
+    for (Shelves next :
+        List.of(
+            new Shelves(List.of(), Map.of("new", rebuilt)),
+            new Shelves(List.of(List.of(rebuilt)), Map.of()))) {
+      assertRefused(() -> rewrite(value, Shelves.class, _ -> next));
+    }
+  }
+
+  @Test
+  void aRecordThatHasMovedLeavesNothingToTheOneInItsPlace() {
+    byte[] value = stored(new NotedHistory(noted("a", 1), List.of()));
+
+    assertRefused(() ->
+        rewrite(value, History.class, old -> new History(new Item("b", 1), List.of(old.first))));
+  }
+
+  @Test
+  void aRecordWhoseConstructorRebuildsItsPartsKeepsTheirs() {
+    var twin = new NotedItem(null, "b", "twin", 1);
+    var history = new NotedHistory(noted("a", 1), List.of(noted("b", 1), twin));
+    byte[] value = stored(history);
+
+    assertThat(read(rewrite(value, Tidy.class, it -> it), NotedHistory.class)).isEqualTo(history);
+    assertThat(read(stored(read(value, Tidy.class)), NotedHistory.class)).isEqualTo(history);
+  }
+
+  @Test
+  void aListThatItsConstructorChangesIsNotGuessedAt() {
+    byte[] value = stored(new NotedHistory(noted("a", 1), List.of(noted("B", 1))));
+
+    assertRefused(() -> stored(read(value, Tidy.class)));
   }
 
   @Test
@@ -176,28 +285,27 @@ class SchemaChangeTest {
             afterEditing(
                 List.of(noted("a", 1), noted("b", 5)),
                 items -> items.add(oneMore(items.removeFirst()))))
-        .hasMessageContaining("the elements of Items.items have components");
+        .hasMessageContainingAll("Items", "[colour, note]", "Map", "replace", "@Retired");
   }
 
   @Test
   void randomEditsOfAListKeepEachElementsOwnComponentsOrAreRefused() {
     var random = new Random(1);
-    int accepted = 0;
     for (int round = 0; round < 2_000; round++) {
       List<NotedItem> before =
           IntStream.range(0, random.nextInt(6)).mapToObj(i -> noted("s" + i, 100 * i)).toList();
+      var isAmbiguous = new AtomicBoolean();
       try {
-        for (NotedItem item : afterEditing(before, items -> editAtRandom(items, random))) {
+        for (NotedItem item :
+            afterEditing(before, items -> isAmbiguous.set(editAtRandom(items, random)))) {
           boolean isNew = item.sku.startsWith("new");
           assertThat(item)
               .isEqualTo(isNew ? plain(item.sku, item.count) : noted(item.sku, item.count));
         }
-        accepted++;
       } catch (SchemaConflictException _) {
-        // Nothing was written.
+        assertThat(isAmbiguous).as("only a write that both builds and drops is refused").isTrue();
       }
     }
-    assertThat(accepted).isGreaterThan(1_400);
   }
 
   @Test
@@ -211,7 +319,10 @@ class SchemaChangeTest {
     assertThatThrownBy(() -> read(two, Stock.class)).hasMessageContaining("two keys");
   }
 
-  private static void editAtRandom(List<Item> items, Random random) {
+  /** Returns whether the list ends with an item that was built, and without one that it had. */
+  private static boolean editAtRandom(List<Item> items, Random random) {
+    Set<Item> read = Collections.newSetFromMap(new IdentityHashMap<>());
+    read.addAll(items);
     for (int edits = random.nextInt(4); edits > 0; edits--) {
       int at = random.nextInt(items.size() + 1);
       if (at == items.size()) {
@@ -225,6 +336,12 @@ class SchemaChangeTest {
         }
       }
     }
+    long passedOn = items.stream().filter(read::contains).count();
+    return passedOn < items.size() && passedOn < read.size();
+  }
+
+  private static void assertRefused(ThrowingCallable write) {
+    assertThatThrownBy(write).isInstanceOf(SchemaConflictException.class);
   }
 
   private static List<NotedItem> afterEditing(List<NotedItem> before, Consumer<List<Item>> edit) {
@@ -244,7 +361,7 @@ class SchemaChangeTest {
     return new NotedCart(
         Optional.of(noted("gift", count)),
         Map.of("key", noted("saved", count)),
-        List.of(noted("a", count), noted("b", count)),
+        List.of(noted("a", 1), noted("b", 1)),
         noted("first", count),
         earlier);
   }

@@ -8,6 +8,8 @@ import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.Sender;
+import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.math.BigDecimal;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,28 @@ class UpgradeTest {
   private record VerdictWithCode(String status, long code) {}
 
   private record RenamedVerdict(String outcome) {}
+
+  private record Tags(List<String> tags) {
+    Tags {
+      tags = new ArrayList<>(tags);
+    }
+  }
+
+  private record Labels(Map<String, String> labels) {
+    Labels {
+      labels = new HashMap<>(labels);
+    }
+  }
+
+  private record Folder(List<Optional<Labels>> pages) {}
+
+  private record Frozen(List<Account> copied, Map<String, Long> asRead) {
+    Frozen {
+      copied = List.copyOf(copied);
+    }
+  }
+
+  private record TwoCells<V>(Cell<V> a, Cell<V> b, Sender<V> sender) {}
 
   private final Rig rig = new Rig();
   private final List<Object> handled = new ArrayList<>();
@@ -92,6 +117,63 @@ class UpgradeTest {
             Map.entry("new place", new Noted("moved", 1, 2)),
             Map.entry("rebuilt", new Noted("rebuilt", 7, 8)),
             Map.entry("replaced", new Noted(null, 3, 4)));
+  }
+
+  @Test
+  void aRebuiltRecordKeepsWhatIsUnknownUnderAnotherKeyOnlyIfItIsMovedFirst() {
+    run(map(Noted.class), map -> map.put("old", new Noted("kept", 1, 2)));
+
+    run(
+        map(Account.class),
+        map -> {
+          map.put("built", new Account(3, 4));
+          map.put("moved", map.get("old").orElseThrow());
+          map.put("moved", new Account(3, 4));
+          map.remove("old");
+        });
+
+    run(map(Noted.class), map -> handled.addAll(map.first(9)));
+    assertThat(handled)
+        .containsExactly(
+            Map.entry("built", new Noted(null, 3, 4)), Map.entry("moved", new Noted("kept", 3, 4)));
+  }
+
+  @Test
+  void aRecordFromAnotherCellInheritsNothing() {
+    run(twoCells(Noted.class), cells -> cells.b.set(new Noted("of b", 1, 2)));
+    run(twoCells(Account.class), cells -> cells.a.set(new Account(3, 4)));
+
+    run(twoCells(Account.class), cells -> cells.b.set(cells.a.get().orElseThrow()));
+
+    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
+    assertThat(handled).containsExactly(new Noted(null, 3, 4));
+  }
+
+  @Test
+  void aRecordFromAMessageInheritsNothing() {
+    run(twoCells(Noted.class), cells -> cells.b.set(new Noted("of b", 1, 2)));
+
+    run(twoCells(Account.class), cells -> cells.sender.send("x", new Account(3, 4)));
+    rig.passMillis(1_000);
+
+    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
+    assertThat(handled).containsExactly(new Noted(null, 3, 4));
+  }
+
+  @Test
+  void aRecordThatWasReadBeforeAnyUnknownComponentArrivedInheritsNothing() {
+    Account foreign = Codec.of(Account.class).decode(encoded(new Noted("foreign", 1, 2)));
+    run(
+        twoCells(Account.class),
+        cells -> {
+          cells.a.set(new Account(3, 4));
+          handled.add(cells.a.get().orElseThrow());
+          cells.b.set(foreign);
+          cells.b.set(cells.a.get().orElseThrow());
+        });
+
+    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
+    assertThat(handled).containsExactly(new Account(3, 4), new Noted(null, 3, 4));
   }
 
   @Test
@@ -208,6 +290,61 @@ class UpgradeTest {
         });
 
     assertThat(handled).containsExactly(1);
+  }
+
+  @Test
+  void aCollectionThatAConstructorMadeIsNotSharedBetweenReads() {
+    var tags = new Tags(List.of("x"));
+    var folder = new Folder(List.of(Optional.of(new Labels(Map.of("x", "y")))));
+
+    changeWhatIsRead(Tags.class, tags, it -> it.tags.add("unsaved"));
+    rig.turn("x", thing -> thing.self.delete());
+    changeWhatIsRead(Folder.class, folder, it -> it.pages.getFirst().get().labels.clear());
+
+    assertThat(handled).containsExactly(tags, tags, folder, folder);
+  }
+
+  @Test
+  void aCellDecodesAnImmutableValueOnce() {
+    run(
+        cell(Frozen.class),
+        cell -> {
+          cell.set(new Frozen(List.of(new Account(1, 2)), Map.of("a", 1L)));
+          handled.addAll(List.of(cell.get().orElseThrow(), cell.get().orElseThrow()));
+        });
+
+    assertThat(handled.getFirst()).isSameAs(handled.getLast());
+  }
+
+  private <V> void changeWhatIsRead(Class<V> type, V value, Consumer<V> change) {
+    run(
+        cell(type),
+        cell -> {
+          cell.set(value);
+          change.accept(cell.get().orElseThrow());
+          handled.add(cell.get().orElseThrow());
+        });
+    run(
+        map(type),
+        map -> {
+          map.put("a", value);
+          change.accept(map.get("a").orElseThrow());
+          handled.add(map.get("a").orElseThrow());
+        });
+  }
+
+  private static byte[] encoded(Noted value) {
+    return Codec.of(Noted.class).encode(value);
+  }
+
+  /** A message that the object receives is stored in the second cell. */
+  private static <V> Function<Context, TwoCells<V>> twoCells(Class<V> type) {
+    return self -> {
+      var message = new Message<>("thing", "value", type);
+      var cells = new TwoCells<>(self.cell("a", type), self.cell("b", type), self.sender(message));
+      self.on(message, cells.b::set);
+      return cells;
+    };
   }
 
   private static <V> Function<Context, Cell<V>> cell(Class<V> type) {
