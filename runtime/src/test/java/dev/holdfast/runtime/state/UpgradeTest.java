@@ -70,6 +70,8 @@ class UpgradeTest {
 
   private record TwoCells<V>(Cell<V> a, Cell<V> b, Sender<V> sender) {}
 
+  private record Payments<Q>(Cell<Q> paid, Calls<Q> calls) {}
+
   private final Rig rig = new Rig();
   private final List<Object> handled = new ArrayList<>();
 
@@ -206,6 +208,17 @@ class UpgradeTest {
     answerLastCall("{\"status\":\"paid\"}");
 
     assertThat(handled).containsExactly(new ChargeWithFee("o1", 0), new VerdictWithCode("paid", 0));
+  }
+
+  @Test
+  void aRequestThatOldCodeStoresFromItsAnswerKeepsWhatIsUnknown() {
+    run(payments(ChargeWithFee.class), it -> it.calls.post("/", new ChargeWithFee("o1", 5)));
+
+    run(payments(Charge.class), _ -> {});
+    answerLastCall("1");
+
+    run(payments(ChargeWithFee.class), it -> handled.add(it.paid.get().orElseThrow()));
+    assertThat(handled).containsExactly(new ChargeWithFee("o1", 5));
   }
 
   @Test
@@ -358,6 +371,14 @@ class UpgradeTest {
   private <Q, A> Function<Context, Calls<Q>> calls(Class<Q> request, Class<A> answer) {
     return self ->
         self.calls("pay", "service", request, answer, (q, a) -> handled.addAll(List.of(q, a)));
+  }
+
+  private static <Q> Function<Context, Payments<Q>> payments(Class<Q> type) {
+    return self -> {
+      Cell<Q> paid = self.cell("paid", type);
+      return new Payments<>(
+          paid, self.calls("pay", "service", type, Long.class, (request, _) -> paid.set(request)));
+    };
   }
 
   private <M> Function<Context, Context> receiver(Class<M> type) {
