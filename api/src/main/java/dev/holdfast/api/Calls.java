@@ -8,10 +8,10 @@ package dev.holdfast.api;
  * again by any later owner. Every attempt has the same {@code Idempotency-Key} header, which no
  * other call has, and the service must use it to act only once. Calls are not ordered.
  *
- * <p>The answer is handled exactly once, in a later turn. An answer that cannot be read, or whose
- * handler throws, counts as a failed attempt. After four of those the last answer is
- * <em>parked</em> with its object until an operator retries or drops it, and the call is not sent
- * again.
+ * <p>The answer is handled exactly once, in a later turn. An answer that cannot be read is no
+ * answer, so the call is sent again for as long as that lasts. An answer whose handler throws also
+ * counts as a failed attempt, but after four of those the last answer is <em>parked</em> with its
+ * object until an operator retries or drops it, and the call is not sent again.
  *
  * <p>The request and the answer may change between versions as {@linkplain Context stored values}
  * may. A call that is under way is sent with the JSON that it was made with.

@@ -51,10 +51,16 @@ public final class CallKind<Q, A> {
     return new StoredCall.Content(json, requests.encode(request), answerNumber.get());
   }
 
-  void handle(StoredCall.Content call, byte[] answer) {
-    Schema expected = schemas.get(call.answerSchema());
-    handler.accept(
-        requests.decode(call.request()),
-        Json.readAnswer(answer, answerType, answers.gainedSince(expected)));
+  /** Reads a call and its answer, and returns what runs the handler. */
+  Runnable prepare(StoredCall.Content call, byte[] body) throws UnreadableAnswerException {
+    Q request = requests.decode(call.request());
+    var gained = answers.gainedSince(schemas.get(call.answerSchema()));
+    A answer;
+    try {
+      answer = Json.readAnswer(body, answerType, gained);
+    } catch (IllegalArgumentException e) {
+      throw new UnreadableAnswerException(e);
+    }
+    return () -> handler.accept(request, answer);
   }
 }

@@ -13,6 +13,7 @@ import dev.holdfast.runtime.turn.Turn;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's unanswered calls to one destination, oldest first. A call enters with the turn that
@@ -27,6 +28,8 @@ public final class CallOutbox {
   private final long series;
   private final AtomicLong made = new AtomicLong();
   private long reviewedAtNanos;
+
+  private record Declared(CallOutbox outbox, CallKind<?, ?> kind) {}
 
   /** Opens the calls that the shard's earlier owners left. */
   public CallOutbox(ObjectHost host, Head head, Dispatcher dispatcher) {
@@ -49,7 +52,7 @@ public final class CallOutbox {
   /** For a constructor, on its worker: declares a kind of call. */
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
     String signed = turn.life().sign(kind.name());
-    instance.register(CallKind.class, signed, kind);
+    instance.register(Declared.class, signed, new Declared(this, kind));
     instance.sendsTo(this::isFull);
     return (path, request) -> post(turn, signed, path, kind.encode(request));
   }
@@ -57,9 +60,11 @@ public final class CallOutbox {
   /** Loads more calls, if there is room. */
   public void tick(long nowNanos) {
     index.tick(nowNanos);
-    if (isFull() && nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
+    if (isFull()
+        && !dispatcher.isFailing()
+        && nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
       reviewedAtNanos = nowNanos;
-      suspendStuckCallers(nowNanos);
+      suspendStuckCallers();
     }
   }
 
@@ -69,10 +74,14 @@ public final class CallOutbox {
   }
 
   /** Within a turn of the caller: handles an answer, unless one has been or it was deleted. */
-  void answer(Turn turn, Key key, StoredCall call, byte[] answer) {
-    if (remove(turn, key)) {
-      handle(turn, call, answer);
+  void answer(Turn turn, Key key, StoredCall call, byte[] answer) throws UnreadableAnswerException {
+    if (turn.state().get(key) == null) {
+      return;
     }
+    Declared declared = declarationOf(turn, call);
+    Runnable handler = declared == null ? () -> {} : declared.kind.prepare(call.content(), answer);
+    delete(turn, key);
+    handler.run();
   }
 
   /** Within a turn of the caller: takes a call out, and returns false if it was out already. */
@@ -80,15 +89,19 @@ public final class CallOutbox {
     if (turn.state().get(key) == null) {
       return false;
     }
-    turn.state().write(key, null);
-    turn.emit(index.changed(key, null));
+    delete(turn, key);
     return true;
   }
 
-  static void handle(Turn turn, StoredCall call, byte[] answer) {
-    turn.join(call.trace());
-    if (turn.life().hasSigned(call.handler())) {
-      turn.instance().handler(CallKind.class, call.handler()).handle(call.content(), answer);
+  /** Handles an answer that was parked. If it proves unreadable, its call is sent again. */
+  static void answerParked(Turn turn, StoredCall call, byte[] answer) {
+    Declared declared = declarationOf(turn, call);
+    if (declared != null) {
+      try {
+        declared.kind.prepare(call.content(), answer).run();
+      } catch (UnreadableAnswerException _) {
+        declared.outbox.add(turn, declared.outbox.made.incrementAndGet(), call);
+      }
     }
   }
 
@@ -100,20 +113,36 @@ public final class CallOutbox {
     return dispatcher;
   }
 
+  /** Joins the call's trace, and returns null if its caller has been deleted since. */
+  private static @Nullable Declared declarationOf(Turn turn, StoredCall call) {
+    turn.join(call.trace());
+    return turn.life().hasSigned(call.handler())
+        ? turn.instance().handler(Declared.class, call.handler())
+        : null;
+  }
+
+  private void delete(Turn turn, Key key) {
+    turn.state().write(key, null);
+    turn.emit(index.changed(key, null));
+  }
+
   private boolean isFull() {
     return index.size() >= dispatcher.destination().backlog();
   }
 
-  /** Their calls would keep the neighbours refused for ever. Once suspended, they park answers. */
-  private void suspendStuckCallers(long nowNanos) {
-    Set<ObjectAddress> stuck = host.longStuck(nowNanos).collect(Collectors.toSet());
+  /**
+   * Their calls would keep the neighbours refused for ever. Once suspended, they park answers. That
+   * helps nobody while the service is failing, since there are then no answers to park.
+   */
+  private void suspendStuckCallers() {
+    Set<ObjectAddress> stuck = host.longStuck().collect(Collectors.toSet());
     if (!stuck.isEmpty()) {
       index.between(Layout.CALLS, Layout.CALLS.end()).stream()
           .map(PendingCall::caller)
           .filter(stuck::contains)
           .distinct()
           .toList()
-          .forEach(host.quarantine()::suspend);
+          .forEach(host.quarantine()::suspendBriefly);
     }
   }
 
@@ -123,6 +152,10 @@ public final class CallOutbox {
     }
     long number = made.incrementAndGet();
     var call = new StoredCall(turn.address(), handler, series, number, path, content, turn.trace());
+    add(turn, number, call);
+  }
+
+  private void add(Turn turn, long number, StoredCall call) {
     Key key = tenurePrefix.number(number);
     byte[] value = call.encode();
     turn.state().write(key, value);

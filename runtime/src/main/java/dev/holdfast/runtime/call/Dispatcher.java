@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,8 @@ public final class Dispatcher {
   /** How much unused rate may be saved up: a few ticks' worth. */
   private static final double BURST_SECONDS = 0.03;
 
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Destination destination;
   private final RuntimePorts ports;
   private final ArrayDeque<PendingCall> ready = new ArrayDeque<>();
@@ -35,6 +38,7 @@ public final class Dispatcher {
   private long failuresInARow;
   private double permits = Double.MAX_VALUE;
   private long refilledAtNanos;
+  private long quietUntilNanos;
 
   private record Retry(long atNanos, PendingCall call) {}
 
@@ -42,6 +46,7 @@ public final class Dispatcher {
     this.destination = destination;
     this.ports = ports;
     refilledAtNanos = ports.clock().nanos();
+    quietUntilNanos = refilledAtNanos;
   }
 
   /** Starts as many attempts as the limits allow, and returns whether there were any. */
@@ -80,6 +85,26 @@ public final class Dispatcher {
   /** Returns where the calls go. */
   public Destination destination() {
     return destination;
+  }
+
+  /** Returns whether the latest attempt to end got no answer. */
+  boolean isFailing() {
+    return failuresInARow > 0;
+  }
+
+  /** Sends a call again, because the turn that got its answer could not read it. */
+  void onUnreadable(PendingCall call, UnreadableAnswerException why) {
+    ports.metrics().count(Count.FAILED_CALL_ATTEMPTS);
+    long now = ports.clock().nanos();
+    if (now - quietUntilNanos >= 0) {
+      quietUntilNanos = now + LOG_INTERVAL_NANOS;
+      LOG.warn(
+          "An answer of {} to {} cannot be read, so the call is sent again: {}",
+          destination.name(),
+          call.caller(),
+          why.getMessage());
+    }
+    call.retry();
   }
 
   void add(PendingCall call) {

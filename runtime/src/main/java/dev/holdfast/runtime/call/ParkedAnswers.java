@@ -27,7 +27,7 @@ public final class ParkedAnswers {
     turn.state().write(key, null);
     StoredCall call = StoredCall.decode(in.bytes());
     byte[] answer = in.bytes();
-    return () -> CallOutbox.handle(turn, call, answer);
+    return () -> CallOutbox.answerParked(turn, call, answer);
   }
 
   /** Returns whether one entry can hold both. */

@@ -46,9 +46,14 @@ final class PendingCall extends Row {
     return !isGone() && !host.isFenced();
   }
 
-  /** An answer that could not be handled would only pile up in the mailbox or in the log. */
+  /**
+   * An answer that could not be handled would only pile up in the mailbox or in the log. But a
+   * stuck caller's calls may be all that there is to find out with that a failing service has
+   * recovered.
+   */
   boolean canBeAnswered() {
-    return host.tenure().hasRoom() && !host.isStuck(call.caller());
+    return host.tenure().hasRoom()
+        && (outbox.dispatcher().isFailing() || !host.isStuck(call.caller()));
   }
 
   ObjectAddress caller() {
@@ -79,7 +84,11 @@ final class PendingCall extends Row {
 
     @Override
     public void run(Turn turn) {
-      outbox.answer(turn, key(), call, body);
+      try {
+        outbox.answer(turn, key(), call, body);
+      } catch (UnreadableAnswerException e) {
+        turn.emit(() -> outbox.dispatcher().onUnreadable(PendingCall.this, e));
+      }
     }
 
     @Override

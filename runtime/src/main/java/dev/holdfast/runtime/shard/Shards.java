@@ -137,7 +137,7 @@ public final class Shards implements Tenant.Factory, Reception {
     long now = ports.clock().nanos();
     return Stream.of(
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
-            residents.stuckFor(residents.limits().burstNanos(), now),
+            residents.stuckFor(residents.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())
         .toList();

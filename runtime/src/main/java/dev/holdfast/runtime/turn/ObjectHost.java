@@ -81,8 +81,8 @@ public final class ObjectHost {
   }
 
   /** Returns the node's objects whose present turn has outlasted the deadline of a request. */
-  public Stream<ObjectAddress> longStuck(long nowNanos) {
-    return residents.stuckFor(limits().deadlineNanos(), nowNanos).map(StoppedObject::object);
+  public Stream<ObjectAddress> longStuck() {
+    return residents.stuckFor(limits().deadlineNanos()).map(StoppedObject::object);
   }
 
   /** Gives an object an event from outside, or refuses it at once if there is no room. */

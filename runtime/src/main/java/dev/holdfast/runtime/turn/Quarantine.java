@@ -37,6 +37,9 @@ public final class Quarantine {
 
   private static final int DEATHS_TO_QUARANTINE = 2;
 
+  /** Each call backs off for at most four seconds, so this is time to park its answer. */
+  private static final long BRIEF_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A node that has not been restarted in this time is not waited for. */
   private static final long RESTART_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -64,11 +67,17 @@ public final class Quarantine {
 
   /** Stops an object. A turn of it that is stuck is given up, and changes nothing. */
   public void suspend(ObjectAddress object) {
-    Restriction before = restrictionOf(object);
     LOG.warn("{} is suspended", object);
-    apply(
-        object,
-        before == null ? new Restriction(State.SUSPENDED, Label.NONE) : before.in(State.SUSPENDED));
+    stop(object, State.SUSPENDED);
+  }
+
+  /** Suspends an object that is not stopped yet, and resumes it ten seconds later. */
+  public void suspendBriefly(ObjectAddress object) {
+    Restriction before = restrictionOf(object);
+    if (before == null || !before.stopsObject()) {
+      LOG.warn("{} is suspended for a few seconds, because it is stuck", object);
+      stop(object, State.BRIEFLY_SUSPENDED);
+    }
   }
 
   /** Lets an object run again if it was stopped, and has its parked events tried. */
@@ -99,9 +108,9 @@ public final class Quarantine {
           Restriction restriction = it.getValue().restriction;
           return new StoppedObject(
               it.getKey(),
-              restriction.state() == State.SUSPENDED
-                  ? StoppedObject.Cause.SUSPENDED
-                  : StoppedObject.Cause.QUARANTINED,
+              restriction.state() == State.QUARANTINED
+                  ? StoppedObject.Cause.QUARANTINED
+                  : StoppedObject.Cause.SUSPENDED,
               restriction.event().name(),
               nowNanos - it.getValue().sinceNanos);
         });
@@ -193,7 +202,15 @@ public final class Quarantine {
         && restriction.deaths() <= DEATHS_TO_QUARANTINE
         && ageNanos >= LAST_TRIAL_AFTER_NANOS) {
       resume(object);
+    } else if (restriction.state() == State.BRIEFLY_SUSPENDED
+        && ageNanos >= BRIEF_SUSPENSION_NANOS) {
+      resume(object);
     }
+  }
+
+  private void stop(ObjectAddress object, State state) {
+    Restriction before = restrictionOf(object);
+    apply(object, before == null ? new Restriction(state, Label.NONE) : before.in(state));
   }
 
   private void apply(ObjectAddress object, @Nullable Restriction restriction) {

@@ -128,16 +128,14 @@ final class Resident {
     supervised = mailbox.isAttended();
     supervisor.inspect(nowNanos);
     Restriction now = restriction;
-    if (now != null
-        && now.stopsObject()
-        && stuckFor(node.limits().burstNanos(), nowNanos).isPresent()) {
+    if (now != null && now.stopsObject() && stuckFor(node.limits().burstNanos()).isPresent()) {
       giveUpTurn();
     }
     return supervised;
   }
 
-  Optional<StoppedObject> stuckFor(long nanos, long nowNanos) {
-    return isOver() ? Optional.empty() : supervisor.stuckFor(nanos, nowNanos);
+  Optional<StoppedObject> stuckFor(long nanos) {
+    return isOver() ? Optional.empty() : supervisor.stuckFor(nanos);
   }
 
   void hold(Mailbox.Letter letter, boolean alone) {

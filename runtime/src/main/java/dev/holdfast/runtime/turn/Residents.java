@@ -73,8 +73,8 @@ public final class Residents {
   }
 
   /** Returns the objects whose present turn has lasted for longer than {@code nanos}. */
-  public Stream<StoppedObject> stuckFor(long nanos, long nowNanos) {
-    return supervised.stream().flatMap(it -> it.stuckFor(nanos, nowNanos).stream());
+  public Stream<StoppedObject> stuckFor(long nanos) {
+    return supervised.stream().flatMap(it -> it.stuckFor(nanos).stream());
   }
 
   /** Evicts objects that have been idle for long, and more if memory is short. */

@@ -27,7 +27,9 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
     /** An operator has stopped the object. All its events are parked. */
     SUSPENDED,
     /** An operator has dropped the event. If it comes again, it is parked. */
-    DROPPED
+    DROPPED,
+    /** Its owner has stopped the object for a few seconds. All its events are parked. */
+    BRIEFLY_SUSPENDED
   }
 
   Restriction(State state, Label event) {
@@ -71,7 +73,9 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
   }
 
   boolean stopsObject() {
-    return state == State.QUARANTINED || state == State.SUSPENDED;
+    return state == State.QUARANTINED
+        || state == State.SUSPENDED
+        || state == State.BRIEFLY_SUSPENDED;
   }
 
   boolean parks(Label label) {
@@ -83,7 +87,7 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
   String reason() {
     return switch (state) {
       case QUARANTINED -> "Its object was quarantined.";
-      case SUSPENDED -> "Its object was suspended.";
+      case SUSPENDED, BRIEFLY_SUSPENDED -> "Its object was suspended.";
       case SUSPECT, DROPPED -> "It came again after it had been dropped.";
     };
   }

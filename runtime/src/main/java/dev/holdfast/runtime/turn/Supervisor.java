@@ -14,13 +14,17 @@ final class Supervisor {
   /** A turn is accused once it has spanned two ticks. Filling a small heap takes a few more. */
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A longer gap between ticks is a pause of the whole node, and does not count against a turn. */
+  private static final long TICK_GAP_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Resident resident;
   private final Mailbox mailbox;
   private final ObjectHost host;
   private final Trials trials;
 
   private @Nullable Letter seen;
-  private long seenAtNanos;
+  private long seenForNanos;
+  private long inspectedAtNanos;
 
   /** The label of that letter, once it has proved slow. Making it reads all of a request. */
   private Label slowEvent = Label.NONE;
@@ -47,15 +51,17 @@ final class Supervisor {
     if (trialPutOff) {
       askForTrial(nowNanos);
     }
+    seenForNanos += Math.min(nowNanos - inspectedAtNanos, TICK_GAP_NANOS_MAX);
+    inspectedAtNanos = nowNanos;
     Letter current = mailbox.current();
     if (accused != null && !accused.isSame(current)) {
       acquit();
     }
     if (current == null || !current.isSame(seen)) {
       seen = current;
-      seenAtNanos = nowNanos;
+      seenForNanos = 0;
       slowEvent = Label.NONE;
-    } else if (held == null && nowNanos - seenAtNanos >= SLOW_NANOS) {
+    } else if (held == null && seenForNanos >= SLOW_NANOS) {
       onSlow(current);
     }
   }
@@ -85,7 +91,8 @@ final class Supervisor {
     if (held != null && durablePosition >= accusedAtPosition) {
       resident.proceedWith(held);
       held = null;
-      seenAtNanos = nowNanos;
+      seenForNanos = 0;
+      inspectedAtNanos = nowNanos;
     }
     return held == null;
   }
@@ -99,15 +106,12 @@ final class Supervisor {
   }
 
   /** Describes the present turn, if it has lasted for longer than {@code nanos}. */
-  Optional<StoppedObject> stuckFor(long nanos, long nowNanos) {
-    return seen == null || held != null || nowNanos - seenAtNanos <= nanos
+  Optional<StoppedObject> stuckFor(long nanos) {
+    return seen == null || held != null || seenForNanos <= nanos
         ? Optional.empty()
         : Optional.of(
             new StoppedObject(
-                resident.address(),
-                StoppedObject.Cause.STUCK,
-                slowEvent.name(),
-                nowNanos - seenAtNanos));
+                resident.address(), StoppedObject.Cause.STUCK, slowEvent.name(), seenForNanos));
   }
 
   /** G4: the accusation stays in the log, because a fenced owner cannot withdraw it. */

@@ -1,7 +1,9 @@
 package dev.holdfast.runtime.parking;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
@@ -84,6 +86,42 @@ class ParkingTest {
     assertThat(rig.diary("x")).hasSize(30);
     assertThat(rig.calls).isEmpty();
     assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aServiceThatSendsGarbageIsAskedAgainUntilItRecovers() {
+    rig.service = ParkingTest::answerWithGarbage;
+    rig.turn("x", x -> x.calls.post("/", "charge"));
+    rig.passMillis(120_000);
+    assertThat(rig.parked()).isEmpty();
+
+    rig.service = call -> call.answer(200, "ok");
+    rig.passMillis(60_000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=ok");
+  }
+
+  @Test
+  void garbageThatWasParkedUnreadIsAskedForAgainUnderTheSameKey() {
+    rig.turn("x", x -> x.calls.post("/", "charge"));
+    rig.tenant().objects().quarantine().suspend(X);
+    Rig.Call first = rig.calls.removeFirst();
+    answerWithGarbage(first);
+    rig.settle();
+    assertThat(rig.parked()).hasSize(1);
+
+    rig.retry("x");
+    assertThat(rig.parked()).isEmpty();
+    Rig.Call second = rig.calls.removeFirst();
+    second.answer(200, "ok");
+    rig.settle();
+
+    assertThat(second.attempt().idempotencyKey()).isEqualTo(first.attempt().idempotencyKey());
+    assertThat(rig.diary("x")).containsExactly("charge=ok");
+  }
+
+  private static void answerWithGarbage(Rig.Call call) {
+    call.done().accept(new CallTransport.Answered(200, "<html>".getBytes(UTF_8)));
   }
 
   @Test

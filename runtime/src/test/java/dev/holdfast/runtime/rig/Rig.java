@@ -7,6 +7,7 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -222,6 +223,12 @@ public final class Rig implements Clock {
   /** A takeover after an operator has accepted a loss. The test sets the store back itself. */
   public void acceptLoss(Site successor) {
     record = record.acceptingLoss(record.voters()).recovered();
+    takeOver(successor);
+  }
+
+  /** The first takeover after the coordinator has been rebuilt. */
+  public void rebuildCoordinator(Site successor) {
+    record = record.rebuilt(new Generation(1, 1), _ -> true);
     takeOver(successor);
   }
 

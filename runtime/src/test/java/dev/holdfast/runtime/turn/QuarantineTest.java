@@ -241,6 +241,77 @@ class QuarantineTest {
     assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(30);
   }
 
+  @Test
+  void aSuspensionByTheOwnerEndsByItself() {
+    rig.onLine =
+        _ -> {
+          rig.onLine = _ -> {};
+          rig.passMillis(12_000);
+        };
+    rig.turn("x", x -> IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "call")));
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.SUSPENDED);
+
+    rig.passMillis(10_000);
+
+    assertThat(stopped()).isEmpty();
+    assertThat(rig.diary("x")).hasSize(30);
+  }
+
+  @Test
+  void aSlowObjectIsNotSuspendedWhileItsServiceIsDownButIsOnceThatRecovers() {
+    var causes = new ArrayList<Cause>();
+    rig.service = call -> call.answer(503, "down");
+    rig.onLine =
+        _ -> {
+          rig.onLine = _ -> {};
+          rig.passMillis(30_000);
+          stopped().forEach(it -> causes.add(it.cause()));
+          rig.service = call -> call.answer(200, "ok");
+          rig.passMillis(9000);
+          stopped().forEach(it -> causes.add(it.cause()));
+        };
+    fillBacklogAndSetTimer();
+
+    assertThat(causes).containsExactly(Cause.STUCK, Cause.SUSPENDED);
+  }
+
+  @Test
+  void aPauseOfTheNodeDoesNotMakeATurnStuck() {
+    var found = new ArrayList<StoppedObject>();
+    rig.service = rig.calls::add;
+    rig.onLine =
+        _ -> {
+          rig.passMillis(20);
+          rig.leap(Duration.ofSeconds(30));
+          rig.passMillis(20);
+          found.addAll(stopped());
+        };
+    fillBacklogAndSetTimer();
+
+    assertThat(found).isEmpty();
+    assertThat(rig.diary("x")).containsExactly("slow");
+  }
+
+  @Test
+  void theEpochsThatARebuildSkipsMakeNoTurnWaitForAnAccusation() {
+    rig.turn("x", x -> x.timers.set("timer", Duration.ofSeconds(1)));
+    rig.rebuildCoordinator(rig.b);
+    rig.passMillis(1100);
+
+    assertThat(rig.diary("x")).containsExactly("timer");
+    assertThat(rig.log.length()).as("the timer's turn alone").isOne();
+  }
+
+  private void fillBacklogAndSetTimer() {
+    rig.turn(
+        "x",
+        x -> {
+          IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "call"));
+          x.timers.set("slow", Duration.ZERO);
+        });
+    rig.passMillis(20);
+  }
+
   private String kill() {
     if (deaths < deathsMax) {
       deaths++;
