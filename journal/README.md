@@ -95,6 +95,7 @@ were only weighed, or tried and thrown away.
 - [Watching a cluster](watching-a-cluster.md): the console, alerts and traces.
 - [Security](security.md): one switch for every port; configuration and the release.
 - [Containing an author's mistakes](containing-an-authors-mistakes.md): one guard, quarantine, parking, suspension and the bulkhead.
+- [Quarantine needs a cause of death](quarantine-needs-a-cause-of-death.md): why innocent objects were stopped, and how a node says that its heap ran out.
 
 ## Checking, and what it found
 

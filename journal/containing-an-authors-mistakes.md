@@ -31,6 +31,9 @@ reaches a logger. One call was on the loop itself, `Destination.answers`. It is 
 
 ## Quarantine
 
+*The rule below quarantined innocent objects, and [a death now counts only if the heap ran out](quarantine-needs-a-cause-of-death.md).
+That entry also changes the suspension by an owner and the parking of unreadable answers. A handler that calls `Runtime.halt` is no longer contained.*
+
 A dying process cannot say why it died, so the evidence must be in the log beforehand. We weighed these, and built only the last:
 
 - **Log every event before it runs.** It costs each turn an entry and a round trip.

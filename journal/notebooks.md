@@ -70,7 +70,7 @@ up to nine times. Two notebooks were quarantined "because 2 owners ended" before
 It seems that an owner which is only deposed during a slow turn counts as one that the turn killed. `SERVICE` should have failed, but the probe that began just before the minute was up was
 retried by its client for 15 s, and so saw the object come back. The probes now give up after 5 s.
 The third run then failed in the same way. After a partition and a SIGTERM of two nodes in turn, `lasting2` was quarantined for a feed's probe, and answered 503 for 72 s.
-Notebooks has no handler that can harm a node. The bug was still open when this was written.
+Notebooks has no handler that can harm a node. The bug has since been [mended](quarantine-needs-a-cause-of-death.md).
 
 **The TypeScript client did little for half of the run.** A quarter of all calls ended as `OutcomeUnknown`, most of them that client's. In a second run with TLS, Node's one thread was busy
 all the time and held up to 1,600 descriptors, since each call that times out closes its connection and the next needs a handshake. The load now sends a call through the Java client when 32 are under way in Node.

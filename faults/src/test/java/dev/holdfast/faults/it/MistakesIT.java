@@ -94,6 +94,27 @@ class MistakesIT {
   }
 
   @Test
+  @Order(2)
+  void killingItsOwnersInTheMiddleOfOneTurnDoesNotQuarantineAnObject() {
+    expect(204, insist(door, order("innocent", "timer/sleep")));
+    String running = "\"innocent\",\"event\":\"timer alarm/sleep\"";
+    for (int kills = 0; kills < 2; kills++) {
+      await("its timer runs", () -> parked().contains(running));
+      Node owner = site.cluster.placement("thing", "innocent").owner();
+      owner.kill();
+      owner.start();
+      await("the node is back", () -> owner.isReady() && owner.seesFullStrength());
+    }
+    await("it is listed again", () -> parked().contains(running));
+
+    assertThat(operator.run("status").output()).containsPattern("thing/innocent +stuck");
+    operator.expect(0, "suspend", "thing/innocent");
+    await("its timer is parked", () -> parked().contains("Its object was suspended."));
+    operator.expect(0, "parked", "--drop=thing/innocent", "--event=timer alarm/sleep");
+    operator.expect(0, "resume", "thing/innocent");
+  }
+
+  @Test
   @Order(3)
   void aTimerThatExhaustsTheHeapIsQuarantinedAndCanBeDropped() {
     var deaths = new AtomicInteger();
