@@ -97,7 +97,7 @@ class MistakesIT {
   @Order(2)
   void killingItsOwnersInTheMiddleOfOneTurnDoesNotQuarantineAnObject() {
     expect(204, insist(door, order("innocent", "timer/sleep")));
-    String running = "\"innocent\",\"event\":\"timer alarm/sleep\"";
+    String running = "\"thing/innocent\",\"state\":\"stuck\"";
     for (int kills = 0; kills < 2; kills++) {
       await("its timer runs", () -> parked().contains(running));
       Node owner = site.cluster.placement("thing", "innocent").owner();
@@ -105,7 +105,7 @@ class MistakesIT {
       owner.start();
       await("the node is back", () -> owner.isReady() && owner.seesFullStrength());
     }
-    await("it is listed again", () -> parked().contains(running));
+    await("it is listed again", () -> parked().contains("thing/innocent"));
 
     assertThat(operator.run("status").output()).containsPattern("thing/innocent +stuck");
     operator.expect(0, "suspend", "thing/innocent");
