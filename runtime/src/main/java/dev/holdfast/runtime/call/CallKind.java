@@ -2,7 +2,6 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.codec.AnswerSchema;
-import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.SchemaNumber;
 import dev.holdfast.runtime.state.SchemaTable;
