@@ -122,8 +122,9 @@ public interface Context {
    * Declares that this object publishes a feed.
    *
    * @param view runs as a turn that only reads, when a relay needs the whole view, and now and then
-   *     to see that there still is one. It must depend only on stored state. While it gives nothing
-   *     there is nothing to watch: watchers are sent away, and new ones get 404.
+   *     to see that there still is one, as at the end of a turn that publishes. It must depend only
+   *     on stored state. While it gives nothing there is nothing to watch: watchers are sent away,
+   *     and new ones get 404.
    */
   <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view);
 }

@@ -74,7 +74,8 @@ public sealed interface Feed<V, C> {
     /**
      * Encodes what a watcher at {@code from} needs to reach {@code version}.
      *
-     * @param changes all that lie between the two, in order and already applied
+     * @param changes all that lie between the two, in order. The copy reflects them already, either
+     *     by {@link #apply} or because it was made from a later view.
      */
     byte[] encodeChanges(long from, long version, List<C> changes);
   }

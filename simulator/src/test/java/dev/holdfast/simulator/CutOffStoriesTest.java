@@ -10,6 +10,8 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that is cut off sends its clients elsewhere, and no other trouble makes one do so. */
 class CutOffStoriesTest extends Stories {
@@ -31,14 +33,31 @@ class CutOffStoriesTest extends Stories {
     cutOffAndHeal(d);
   }
 
-  @Test
-  void soDoTwoNodesOfFiveThatHearOnlyEachOther() {
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,2", "0,3", "0,4", "1,2", "1,3", "1,4", "2,3", "2,4", "3,4"})
+  void soDoAnyTwoNodesOfFiveThatHearOnlyEachOther(int first, int second) {
     givenManyShardsOnFiveNodes();
+    Machine[] pair = {machines().get(first), machines().get(second)};
 
-    partition(d, e);
+    partition(pair);
     pass(seconds(5));
 
-    assertThat(everCutOff()).containsExactly(d, e);
+    assertThat(everCutOff()).containsExactly(pair);
+  }
+
+  /** With three shards, some nodes share none with some others, as when copysets span zones. */
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,2", "0,3", "0,4", "1,2", "1,3", "1,4", "2,3", "2,4", "3,4"})
+  void evenIfTheyShareShardsWithOnlySomeOfTheOthers(int first, int second) {
+    shards = 3;
+    givenNodes(5, 3, 0);
+    pass(seconds(5));
+    Machine[] pair = {machines().get(first), machines().get(second)};
+
+    partition(pair);
+    pass(seconds(5));
+
+    assertThat(everCutOff()).containsExactly(pair);
   }
 
   @Test

@@ -129,7 +129,7 @@ class PromisesTest extends Stories {
     ask(a, 15);
     pass(seconds(1));
     assertThat(watcher.version()).isEqualTo(version);
-    await(() -> watcher.version() != version);
+    assertThat(world.scheduler.runUntil(() -> watcher.version() != version, seconds(4))).isTrue();
 
     assertThat(watcher.version()).isEqualTo(-1);
     itEndsWell();

@@ -14,6 +14,7 @@ import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.Event.Shut;
+import dev.holdfast.faults.history.Event.Silence;
 import dev.holdfast.faults.history.Event.Upgraded;
 import dev.holdfast.faults.http.MapMessage;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** Applies every check to a record. Seasons may be judged side by side. */
 public final class Judge {
   private final List<Fault> faults = new ArrayList<>();
+  private final List<Silence> silences = new ArrayList<>();
   private final List<Shut> shutTimes = new ArrayList<>();
   private final Findings findings = new Findings();
   private long upgradedAt = Long.MAX_VALUE;
@@ -34,6 +36,7 @@ public final class Judge {
     for (Event event : faultLog) {
       switch (event) {
         case Fault fault -> faults.add(fault);
+        case Silence silence -> silences.add(silence);
         case Shut shut -> shutTimes.add(shut);
         case Upgraded it -> upgradedAt = it.start();
         case Misconduct it -> findings.add(Promise.SERVICE, it.process() + " " + it.what(), it);
@@ -136,7 +139,7 @@ public final class Judge {
       new RequestCheck(show).run();
       new PaymentCheck(show, callsByKey).run();
       new TimerCheck(show).run();
-      new WatcherCheck(show).run();
+      new WatcherCheck(show, silences).run();
       tickets.add(show);
     }
 

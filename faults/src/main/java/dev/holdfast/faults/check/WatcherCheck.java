@@ -2,27 +2,30 @@ package dev.holdfast.faults.check;
 
 import static dev.holdfast.faults.check.Promise.WATCHERS;
 
-import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Push;
+import dev.holdfast.faults.history.Event.Silence;
 import dev.holdfast.faults.http.MapMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** After each message, a watcher's map must be the ledger's at that message's version. */
 final class WatcherCheck {
-  /** A restart outlasts its fault, and a watcher that is not reading is late to see the close. */
-  private static final long CUT_OFF_MICROS = 10_000_000;
+  /** A node that is cut off sends its watchers away within this long. */
+  private static final long CUT_OFF_MICROS = 5_000_000;
 
   private final Case show;
+  private final List<Silence> silences;
   private final Map<Long, Integer> versions = new HashMap<>();
 
-  WatcherCheck(Case show) {
+  WatcherCheck(Case show, List<Silence> silences) {
     this.show = show;
+    this.silences = silences;
   }
 
   void run() {
@@ -97,19 +100,23 @@ final class WatcherCheck {
     if (hangup.dropped()
         && show.faults.stream()
             .noneMatch(it -> it.struck(hangup.node()) && it.overlaps(hangup.start(), hangup.end()))
-        && !mayHaveBeenCutOff(hangup)) {
+        && !wasCutOff(hangup)) {
       show.report(WATCHERS, "a node that no fault had struck dropped a watcher", hangup);
     }
   }
 
-  /** A node is cut off by the faults of others only if they take at least two nodes from it. */
-  private boolean mayHaveBeenCutOff(Hangup hangup) {
-    return show.faults.stream()
-            .filter(it -> !it.kind().equals(Fault.CLOCK_JUMP))
-            .filter(it -> it.overlaps(hangup.end() - CUT_OFF_MICROS, hangup.end()))
-            .flatMap(Fault::nodes)
-            .distinct()
-            .count()
-        >= 2;
+  /** The number of silent nodes rises only when a silence starts, so those instants suffice. */
+  private boolean wasCutOff(Hangup hangup) {
+    long earliest = Math.max(hangup.start(), hangup.end() - CUT_OFF_MICROS);
+    return LongStream.concat(LongStream.of(earliest), silences.stream().mapToLong(Silence::start))
+        .filter(instant -> earliest <= instant && instant <= hangup.end())
+        .anyMatch(instant -> hearsMinority(hangup.node(), instant));
+  }
+
+  /** In a cluster as small as the check's, every node is a peer of every other. */
+  private boolean hearsMinority(String node, long instant) {
+    List<Silence> unheard = silences.stream().filter(it -> it.kept(node, instant)).toList();
+    long silent = unheard.stream().map(Silence::node).distinct().count();
+    return unheard.stream().anyMatch(it -> 2 * silent > it.nodes());
   }
 }

@@ -1,7 +1,6 @@
 package dev.holdfast.faults.history;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One line of the record. Times are microseconds on the one clock. A start is read before anything
@@ -103,13 +102,21 @@ public sealed interface Event {
       return List.of(victims.split(",")).contains(name);
     }
 
-    /** The victims that serve objects, as against the coordinator's members and the provider. */
-    public Stream<String> nodes() {
-      return Stream.of(victims.split(",")).filter(name -> name.matches("n[0-9]+"));
-    }
-
     public boolean overlaps(long from, long to) {
       return start <= to && from <= end;
+    }
+  }
+
+  /**
+   * A time in which a fault kept a node from being heard. After a restart it lasts until the node
+   * is back.
+   *
+   * @param towards the names of the nodes that could not hear it, with commas between
+   * @param nodes how many nodes the cluster had
+   */
+  record Silence(long start, long end, String node, String towards, int nodes) implements Event {
+    public boolean kept(String listener, long instant) {
+      return start <= instant && instant <= end && List.of(towards.split(",")).contains(listener);
     }
   }
 

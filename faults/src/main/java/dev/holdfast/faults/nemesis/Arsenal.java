@@ -43,6 +43,7 @@ final class Arsenal {
   private final Provider provider;
   private final Ward ward;
   private final Recorder recorder;
+  private final Silences silences;
   private final RandomGenerator random;
   private String episode = "";
   private volatile int count;
@@ -52,6 +53,7 @@ final class Arsenal {
     shim = scene.shim();
     provider = scene.provider();
     recorder = scene.recorder();
+    silences = new Silences(cluster, recorder);
     this.ward = ward;
     this.random = random;
   }
@@ -79,7 +81,10 @@ final class Arsenal {
           if (harm == Harm.KILL || harm == Harm.REBOOT) {
             Member.kill(victims);
           }
-          List<Wound> wounds = victims.stream().map(victim -> strike(harm, victim)).toList();
+          List<Wound> wounds =
+              victims.stream()
+                  .map(victim -> withSilence(harm, victim, strike(harm, victim)))
+                  .toList();
           return () -> wounds.forEach(Wound::close);
         });
   }
@@ -94,13 +99,13 @@ final class Arsenal {
           victim.kill();
           damage.inflict(victim.data(), random);
           Wound admission = ward.admitDamaged(victim);
-          victim.start();
+          silences.untilBack(victim, victim::start).close();
           // Damage can lie unnoticed, and with another disk's loss it would make a majority.
           return () -> {
             victim.kill();
             Folders.empty(victim.data());
             admission.close();
-            victim.start();
+            silences.untilBack(victim, victim::start).close();
           };
         });
   }
@@ -135,7 +140,8 @@ final class Arsenal {
   /** Kills a process and puts back its disk as it was at {@link #backUp}. */
   Wound restore(Member victim) {
     ward.examine(victim);
-    return recorded(Harm.OLD_DISK, victim.name(), () -> rollBack(victim));
+    return recorded(
+        Harm.OLD_DISK, victim.name(), () -> silences.untilBack(victim, rollBack(victim)));
   }
 
   private Wound strike(Harm harm, Member victim) {
@@ -184,6 +190,18 @@ final class Arsenal {
     };
   }
 
+  /** A link that is cut one way is dropped, and then neither end hears the other. */
+  private Wound withSilence(Harm harm, Member victim, Wound wound) {
+    return switch (harm) {
+      case KILL, TERMINATE, REBOOT, EMPTY_DISK, OLD_DISK, OLD_DISK_AND_REBOOT ->
+          silences.untilBack(victim, wound);
+      case PAUSE, LONG_PAUSE, PARTITION, MUTE, DEAFEN -> silences.untilHealed(victim, wound);
+      case FULL_DISK, FAILING_SYNC -> silences.ifStopped(victim, wound);
+      case PARTIAL_PARTITION -> wound; // Only cut() knows from whom.
+      case DELAY, LOSS, STALLED_DISK, CLOCK_JUMP -> wound;
+    };
+  }
+
   private Wound terminate(Member victim) {
     if (!victim.terminate()) {
       ward.accuse(victim, "did not stop on SIGTERM");
@@ -227,11 +245,13 @@ final class Arsenal {
   }
 
   private Wound cut(Member victim, List<? extends Member> strangers) {
-    return spoil(
-        Trouble.CUT,
-        (from, to) ->
-            (from == victim && strangers.contains(to))
-                || (to == victim && strangers.contains(from)));
+    Wound wound =
+        spoil(
+            Trouble.CUT,
+            (from, to) ->
+                (from == victim && strangers.contains(to))
+                    || (to == victim && strangers.contains(from)));
+    return silences.between(victim, strangers, wound);
   }
 
   private Wound spoil(Trouble trouble, BiPredicate<Member, Member> links) {

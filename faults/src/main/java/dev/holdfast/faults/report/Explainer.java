@@ -12,6 +12,7 @@ import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
 import dev.holdfast.faults.history.Event.Shut;
+import dev.holdfast.faults.history.Event.Silence;
 import dev.holdfast.faults.history.Event.Update;
 import dev.holdfast.faults.history.Event.Upgraded;
 import dev.holdfast.faults.http.MapMessage;
@@ -83,6 +84,9 @@ final class Explainer {
           case Fault it ->
               " to %s %s of %s (%s)"
                   .formatted(timeOfDay(it.end()), it.kind(), it.victims(), it.episode());
+          case Silence it ->
+              " to %s %s was not heard by %s"
+                  .formatted(timeOfDay(it.end()), it.node(), it.towards());
           case Shut it -> " to %s %s had to be silent".formatted(timeOfDay(it.end()), it.show());
           case Recovery it -> " to %s the check waited".formatted(timeOfDay(it.end()));
           case Misconduct it -> " the check noticed it of " + it.process();

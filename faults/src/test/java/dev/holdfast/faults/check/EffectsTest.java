@@ -16,7 +16,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
+import dev.holdfast.faults.history.Event.Silence;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each check of payments, tickets, timers and pushes can fail. */
 class EffectsTest {
@@ -162,12 +165,27 @@ class EffectsTest {
   }
 
   @Test
-  void soMayRecentFaultsOfTwoOtherNodesWhichCanCutItOff() {
+  void soMayTheSilenceOfMostOfItsPeersAtOneInstantShortlyBefore() {
     story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 20_000_000, "n1", "s", 30, true, false));
-    story.note(new Fault(80_000, 99_000, "kill", "n2,n3", ""));
-    story.note(new Fault(15_000_000, 21_000_000, Fault.CLOCK_JUMP, "n3", ""));
-    assertThat(story.note(new Fault(15_000_000, 21_000_000, "kill", "n2,c1,c2", "")).broken())
-        .containsExactly(WATCHERS);
-    assertThat(story.note(new Fault(16_000_000, 21_000_000, "pause", "n3", "")).broken()).isEmpty();
+    story.note(new Silence(18_000_000, 21_000_000, "n2", "n1,n3,n4,n5", 5));
+    story.note(new Silence(18_500_000, 21_000_000, "n2", "n1,n3,n4,n5", 5));
+    story.note(new Silence(14_000_000, 19_000_000, "n3", "n1,n2,n4,n5", 5));
+    story.note(new Silence(19_500_000, 21_000_000, "n4", "n1,n2,n3,n5", 5));
+    story.note(new Silence(18_000_000, 21_000_000, "n5", "n2,n3", 5));
+    assertThat(story.broken()).containsExactly(WATCHERS);
+
+    assertThat(story.note(new Silence(18_900_000, 19_100_000, "n5", "n1", 5)).broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 14900000", "17000000, 16900000"})
+  void butNotASilenceLongBeforeTheDropOrBeforeTheConnection(long connected, long silentUntil) {
+    story
+        .push(30, 40, WHOLE_AT_2)
+        .add(new Hangup(connected, 20_000_000, "n1", "s", 30, true, false));
+    story.note(new Silence(10_000_000, silentUntil, "n2", "n1,n3", 3));
+    story.note(new Silence(10_000_000, 21_000_000, "n3", "n1,n2", 3));
+
+    assertThat(story.broken()).containsExactly(WATCHERS);
   }
 }

@@ -38,6 +38,11 @@ class FiveReplicasIT {
         sendAll(
             List.of(witness, away.getFirst()),
             List.of(Call.get("/shows/" + show), Call.hold(show, "rival", 14))));
+    for (Node node : List.of(witness, away.getFirst())) {
+      for (String probe : List.of("/health/ready", "/health/spare")) {
+        Site.await(node.name() + " fails " + probe, () -> node.askAdmin(probe).status() == 503);
+      }
+    }
     away.getLast().start();
 
     expectHolder(away.getLast(), show, 14, hold);

@@ -55,7 +55,7 @@ final class Mirror {
 
   private sealed interface Update {}
 
-  private record View(long version, byte[] bytes, @Nullable Push changes, long atNanos)
+  private record View(long version, byte[] bytes, List<Push> changes, long atNanos)
       implements Update {}
 
   private record Changes(Push push, long atNanos) implements Update {}
@@ -90,8 +90,11 @@ final class Mirror {
     this.encoding = encoding;
   }
 
-  /** {@code changes} lead up to the view. No more than one view is ever queued. */
-  void offerView(long viewVersion, byte[] view, @Nullable Push changes, long nowNanos) {
+  /**
+   * {@code changes} may lead up to the view, and are shown only if they do. No more than one view
+   * is ever queued.
+   */
+  void offerView(long viewVersion, byte[] view, List<Push> changes, long nowNanos) {
     if (queuedBytes.get() > QUEUED_BYTES_MAX || queue.stream().anyMatch(View.class::isInstance)) {
       for (Update stale = queue.poll(); stale != null; stale = queue.poll()) {
         dequeued(stale);
@@ -241,7 +244,8 @@ final class Mirror {
       try {
         switch (update) {
           case View view -> run(() -> take(view));
-          case Changes changes -> run(() -> apply(changes.push, changes.atNanos));
+          case Changes changes ->
+              run(() -> apply(changes.push, changes.push.version(), changes.atNanos));
         }
       } catch (ApplicationException e) {
         fail(e);
@@ -249,18 +253,17 @@ final class Mirror {
     }
   }
 
-  /** Watchers are sent the whole view only if it is not what they have anyway. */
+  /**
+   * The owner's view always replaces the copy, which may hold more than it shows. But watchers are
+   * sent the whole of it only if the changes would not bring them to the same.
+   */
   private void take(View view) {
-    if (view.changes != null && view.changes.version() > version) {
-      apply(view.changes, view.atNanos);
-    }
     Feed.Copy<Object> fresh = encoding.copyOf(view.bytes);
-    if (copy != null
-        && version == view.version
-        && Arrays.equals(copy.encodeWhole(version), fresh.encodeWhole(version))) {
+    boolean continues = foldsInto(view, fresh);
+    copy = fresh;
+    if (continues) {
       return;
     }
-    copy = fresh;
     generation.incrementAndGet();
     oldest = view.version;
     version = view.version;
@@ -270,23 +273,37 @@ final class Mirror {
     whole = null;
   }
 
-  private void apply(Push push, long atNanos) {
-    if (copy == null || push.from() > version) {
-      return; // The loop has just dropped what came before, and is queueing a newer view.
+  /** Spoils the old copy, by trying on it changes that were not made from it. */
+  private boolean foldsInto(View view, Feed.Copy<Object> fresh) {
+    try {
+      view.changes.forEach(
+          push -> apply(push, Math.min(push.version(), view.version), view.atNanos));
+      return copy != null
+          && version == view.version
+          && Arrays.equals(copy.encodeWhole(version), fresh.encodeWhole(version));
+    } catch (RuntimeException _) {
+      return false; // The application's code need not accept a change that does not fit the view.
+    }
+  }
+
+  private void apply(Push push, long through, long atNanos) {
+    // After a gap, the loop has just dropped what came before, and is queueing a newer view.
+    if (copy == null || push.from() > version || through <= version) {
+      return;
     }
     var in = new Decoder(push.changes());
     var changes = new ArrayList<>();
-    for (long made = push.from() + 1; made <= push.version(); made++) {
+    for (long made = push.from() + 1; made <= through; made++) {
       byte[] bytes = in.bytes();
       if (made > version) {
-        Object change = encoding.change(push.lineage(), bytes);
+        Object change = encoding.change(push.stamp().lineage(), bytes);
         copy.apply(change);
         changes.add(change);
       }
     }
     history.add(new Batch(version, changes, push.changes().length, atNanos));
     historyBytes += push.changes().length;
-    version = push.version();
+    version = through;
     int bytesMax = Math.max(HISTORY_BYTES_MIN, viewBytes * HISTORY_BYTES_PER_VIEW_BYTE);
     while (history.size() > 1
         && (historyBytes > bytesMax || atNanos - history.getFirst().atNanos > HISTORY_NANOS)) {

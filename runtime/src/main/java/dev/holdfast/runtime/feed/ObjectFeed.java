@@ -28,13 +28,6 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private static final int CHANGE_BYTES_MAX = 1 << 20;
   private static final int VIEW_BYTES_MAX = 8 << 20;
 
-  /**
-   * A view may be dear to make, and relays may probe thousands of times a second. So after making
-   * one only to see that it exists, the object waits this many times as long as that took.
-   */
-  private static final int CHECK_SPACING = 50;
-
-  private static final long CHECK_SPACING_NANOS_MAX = Subscription.PROBE_NANOS / 2;
   private static final long NEVER = -1;
 
   /**
@@ -60,9 +53,12 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private final Consumer<Output> gate;
   private final Subscribers subscribers;
   private final Clock clock;
+  private final ViewBudget budget;
+  private @Nullable Stamp stamp; // the last one made, which most turns can share
   private boolean publishedInTurn;
   private long existedAt = NEVER;
-  private long checkAtNanos;
+  private boolean watched;
+  private long probedAtNanos;
 
   /** {@code gate} takes an output of the present turn. */
   public ObjectFeed(
@@ -86,6 +82,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     this.gate = gate;
     this.subscribers = subscribers;
     this.clock = clock;
+    budget = new ViewBudget(clock.nanos());
   }
 
   @Override
@@ -97,16 +94,16 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   public long publish(C change) {
     byte[] bytes =
         within(CHANGE_BYTES_MAX, "a change", changeCodec.encode(change, changeHeader, null));
-    var published = new Published(version.next(), bytes);
+    var published = new Published(stamp(), version.next(), bytes);
     recent.add(published.made, bytes);
     gate.accept(published);
     publishedInTurn = true;
     return published.made;
   }
 
-  /** Ends a turn that wrote. If it changed state and published nothing, the view may differ. */
+  /** Ends a turn that wrote. If it did more to the view than it published, the stamp changes. */
   public void endTurn(BooleanSupplier changedState) {
-    if (!publishedInTurn && changedState.getAsBoolean()) {
+    if (publishedInTurn ? isFoundWithdrawn() : changedState.getAsBoolean()) {
       revision.next();
     }
     publishedInTurn = false;
@@ -115,8 +112,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   /** Runs a relay's probe, within a turn that only reads. */
   public Response answer(ObjectRequest request) {
     Probe probe = Probe.read(request);
-    var stamp = new Stamp(lineage, revision.get());
-    boolean isValid = stamp.equals(probe.stamp());
+    boolean isValid = stamp().equals(probe.stamp());
     // The changes let a relay compare its copy with the view, and spare its watchers if they match.
     boolean wantsChanges =
         probe.wanted() == Extra.CHANGES || (probe.wanted() == Extra.NOTHING && !isValid);
@@ -134,18 +130,53 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
       changes = null; // One reply may not have room for both.
     }
     recent.watched(version(), whole == null ? 0 : whole.length);
+    watched = true;
+    probedAtNanos = clock.nanos();
+    // A relay that asked for the view has none to show, and will not ask again.
+    boolean isPaced = probe.wanted() == Extra.NOTHING;
+    long pauseNanos = whole != null && isPaced ? budget.bookFetch(whole.length, probedAtNanos) : 0;
     // The gate keeps the order of turns, so the relay will be pushed all the later changes.
     gate.accept(() -> subscribers.probed(topic, probe));
-    return new Probe.Answer(stamp, version(), existedAt, changes, whole).toResponse();
+    return new Probe.Answer(stamp(), version(), existedAt, pauseNanos, changes, whole).toResponse();
+  }
+
+  private Stamp stamp() {
+    long now = revision.get();
+    if (stamp == null || stamp.revision() != now) {
+      stamp = new Stamp(lineage, now);
+    }
+    return stamp;
+  }
+
+  /**
+   * A turn may publish and also withdraw the view, and the changes after that must not reach the
+   * watchers. If the view is too dear to look for now, a later turn or a probe will.
+   */
+  private boolean isFoundWithdrawn() {
+    if (!watched) {
+      return false;
+    }
+    long now = clock.nanos();
+    watched = now - probedAtNanos <= Subscribers.LEASE_NANOS;
+    if (!watched || !budget.takeCheckByTurn(now)) {
+      return false;
+    }
+    try {
+      watched = lookForView().isPresent();
+    } catch (RuntimeException | StackOverflowError _) {
+      watched = false; // The turn is not at fault. The next probe fails, and reports it.
+    }
+    return !watched;
   }
 
   private @Nullable Push changesAfter(long have) {
-    return recent.after(topic, lineage, Math.min(have, version()), version()).orElse(null);
+    return recent.after(topic, stamp(), Math.min(have, version()), version()).orElse(null);
   }
 
   /** No change can tell a relay that the view is withdrawn, so the owner has to look. */
   private boolean isCheckDue() {
-    return existedAt == NEVER || (existedAt != version() && clock.nanos() - checkAtNanos >= 0);
+    return existedAt == NEVER
+        || (existedAt != version() && budget.allowsCheckByProbe(clock.nanos()));
   }
 
   private Optional<V> lookForView() {
@@ -153,9 +184,8 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     existedAt = NEVER; // It stays so if the view is missing or throws, so the next probe looks too.
     Optional<V> found = view.get();
     if (found.isPresent()) {
-      long now = clock.nanos();
       existedAt = version();
-      checkAtNanos = now + Math.min((now - startNanos) * CHECK_SPACING, CHECK_SPACING_NANOS_MAX);
+      budget.onViewMade(startNanos, clock.nanos());
     }
     return found;
   }
@@ -169,17 +199,19 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   }
 
   private final class Published implements Output {
+    final Stamp madeFrom;
     final long made;
     final byte[] change;
 
-    Published(long made, byte[] change) {
+    Published(Stamp madeFrom, long made, byte[] change) {
+      this.madeFrom = madeFrom;
       this.made = made;
       this.change = change;
     }
 
     @Override
     public void release() {
-      subscribers.released(topic, lineage, made, change);
+      subscribers.released(topic, madeFrom, made, change);
     }
 
     @Override

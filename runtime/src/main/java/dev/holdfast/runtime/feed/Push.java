@@ -6,15 +6,16 @@ import dev.holdfast.replication.wire.Encoder;
 /**
  * Released changes, on their way from an owner to its relays.
  *
+ * @param stamp that of the view from which the changes were made, and the only one that they fit
  * @param changes the {@code version - from} changes that follow {@code from}, each with its length
  */
-record Push(Topic topic, Lineage lineage, long from, long version, byte[] changes) {
+record Push(Topic topic, Stamp stamp, long from, long version, byte[] changes) {
   static Push read(byte[] bytes) {
     var in = new Decoder(bytes);
     Topic topic = Topic.read(in);
-    Lineage lineage = Lineage.read(in);
+    Stamp stamp = Stamp.read(in);
     long from = in.number();
-    return new Push(topic, lineage, from, from + in.count(), in.raw(in.remaining()));
+    return new Push(topic, stamp, from, from + in.count(), in.raw(in.remaining()));
   }
 
   byte[] toBytes() {
@@ -23,6 +24,6 @@ record Push(Topic topic, Lineage lineage, long from, long version, byte[] change
 
   Encoder write(Encoder out) {
     topic.write(out);
-    return lineage.write(out).number(from).number(version - from).raw(changes);
+    return stamp.write(out).number(from).number(version - from).raw(changes);
   }
 }

@@ -88,7 +88,7 @@ public final class RecentChanges {
   }
 
   /** Returns a push that takes a relay from {@code have} to {@code version}, if all is there. */
-  Optional<Push> after(Topic topic, Lineage lineage, long have, long version) {
+  Optional<Push> after(Topic topic, Stamp stamp, long have, long version) {
     long packed = version - version % SLOTS;
     long from = have >= packed ? have : have - have % SLOTS;
     var changes = new Encoder();
@@ -98,7 +98,7 @@ public final class RecentChanges {
       }
     }
     return readSlots(Math.max(from, packed), version, changes)
-        ? Optional.of(new Push(topic, lineage, from, version, changes.toBytes()))
+        ? Optional.of(new Push(topic, stamp, from, version, changes.toBytes()))
         : Optional.empty();
   }
 

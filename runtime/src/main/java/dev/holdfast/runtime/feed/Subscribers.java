@@ -3,6 +3,7 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,15 +44,26 @@ public final class Subscribers {
     outlets.computeIfAbsent(topic, Outlet::new).probed(probe, clock.nanos());
   }
 
+  /**
+   * A probe has reached this node. It renews its relay's lease even if there is no room to run it,
+   * since an object with a full log still publishes.
+   */
+  public void onArrival(ObjectRequest probe) {
+    Outlet outlet = outlets.get(new Topic(probe.object(), probe.target()));
+    if (outlet != null) {
+      outlet.probedAtNanos.replace(Probe.read(probe).relay(), clock.nanos());
+    }
+  }
+
   boolean has(Topic topic) {
     return outlets.containsKey(topic);
   }
 
   /** The gate has released the change that made {@code version}. */
-  void released(Topic topic, Lineage lineage, long version, byte[] change) {
+  void released(Topic topic, Stamp stamp, long version, byte[] change) {
     Outlet outlet = outlets.get(topic);
     if (outlet != null) {
-      outlet.add(lineage, version, change);
+      outlet.add(stamp, version, change);
     }
   }
 
@@ -73,7 +85,7 @@ public final class Subscribers {
     final Map<NodeId, Long> probedAtNanos = new TreeMap<>();
     final Tree tree = new Tree(fanOut); // of all relays but this node
     Encoder changes = new Encoder();
-    @Nullable Lineage lineage;
+    @Nullable Stamp stamp;
     long from;
     long version;
 
@@ -98,16 +110,16 @@ public final class Subscribers {
       tree.retain(probedAtNanos.keySet());
     }
 
-    void add(Lineage madeIn, long next, byte[] change) {
+    void add(Stamp madeIn, long next, byte[] change) {
       // Versions jump when the object has had another owner in between.
-      if (next != version + 1 || !madeIn.equals(lineage) || changes.size() >= PUSH_BYTES) {
+      if (next != version + 1 || !madeIn.equals(stamp) || changes.size() >= PUSH_BYTES) {
         send();
       }
       if (from == version) {
         from = next - 1;
         unsent.add(this);
       }
-      lineage = madeIn;
+      stamp = madeIn;
       version = next;
       changes.bytes(change);
     }
@@ -136,7 +148,7 @@ public final class Subscribers {
     }
 
     private Push unsentChanges() {
-      return new Push(topic, Objects.requireNonNull(lineage), from, version, changes.toBytes());
+      return new Push(topic, Objects.requireNonNull(stamp), from, version, changes.toBytes());
     }
 
     private void pushTo(List<NodeId> branch, Push push) {

@@ -3,9 +3,9 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.feed.Probe.Extra;
 import dev.holdfast.runtime.port.Response;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * asks the owner for what is missing when that run breaks, and decides when to probe. It runs on
  * the loop, and so never calls the application.
  *
- * <p>The copy is current only if it has the version and the {@link Stamp} of the owner's last
- * answer. Nobody is admitted to any other copy, and the owner's view replaces it.
+ * <p>A change is folded only onto the view that it was made from: the push must have the copy's
+ * {@link Stamp}, and this node the owner's code. Any other push says only that the copy is
+ * outdated. Watchers then stay where they are, and nobody is admitted, until the owner's view has
+ * replaced it.
  *
  * <p>Pushes that come by way of another relay can be overtaken, by an answer or by a push that took
  * another way. So such a relay is a little patient before it asks for what it lacks, and the owner
@@ -36,23 +38,16 @@ final class Subscription {
   private static final int EARLY_BYTES_MAX = 1 << 20;
   private static final long NO_VERSION = -1;
 
-  /**
-   * A view that was fetched only to check the copy is not fetched again for this long for each of
-   * its bytes, however many join: a second for a megabyte.
-   */
-  private static final long REFETCH_NANOS_PER_BYTE = 1_000;
-
   private final Mirror mirror;
   private final long build;
   private final Joiners joiners = new Joiners();
 
-  /** Pushes from beyond a gap. */
+  /** Pushes from beyond a gap, or that do not fit the copy. */
   private final Queue<Push> early = new PriorityQueue<>(Comparator.comparingLong(Push::from));
 
   private @Nullable Probe underWay;
-  private @Nullable Lineage lineage; // of the copy, once there is one
-  private @Nullable Stamp stamp; // of the copy, unless it is in doubt
-  private long fetchedVersion; // of the last view that the owner sent
+  private @Nullable Stamp stamp; // of the copy, once there is one
+  private boolean outdated; // whether only the owner's view can bring the copy further
   private long version = NO_VERSION; // what the mirror has been given
   private long newest; // the highest version known to be saved
   private boolean needsView = true;
@@ -101,8 +96,10 @@ final class Subscription {
   }
 
   boolean shouldProbe(long nowNanos) {
-    boolean due = isStarved(nowNanos) || hasFallenSilent(nowNanos) || nowNanos - probeAtNanos >= 0;
-    boolean joining = !joiners.isEmpty() && nowNanos - refetchAtNanos >= 0;
+    boolean mayFetch = nowNanos - refetchAtNanos >= 0; // Any probe may be answered with the view.
+    boolean routine = outdated || hasFallenSilent(nowNanos) || nowNanos - probeAtNanos >= 0;
+    boolean due = isStarved(nowNanos) || (routine && mayFetch);
+    boolean joining = !joiners.isEmpty() && mayFetch;
     return underWay == null && (joining || (due && nowNanos - retryAtNanos >= 0));
   }
 
@@ -113,12 +110,11 @@ final class Subscription {
       silenceProbedAtNanos = nowNanos;
     }
     Extra wanted = !isStarved(nowNanos) ? Extra.NOTHING : needsView ? Extra.VIEW : Extra.CHANGES;
-    underWay = new Probe(self, wanted, Math.max(version, 0), stamp);
+    underWay = new Probe(self, wanted, Math.max(version, 0), outdated ? null : stamp);
     return underWay;
   }
 
   void onAnswer(Response response, long nowNanos) {
-    Probe probe = Objects.requireNonNull(underWay);
     underWay = null;
     if (response.status() != Probe.Answer.STATUS) {
       onRefusal(response, nowNanos);
@@ -127,28 +123,23 @@ final class Subscription {
     var answer = Probe.Answer.read(response);
     if (answer.view() != null) {
       takeView(answer, answer.view(), nowNanos);
-      if (probe.wanted() == Extra.NOTHING) {
-        refetchAtNanos =
-            nowNanos + Math.min(answer.view().length * REFETCH_NANOS_PER_BYTE, PROBE_NANOS);
-      }
+      refetchAtNanos = nowNanos + answer.pauseNanos();
     } else if (answer.changes() != null) {
       keep(answer.changes());
     }
     newest = Math.max(newest, answer.version());
     advance(nowNanos);
     awaitNewest(nowNanos);
-    if (!isVouchedFor(answer)) {
-      stamp = null;
-      probeAtNanos = refetchAtNanos;
-    }
+    outdated |= isBehind() && !fits(answer.stamp());
     // G3: a watch shows nothing older than the answer, so it may wait for a push under way.
     boolean reachesAnswer = version >= answer.version() || isPatient();
-    joiners.onAnswer(answer, mirror, stamp != null && reachesAnswer && !mirror.hasEnded());
+    joiners.onAnswer(
+        answer, mirror, answer.stamp().equals(stamp) && reachesAnswer && !mirror.hasEnded());
   }
 
   /** A push of another lineage is late, or else news of a change that a probe will bring. */
   void onPush(Push push, boolean fromOwner, long nowNanos) {
-    if (lineage != null && !lineage.equals(push.lineage())) {
+    if (stamp != null && !stamp.lineage().equals(push.stamp().lineage())) {
       probeSoon(nowNanos);
       return;
     }
@@ -172,16 +163,17 @@ final class Subscription {
   /** An older view of the copy's own lineage has only been overtaken by pushes, and is no use. */
   private void takeView(Probe.Answer answer, byte[] view, long nowNanos) {
     Lineage answered = answer.stamp().lineage();
+    boolean sameLineage = stamp != null && stamp.lineage().equals(answered);
     if (answer.version() >= version) {
-      if (!answered.equals(lineage)) {
+      if (!sameLineage) {
         enter(answered);
       }
       stamp = answer.stamp();
       version = answer.version();
-      fetchedVersion = version;
       needsView = false;
-      mirror.offerView(version, view, answer.changes(), nowNanos);
-    } else if (!answered.equals(lineage)) {
+      outdated = false;
+      mirror.offerView(version, view, changesLeadingTo(answer), nowNanos);
+    } else if (!sameLineage) {
       // The watchers have seen versions that were lost (D4), and a connection's versions never go
       // back, so they must connect again.
       mirror.end();
@@ -190,8 +182,8 @@ final class Subscription {
 
   /** Forgets all that was known of other lineages. */
   private void enter(Lineage entered) {
-    List<Push> kept = early.stream().filter(push -> push.lineage().equals(entered)).toList();
-    lineage = entered;
+    List<Push> kept =
+        early.stream().filter(push -> push.stamp().lineage().equals(entered)).toList();
     early.clear();
     earlyBytes = 0;
     newest = 0;
@@ -199,10 +191,19 @@ final class Subscription {
     kept.forEach(this::keep);
   }
 
+  private List<Push> changesLeadingTo(Probe.Answer answer) {
+    var changes = new ArrayList<>(early);
+    if (answer.changes() != null) {
+      changes.add(answer.changes());
+    }
+    changes.removeIf(push -> push.from() >= answer.version());
+    changes.sort(Comparator.comparingLong(Push::from));
+    return changes;
+  }
+
   /** If the owner runs other code, this node's may not make the same view of the same changes. */
-  private boolean isVouchedFor(Probe.Answer answer) {
-    return answer.stamp().equals(stamp)
-        && (answer.stamp().lineage().build() == build || fetchedVersion == answer.version());
+  private boolean fits(Stamp madeFrom) {
+    return madeFrom.equals(stamp) && madeFrom.lineage().build() == build;
   }
 
   private void keep(Push push) {
@@ -216,6 +217,10 @@ final class Subscription {
     while (!early.isEmpty() && early.element().from() <= version) {
       Push push = early.element();
       if (push.version() > version) {
+        if (!fits(push.stamp())) {
+          outdated = true;
+          break;
+        }
         needsView = !mirror.offerChanges(push, nowNanos);
         if (needsView) {
           break;
@@ -238,11 +243,11 @@ final class Subscription {
   }
 
   private boolean isPatient() {
-    return !direct && !needsView;
+    return !direct && !needsView && !outdated;
   }
 
   private boolean isStarved(long nowNanos) {
-    return isBehind() && (!isPatient() || nowNanos - awaitedAtNanos >= PATIENCE_NANOS);
+    return !outdated && isBehind() && (!isPatient() || nowNanos - awaitedAtNanos >= PATIENCE_NANOS);
   }
 
   /** The feed may be quiet, or the relay above dead. This at most doubles the probes. */

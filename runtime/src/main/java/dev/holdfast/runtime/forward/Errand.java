@@ -16,6 +16,11 @@ public sealed interface Errand {
   /** Returns roughly how much memory it takes while it waits. */
   int weightBytes();
 
+  /** Returns whether it passes a crowd at its object, here as at the owner. */
+  default boolean isUrgent() {
+    return this instanceof Request(var request) && request.isProbe();
+  }
+
   /** Returns what to send when an earlier attempt may have run, or may yet. */
   Errand repeated();
 

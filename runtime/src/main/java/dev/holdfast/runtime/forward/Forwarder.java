@@ -77,7 +77,7 @@ public final class Forwarder {
     }
     // A shard with no owner fills its part of the bound, and leaves the rest to the others.
     if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes
-        || !crowds.admit(errand.object())) {
+        || !(errand.isUrgent() || crowds.admit(errand.object()))) {
       done.accept(Miss.REFUSED);
     } else {
       route.add(errand, done, now);

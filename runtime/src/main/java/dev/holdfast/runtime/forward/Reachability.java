@@ -5,22 +5,27 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.port.Clock;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides whether this node is cut off, so that clients would be better served by any other. Safety
  * does not depend on the verdict.
  *
- * <p>A node's <em>peers</em> are the voters of its shards, itself among them. It is cut off when it
- * hears fewer than half of them, and that leaves one of those shards without a majority. The first
- * condition spares the nodes around one dead shard. The second spares those whose peers were mostly
- * in one dead zone. Neither asks who owns a shard, or whether the coordinator is there.
+ * <p>A node's <em>peers</em> are the voters of its shards and a dozen others, so in a small cluster
+ * all voters. Its own shards alone would not do, since those may lie mostly on its side of a
+ * partition. It is cut off when it hears fewer than half of its peers, and that leaves some shard
+ * without a majority. The first condition spares the nodes around one dead shard. The second spares
+ * those whose peers were mostly in one dead zone. Neither asks who owns a shard, or whether the
+ * coordinator is there.
  */
 public final class Reachability {
   private static final long CHECK_NANOS = 250_000_000;
@@ -31,8 +36,11 @@ public final class Reachability {
   /** Heartbeats come more often than this, so only a node that sends none is ever pinged. */
   private static final int SILENT_CHECKS_UNTIL_PING = 2;
 
-  /** A node without a replica judges by this many shards, from all over the map. */
-  private static final int SAMPLED_SHARDS = 8;
+  /** About this many peers share no shard with the node. Each costs it two pings a second. */
+  private static final int OTHER_PEERS = 12;
+
+  /** Scatters the hashes of names that differ only in their last digit. */
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final Replicator replicator;
   private final Forwarder forwarder;
@@ -65,23 +73,31 @@ public final class Reachability {
     long now = clock.nanos();
     if (now - checkAtNanos >= 0) {
       checkAtNanos = now + CHECK_NANOS;
-      List<List<NodeId>> electorates = shards().stream().map(this::votersOf).toList();
-      List<NodeId> peers = electorates.stream().flatMap(List::stream).distinct().toList();
+      Set<NodeId> peers = peers();
       countSilence(peers);
-      cutOff = hearsMinorityOf(peers) && electorates.stream().anyMatch(this::hearsMinorityOf);
+      cutOff =
+          hearsMinorityOf(peers) && allShards().map(this::votersOf).anyMatch(this::hearsMinorityOf);
     }
   }
 
-  private List<ShardRecord> shards() {
-    List<ShardRecord> own = replicator.records();
-    if (!own.isEmpty()) {
-      return own;
-    }
+  private Set<NodeId> peers() {
+    var peers = new LinkedHashSet<NodeId>();
+    replicator.records().forEach(shard -> peers.addAll(votersOf(shard)));
+    int wanted = peers.size() + OTHER_PEERS;
+    allShards()
+        .takeWhile(_ -> peers.size() < wanted)
+        .forEach(shard -> peers.addAll(votersOf(shard)));
+    return peers;
+  }
+
+  /** Each node starts elsewhere in the map, so that no few nodes are pinged by all. */
+  private Stream<ShardRecord> allShards() {
     ShardMap map = replicator.map();
-    return IntStream.range(0, SAMPLED_SHARDS)
-        .mapToObj(sample -> map.record(sample * map.shardCount() / SAMPLED_SHARDS))
-        .filter(Objects::nonNull)
-        .toList();
+    int count = map.shardCount();
+    int first = map.shardOf(replicator.self().node().toString().hashCode() * GOLDEN_RATIO);
+    return IntStream.range(0, count)
+        .mapToObj(step -> map.record((first + step) % count))
+        .filter(Objects::nonNull);
   }
 
   /** A node that was declared lost is known to be off, so its silence says nothing of this one. */
@@ -90,7 +106,7 @@ public final class Reachability {
   }
 
   /** Any node answers an inquiry about any shard, which makes that serve as a ping. */
-  private void countSilence(List<NodeId> peers) {
+  private void countSilence(Set<NodeId> peers) {
     heardSinceCheck.add(replicator.self().node());
     var counted = new HashMap<NodeId, Integer>();
     for (NodeId peer : peers) {
@@ -104,7 +120,7 @@ public final class Reachability {
     heardSinceCheck.clear();
   }
 
-  private boolean hearsMinorityOf(List<NodeId> nodes) {
+  private boolean hearsMinorityOf(Collection<NodeId> nodes) {
     long heard =
         nodes.stream()
             .filter(node -> silentChecks.getOrDefault(node, 0) < SILENT_CHECKS_MAX)

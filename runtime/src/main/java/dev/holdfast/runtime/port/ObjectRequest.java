@@ -44,7 +44,12 @@ public record ObjectRequest(
 
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
   public boolean readOnly() {
-    return method.equals("GET") || method.equals(PROBE) || isListing();
+    return method.equals("GET") || isProbe() || isListing();
+  }
+
+  /** Returns whether the request is a relay's, on which all of that node's watchers depend. */
+  public boolean isProbe() {
+    return method.equals(PROBE);
   }
 
   /** Returns whether the request asks for a page of ids. */

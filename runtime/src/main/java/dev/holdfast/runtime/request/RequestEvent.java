@@ -70,6 +70,11 @@ public record RequestEvent(
   }
 
   @Override
+  public boolean isUrgent() {
+    return request.isProbe();
+  }
+
+  @Override
   public int weightBytes() {
     return request.weightBytes();
   }
@@ -90,7 +95,7 @@ public record RequestEvent(
     if (request.readOnly()) {
       turn.state().banWrites("the handler of a GET");
     }
-    if (request.method().equals(ObjectRequest.PROBE)) {
+    if (request.isProbe()) {
       return turn.instance().declares(ObjectFeed.class, request.target())
           ? turn.instance().handler(ObjectFeed.class, request.target()).answer(request)
           : ObjectFeed.NOTHING_TO_WATCH;

@@ -95,6 +95,9 @@ public final class ShardTenant {
       clerk.ask(request, done);
       return;
     }
+    if (errand instanceof Errand.Request(var request) && request.isProbe()) {
+      subscribers().onArrival(request);
+    }
     RuntimeMetrics metrics = objects.ports().metrics();
     objects.offer(
         errand.object(),

@@ -14,6 +14,14 @@ public interface Arrival extends Event {
    */
   void abandoned();
 
+  /**
+   * Returns whether this passes the object's queue, and is refused only for want of memory. Its
+   * senders must themselves keep such arrivals few.
+   */
+  default boolean isUrgent() {
+    return false;
+  }
+
   /** Returns roughly how much memory this keeps alive while it waits. */
   int weightBytes();
 }

@@ -14,11 +14,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Timers and answers, which the object <em>owes</em>, keep their own order, and go before
  * arrivals. But somebody is waiting for each arrival, so they stand back for as long as all of them
  * have patience. That slack carries an object through a moment in which its turns are too slow.
+ *
+ * <p>Urgent arrivals go before both, for as long as they take no more than half of the time.
  */
 final class Mailbox {
   /** The pace of turns is averaged over about this long, so that one slow turn sheds nothing. */
   private static final long MEMORY_NANOS = 1_000_000_000;
 
+  /** How far urgent arrivals may get ahead of their half of the time. */
+  private static final long URGENT_SLACK_NANOS = 100_000_000;
+
+  private final ArrayDeque<Letter> urgent = new ArrayDeque<>(0);
   private final ArrayDeque<Letter> owed = new ArrayDeque<>(2);
   private final ArrayDeque<Letter> arrivals = new ArrayDeque<>(2);
 
@@ -28,6 +34,10 @@ final class Mailbox {
   /** The letter whose turn has begun, or is about to. */
   private @Nullable Letter current;
 
+  /** How much more time urgent arrivals have lately taken than all other events. */
+  private long urgentLeadNanos;
+
+  private boolean tookUrgent;
   private boolean attended;
   private long busySinceNanos;
   private long lastTakenNanos;
@@ -44,7 +54,7 @@ final class Mailbox {
 
   /** Adds an arrival, and returns whether the caller must now send a worker. */
   synchronized boolean add(Arrival arrival, long nowNanos) {
-    arrivals.add(new Letter(arrival, nowNanos, nowNanos));
+    (arrival.isUrgent() ? urgent : arrivals).add(new Letter(arrival, nowNanos, nowNanos));
     return attend(nowNanos);
   }
 
@@ -71,18 +81,28 @@ final class Mailbox {
 
   /** Returns the next event. If there is none, the worker must leave. */
   synchronized @Nullable Letter take(long nowNanos) {
-    measuredTurns++;
+    long lastTurnNanos = nowNanos - lastTakenNanos;
+    urgentLeadNanos =
+        Math.clamp(
+            urgentLeadNanos + (tookUrgent ? lastTurnNanos : -lastTurnNanos), 0, MEMORY_NANOS);
+    measuredTurns += tookUrgent ? 0 : 1;
     if (nowNanos - measuredSinceNanos > MEMORY_NANOS) {
       measuredSinceNanos += (nowNanos - measuredSinceNanos) / 2;
       measuredTurns /= 2;
     }
     lastTakenNanos = nowNanos;
-    boolean paysFirst = hurried > 0 || arrivals.isEmpty() || owesSince(nowNanos);
-    Letter next = paysFirst ? owed.poll() : arrivals.poll();
-    hurried = Math.max(0, hurried - 1);
+    boolean othersWait = !owed.isEmpty() || !arrivals.isEmpty();
+    tookUrgent = !urgent.isEmpty() && (urgentLeadNanos < URGENT_SLACK_NANOS || !othersWait);
+    Letter next = tookUrgent ? urgent.poll() : takeInOrder(nowNanos);
     attended = next != null;
     current = next;
     return next;
+  }
+
+  private @Nullable Letter takeInOrder(long nowNanos) {
+    boolean paysFirst = hurried > 0 || arrivals.isEmpty() || owesSince(nowNanos);
+    hurried = Math.max(0, hurried - 1);
+    return paysFirst ? owed.poll() : arrivals.poll();
   }
 
   /** The worker has finished a turn, and leaves to come back later. */
@@ -103,11 +123,11 @@ final class Mailbox {
    * exactly {@code count}.
    */
   synchronized List<Event> takeAllIfExactly(int count) {
-    if (current == null || 1 + owed.size() + arrivals.size() != count) {
+    if (current == null || 1 + urgent.size() + owed.size() + arrivals.size() != count) {
       return List.of();
     }
     List<Event> all =
-        Stream.of(List.of(current), owed, arrivals)
+        Stream.of(List.of(current), urgent, owed, arrivals)
             .flatMap(Collection::stream)
             .map(Letter::event)
             .toList();
@@ -145,7 +165,9 @@ final class Mailbox {
 
   /** Empties the mailbox, and returns the arrivals that were in it. */
   synchronized List<Event> clear() {
-    List<Event> dropped = arrivals.stream().map(Letter::event).toList();
+    List<Event> dropped =
+        Stream.concat(urgent.stream(), arrivals.stream()).map(Letter::event).toList();
+    urgent.clear();
     arrivals.clear();
     owed.clear();
     hurried = 0;

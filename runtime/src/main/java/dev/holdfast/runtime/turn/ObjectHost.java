@@ -90,7 +90,7 @@ public final class ObjectHost {
     long now = ports.clock().nanos();
     Resident resident = residents.get(object);
     refreshRoom();
-    if (gates.hasRoom(0) && (resident != null ? resident.admits(now) : mayLoad())) {
+    if (gates.hasRoom(0) && (resident != null ? resident.admits(arrival, now) : mayLoad())) {
       (resident != null ? resident : load(object)).post(arrival, now);
     } else {
       arrival.refused();

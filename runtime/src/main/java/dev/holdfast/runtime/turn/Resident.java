@@ -88,9 +88,12 @@ final class Resident {
     restriction = newer;
   }
 
-  boolean admits(long nowNanos) {
+  boolean admits(Arrival arrival, long nowNanos) {
     if (!hasRoom() || !node.hasRoomBeside(mailboxBytes + gateBytes)) {
       return false;
+    }
+    if (arrival.isUrgent()) {
+      return true;
     }
     boolean keepsUp = backlog.admits(mailbox.forecastNanos(nowNanos, node.limits()), nowNanos);
     if (!keepsUp) {
@@ -106,7 +109,9 @@ final class Resident {
     account(weightOf(event), 0);
     boolean unattended;
     if (event instanceof Arrival arrival) {
-      backlog.entered();
+      if (joinsBacklog(arrival)) {
+        backlog.entered();
+      }
       unattended = mailbox.add(arrival, nowNanos);
     } else {
       unattended = mailbox.owe(event, nowNanos, event.canWait() ? backlog.patienceNanos() : 0);
@@ -164,7 +169,9 @@ final class Resident {
     if (!host.isFenced()) {
       unfinishedEvents--;
       account(-arrival.weightBytes(), 0);
-      backlog.left(0, 0, ports.clock().nanos());
+      if (joinsBacklog(arrival)) {
+        backlog.left(0, 0, ports.clock().nanos());
+      }
     }
     arrival.refused();
   }
@@ -174,7 +181,7 @@ final class Resident {
       onFencedTurn(turn.event());
       return;
     }
-    if (turn.event() instanceof Arrival) {
+    if (joinsBacklog(turn.event())) {
       long now = ports.clock().nanos();
       backlog.left(turn.queuedNanos(), now - turn.endedAtNanos(), now);
     }
@@ -304,6 +311,11 @@ final class Resident {
   private void resize(long stateBytes) {
     node.addCachedBytes(EMPTY_BYTES + stateBytes - objectBytes);
     objectBytes = EMPTY_BYTES + stateBytes;
+  }
+
+  /** An urgent arrival's short wait says nothing of the queue that it has passed. */
+  private static boolean joinsBacklog(Event event) {
+    return event instanceof Arrival arrival && !arrival.isUrgent();
   }
 
   static void abandon(Event event) {

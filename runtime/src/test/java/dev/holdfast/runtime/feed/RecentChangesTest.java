@@ -93,7 +93,7 @@ class RecentChangesTest {
   }
 
   private Optional<Push> after(long have) {
-    return recent.after(TOPIC, Newsroom.FIRST_LINEAGE, have, version);
+    return recent.after(TOPIC, new Stamp(Newsroom.FIRST_LINEAGE, 0), have, version);
   }
 
   private void assertBringsUpFrom(long have) {

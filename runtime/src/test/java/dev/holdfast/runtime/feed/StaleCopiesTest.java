@@ -1,9 +1,12 @@
 package dev.holdfast.runtime.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.feed.Newsroom.Reader;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,14 +43,64 @@ class StaleCopiesTest {
   }
 
   @Test
-  void whatARelayFoldsWithOtherCodeThanTheOwnersIsComparedWithTheOwnersView() {
+  void aRelayWithOtherCodeThanTheOwnersShowsOnlyViewsThatTheOwnerMade() {
     room.upgrade(2, words -> words.toUpperCase(Locale.ROOT));
     Reader reader = watching();
     write("a");
-    reader.read();
+    assertThat(nextMessage(reader)).isEqualTo("{'version':1,'view':'A'}");
 
-    assertThat(firstMessage()).isEqualTo("{'version':1,'view':'A'}");
-    assertThat(reader.read()).isEqualTo("{'version':1,'view':'A'}");
+    Reader joiner = room.join();
+    room.run(30);
+    write("b");
+
+    assertThat(joiner.read()).isIn("{'version':1,'view':'A'}", "{'version':2,'view':'AB'}");
+    assertThat(nextMessage(reader)).isEqualTo("{'version':2,'view':'AB'}");
+  }
+
+  @Test
+  void suchARelayFetchesALargeViewOnlyOnceASecond() {
+    room.write("x".repeat(1_000_000));
+    room.upgrade(2, words -> words);
+    Reader reader = watching();
+
+    for (int i = 0; i < 300; i++) {
+      write("a");
+      assertThat(String.valueOf(reader.read())).doesNotContain("view");
+    }
+
+    assertThat(room.viewsSent).isBetween(3, 5);
+    assertThat(reader.seen).isGreaterThan(190);
+  }
+
+  @Test
+  void whatACopyHoldsAndDoesNotShowIsReplacedToo() {
+    room.write("a");
+    var reader = room.new Reader();
+    room.relay.watch(
+        Newsroom.OBJECT, Feed.binary("words", String.class, String.class, Shy::new), reader);
+    room.run(30);
+    assertThat(reader.read()).isEqualTo("nothing");
+
+    room.writeUnpublished("b");
+    room.run(1_100);
+    assertThat(reader.read()).isNull();
+    write("!");
+
+    assertThat(reader.read()).isEqualTo("ab!");
+  }
+
+  @ParameterizedTest(name = "published: {0}")
+  @ValueSource(booleans = {false, true})
+  void noChangeFromAfterAWithdrawalIsShown(boolean published) {
+    Reader reader = watching();
+    withdraw(published);
+
+    for (int i = 0; i < 5; i++) {
+      write("secret");
+      assertThat(String.valueOf(reader.read())).doesNotContain("secret");
+    }
+
+    assertThat(reader.watch.hasEnded()).isTrue();
   }
 
   @Test
@@ -95,10 +148,9 @@ class StaleCopiesTest {
     Reader reader = watching();
     room.writeUnpublished("a");
     write("b");
-    assertThat(reader.read()).isEqualTo("{'from':0,'version':1,'changes':['b']}");
 
+    assertThat(nextMessage(reader)).isEqualTo("{'version':1,'view':'ab'}");
     assertThat(firstMessage()).isEqualTo("{'version':1,'view':'ab'}");
-    assertThat(reader.read()).isEqualTo("{'version':1,'view':'ab'}");
   }
 
   @Test
@@ -204,6 +256,15 @@ class StaleCopiesTest {
     }
   }
 
+  private String nextMessage(Reader reader) {
+    String message = reader.read();
+    for (int millis = 0; message == null && millis < 50; millis += 10) {
+      room.run(10);
+      message = reader.read();
+    }
+    return message;
+  }
+
   private String firstMessage() {
     Reader reader = room.join();
     room.run(50);
@@ -220,5 +281,29 @@ class StaleCopiesTest {
   private void write(String word) {
     room.write(word);
     room.run(10);
+  }
+
+  /** Shows the words only once they end in an exclamation mark. */
+  private static final class Shy implements Feed.Copy<String> {
+    private String words;
+
+    Shy(String words) {
+      this.words = words;
+    }
+
+    @Override
+    public void apply(String word) {
+      words += word;
+    }
+
+    @Override
+    public byte[] encodeWhole(long version) {
+      return (words.endsWith("!") ? words : "nothing").getBytes(UTF_8);
+    }
+
+    @Override
+    public byte[] encodeChanges(long from, long version, List<String> changes) {
+      return encodeWhole(version);
+    }
   }
 }

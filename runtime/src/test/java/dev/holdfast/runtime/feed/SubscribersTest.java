@@ -14,8 +14,9 @@ class SubscribersTest {
   private static final Topic TOPIC = new Topic(Newsroom.OBJECT, "words");
 
   private final Map<NodeId, Long> versions = new HashMap<>();
+  private final Newsroom clock = new Newsroom();
   private final Subscribers subscribers =
-      new Subscribers(new NodeId("owner"), RELAYS, new Newsroom(), this::receive);
+      new Subscribers(new NodeId("owner"), RELAYS, clock, this::receive);
   private int frames;
 
   @Test
@@ -25,7 +26,7 @@ class SubscribersTest {
 
     long version = 0;
     for (NodeId relay : relays) {
-      subscribers.released(TOPIC, Newsroom.FIRST_LINEAGE, ++version, new byte[1]);
+      subscribers.released(TOPIC, new Stamp(Newsroom.FIRST_LINEAGE, 0), ++version, new byte[1]);
       probe(relay);
       assertThat(versions.get(relay))
           .as("the answer does not overtake a change")
@@ -35,6 +36,20 @@ class SubscribersTest {
 
     assertThat(versions.values()).hasSize(RELAYS).containsOnly(version);
     assertThat(frames).isLessThanOrEqualTo(2 * RELAYS);
+  }
+
+  @Test
+  void aProbeThatArrivesAndIsRefusedStillRenewsTheLease() {
+    var relay = new NodeId("relay");
+    probe(relay);
+
+    for (int second = 0; second < 10; second++) {
+      clock.run(1_000);
+      subscribers.onArrival(new Probe(relay, Probe.Extra.NOTHING, 0, null).toRequest(TOPIC));
+      subscribers.forgetLapsed();
+    }
+
+    assertThat(subscribers.has(TOPIC)).isTrue();
   }
 
   private void probe(NodeId relay) {

@@ -44,6 +44,29 @@ class AdmissionTest {
   }
 
   @Test
+  void aRelaysProbeIsNeitherShedNorQueuedWithACrowd() {
+    Answer blocked = rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(500);
+    ObjectRequest write = rig.post("x", thing -> thing.count.next());
+    rig.b.send(write);
+    rig.passMillis(600);
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.b.send(write).status).isEqualTo(429);
+    }
+
+    Answer probe =
+        rig.b.send(
+            new ObjectRequest(
+                write.object(), ObjectRequest.PROBE, "none", new byte[0], null, false));
+    worker.run();
+    rig.settle();
+
+    assertThat(blocked.status).isEqualTo(200);
+    assertThat(probe.status).as("the object's own answer, as it has no such feed").isEqualTo(404);
+  }
+
+  @Test
   void aRefusalByTheLastOwnerTurnsNobodyAwayFromTheNext() {
     rig.log.room = false;
     assertThat(rig.b.send(rig.post("x", thing -> thing.count.next())).status).isEqualTo(429);

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Limits;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MailboxTest {
@@ -93,11 +94,44 @@ class MailboxTest {
     assertThat(longestLateWait).isLessThan(2 * Limits.DEFAULTS.queueDelayNanos());
   }
 
+  @Test
+  void urgentArrivalsPassTheQueueButTakeOnlyHalfOfTheTime() {
+    for (int i = 0; i < 1_000; i++) {
+      mailbox.add(new Knock(), 0);
+      mailbox.add(new Urgent(), 0);
+    }
+
+    assertThat(takeAt(0)).isInstanceOf(Urgent.class);
+    long urgentTurns =
+        LongStream.rangeClosed(1, 1_000)
+            .filter(turn -> takeAt(turn * 10_000_000) instanceof Urgent)
+            .count();
+    assertThat(urgentTurns).isBetween(490L, 510L);
+  }
+
   private Event takeAt(long nowNanos) {
     return requireNonNull(mailbox.take(nowNanos)).event();
   }
 
-  private static final class Chore implements Event {
+  private static final class Urgent extends Chore implements Arrival {
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
+    public void refused() {}
+
+    @Override
+    public void abandoned() {}
+
+    @Override
+    public int weightBytes() {
+      return 0;
+    }
+  }
+
+  private static class Chore implements Event {
     @Override
     public void run(Turn turn) {}
 

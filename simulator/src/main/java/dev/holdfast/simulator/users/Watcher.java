@@ -85,14 +85,13 @@ public final class Watcher {
     private final NodeProcess process;
     private final ShowHistory.Start start = show.start();
     private final char[] map = new char[show.seats()];
-    private final long ticksCutOffBefore;
+    private long ticksCutOffAtAdmission;
     private @Nullable Watch watch;
     private long version = -1;
     private boolean refused;
 
     Connection(NodeProcess process) {
       this.process = process;
-      ticksCutOffBefore = process.ticksCutOff();
       Routed.ToFeed request = internet.routeToFeed("/shows/" + show.id() + "/watch");
       process.post(node -> node.watch(request, this));
     }
@@ -100,6 +99,7 @@ public final class Watcher {
     @Override
     public void admitted(Watch watch) {
       this.watch = watch;
+      ticksCutOffAtAdmission = process.ticksCutOff();
     }
 
     @Override
@@ -117,10 +117,14 @@ public final class Watcher {
       if (watch == null || process.isPaused()) {
         return true;
       }
-      if (watch.hasEnded()) {
-        WATCHERS_FOLLOW.check(
-            process.ticksCutOff() > ticksCutOffBefore,
-            () -> "the feed of " + show.id() + " failed");
+      boolean ended = watch.hasEnded();
+      WATCHERS_FOLLOW.check(
+          ended == (process.ticksCutOff() > ticksCutOffAtAdmission),
+          () ->
+              "the feed of "
+                  + show.id()
+                  + (ended ? " failed" : " went on at a node that was cut off"));
+      if (ended) {
         watch.close();
         return false;
       }
