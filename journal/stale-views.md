@@ -36,7 +36,7 @@ view function if the version has moved since it last ran. That may be dear, and 
 after each run the object waits 50 times as long as the run took, half a second at most, and says in each answer at which version it last found
 a view. A joiner waits until that version is as high as the feed's was when it joined.
 
-**A relay with other code cannot trust its own fold.** Sending whole views for each change would have made every rolling upgrade cost what
+**A relay with other code cannot trust its own fold.** (What follows showed false views, and was replaced: see [folding-changes.md](folding-changes.md).) Sending whole views for each change would have made every rolling upgrade cost what
 [feeds.md](feeds.md) took pains to avoid. Such a relay goes on folding, but fetches the view whenever a probe finds that the version has moved,
 and admits joiners only then. The answer brings the missing changes too, so that the relay can compare at the same version.
 Where the code agrees, watchers notice nothing. Where it does not, they may see the old code's fold for up to two seconds.
