@@ -88,6 +88,7 @@ were only weighed, or tried and thrown away.
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.
+- [What strangers leave behind](what-strangers-leave-behind.md): JSON field names, objects' own fields, pings and log lines.
 
 ## Operating
 

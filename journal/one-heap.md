@@ -29,6 +29,7 @@ MiB of open calls, and would not have had that on a node with many shards.
 RocksDB (320 MiB), socket buffers, and the links' and watchers' queues are not on the heap, and have bounds of their own. Netty's
 limit on direct memory is set to the heap's size and 512 MiB more, to cover the last two. An object's
 fields are judged by what its constructor read, so one that makes much out of little can still mislead the count.
+(It is now also [charged for what it allocated](what-strangers-leave-behind.md).)
 
 ## Commits
 

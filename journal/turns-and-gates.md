@@ -32,7 +32,8 @@ they are paid for or expired. At other times answers now [stand back for a momen
 
 **Memory.** Waiting bytes are bounded for each object and for the node. Half of the node's bound is
 kept for objects that hold almost nothing, so that a few crowds cannot shut out every other show. An
-instance's own fields cannot be measured; the bytes that its constructor read stand in for them.
+instance's own fields cannot be measured; the bytes that its constructor read stand in for them
+(and now [those that it allocated](what-strangers-leave-behind.md)).
 
 **What a hold costs.** Larkfield's hold with a key, and the turn for its payment's answer, in one
 process with a fake store: 2 entries, about 830 bytes of log, 1 read of the store (the key), no

@@ -1,5 +1,7 @@
 <!-- The flags log-format and log-level adjust this. -Dlogback.configurationFile=FILE replaces it. -->
 <configuration>
+  <turboFilter class="dev.holdfast.server.process.RepeatFilter"/>
+
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

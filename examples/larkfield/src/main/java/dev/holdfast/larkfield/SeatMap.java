@@ -1,7 +1,5 @@
 package dev.holdfast.larkfield;
 
-import java.util.Arrays;
-
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
   static final int SEATS_PER_BYTE = 4;
@@ -14,12 +12,6 @@ final class SeatMap {
   SeatMap(byte[] packed) {
     this.packed = packed;
     count(packed);
-  }
-
-  /** Copies in a run of seats, at an offset in bytes where all were free. */
-  void fill(int offset, byte[] run) {
-    System.arraycopy(run, 0, packed, offset, run.length);
-    count(run);
   }
 
   SeatState get(int seat) {
@@ -67,10 +59,6 @@ final class SeatMap {
 
   byte[] bytes() {
     return packed.clone();
-  }
-
-  byte[] bytes(int offset, int length) {
-    return Arrays.copyOfRange(packed, offset, offset + length);
   }
 
   private void count(byte[] run) {

@@ -2,29 +2,23 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Context;
 import dev.holdfast.api.OrderedMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A show's seats. Their states are stored in small pages, so that a change logs 64 bytes and yet
  * the largest show loads in one short scan. Questions are answered from a copy in memory, which is
- * safe because a turn that fails takes its instance with it. The copy is made a block at a time, as
- * seats are taken: the runtime judges an object's size by what it reads, and a vast, empty show
- * would pass for tiny.
+ * safe because a turn that fails takes its instance with it. The copy has only the pages that are
+ * stored, so a vast show with few seats taken is small.
  */
 final class Seats {
   private static final int PAGE_BYTES = 64;
   private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
-  private static final int PAGES_PER_BLOCK = 16;
-  private static final int BLOCK_BYTES = PAGES_PER_BLOCK * PAGE_BYTES;
-  private static final int SEATS_PER_BLOCK = PAGES_PER_BLOCK * SEATS_PER_PAGE;
 
   private final OrderedMap<Integer, byte[]> pages; // a page that is absent is all free
   private final OrderedMap<Integer, Long> lastHeldAt; // by seat; stale while the seat is free
-  private final List<@Nullable SeatMap> blocks = new ArrayList<>();
+  private final Map<Integer, SeatMap> copies = new HashMap<>(); // by page
   private int size;
   private int held;
   private int sold;
@@ -38,10 +32,9 @@ final class Seats {
   void load(int size) {
     this.size = size;
     for (Map.Entry<Integer, byte[]> stored : pages.entries()) {
-      SeatMap block = blockOf(stored.getKey() * SEATS_PER_PAGE);
-      tally(block, -1);
-      block.fill(offsetOf(stored.getKey()), stored.getValue());
-      tally(block, 1);
+      var page = new SeatMap(stored.getValue().clone());
+      copies.put(stored.getKey(), page);
+      tally(page, 1);
     }
   }
 
@@ -66,13 +59,13 @@ final class Seats {
   void mark(int[] seats, SeatState state) {
     for (int i = 0; i < seats.length; i++) {
       int number = seats[i] / SEATS_PER_PAGE;
-      SeatMap block = blockOf(seats[i]);
-      tally(block, -1);
-      block.set(seats[i] % SEATS_PER_BLOCK, state);
-      tally(block, 1);
+      SeatMap page = copies.computeIfAbsent(number, _ -> new SeatMap(new byte[PAGE_BYTES]));
+      tally(page, -1);
+      page.set(seats[i] % SEATS_PER_PAGE, state);
+      tally(page, 1);
       // Friends sit together, and so share a page.
       if (i + 1 == seats.length || seats[i + 1] / SEATS_PER_PAGE != number) {
-        pages.put(number, block.bytes(offsetOf(number), PAGE_BYTES));
+        pages.put(number, page.bytes());
       }
     }
   }
@@ -85,9 +78,8 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    int number = seat / SEATS_PER_BLOCK;
-    SeatMap block = number < blocks.size() ? blocks.get(number) : null;
-    return block == null ? SeatState.FREE : block.get(seat % SEATS_PER_BLOCK);
+    SeatMap page = copies.get(seat / SEATS_PER_PAGE);
+    return page == null ? SeatState.FREE : page.get(seat % SEATS_PER_PAGE);
   }
 
   /** Returns the {@code heldAt} of the hold that has the seat, unless it is free. */
@@ -106,35 +98,12 @@ final class Seats {
   /** Returns the whole map, as a {@link SeatMap} packs it. */
   byte[] packed() {
     var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
-    for (int number = 0; number < blocks.size(); number++) {
-      SeatMap block = blocks.get(number);
-      if (block != null) {
-        block.copyTo(packed, number * BLOCK_BYTES);
-      }
-    }
+    copies.forEach((number, page) -> page.copyTo(packed, number * PAGE_BYTES));
     return packed;
   }
 
-  private SeatMap blockOf(int seat) {
-    int number = seat / SEATS_PER_BLOCK;
-    while (blocks.size() <= number) {
-      blocks.add(null);
-    }
-    SeatMap block = blocks.get(number);
-    if (block == null) {
-      block = new SeatMap(new byte[BLOCK_BYTES]);
-      blocks.set(number, block);
-    }
-    return block;
-  }
-
-  /** Returns where a page's bytes lie in its block. */
-  private static int offsetOf(int page) {
-    return page % PAGES_PER_BLOCK * PAGE_BYTES;
-  }
-
-  private void tally(SeatMap block, int sign) {
-    held += sign * block.held();
-    sold += sign * block.sold();
+  private void tally(SeatMap page, int sign) {
+    held += sign * page.held();
+    sold += sign * page.sold();
   }
 }

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -36,7 +36,6 @@ public final class Json {
           .addModule(new SimpleModule().setValueInstantiators(new DirectConstructors()))
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .annotationIntrospector(new PrimitivesAreRequired())
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -157,12 +156,12 @@ public final class Json {
       Optional<ObjectReader> reader = dialect.recordReaders.get(type);
       if (!optional.isEmpty()) {
         value =
-            DirectConstructors.allowMissing(optional, dialect.mapper.readerFor(type))
-                .readValue(json);
+            readAlone(
+                json, type, DirectConstructors.allowMissing(optional, dialect.mapper.reader()));
       } else if (reader.isPresent() && JsonStreams.canRead(json)) {
         value = type.cast(withStreams(streams -> streams.read(json, reader.orElseThrow())));
       } else {
-        value = dialect.mapper.readValue(json, type);
+        value = readAlone(json, type, dialect.mapper.reader());
       }
     } catch (JacksonException e) {
       throw new IllegalArgumentException(explain(e), e);
@@ -171,6 +170,12 @@ public final class Json {
       throw new IllegalArgumentException("The body must not be null.");
     }
     return value;
+  }
+
+  private static <V> V readAlone(byte[] json, Class<V> type, ObjectReader reader) {
+    try (JsonParser parser = JsonParsers.of(json)) {
+      return reader.forType(type).readValue(parser);
+    }
   }
 
   /** The streams are out of reach while in use, and come back only if nothing was thrown. */

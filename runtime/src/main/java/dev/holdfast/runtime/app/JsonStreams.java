@@ -19,7 +19,7 @@ final class JsonStreams {
   static final int DOCUMENT_BYTES_MAX = 4096;
 
   /** A parser keeps each field name that it has met, and an output buffer never shrinks. */
-  private static final int LIFE_BYTES = 256 << 10;
+  private static final int LIFE_BYTES = 32 << 10;
 
   private final Source source = new Source();
   private final ByteArrayOutputStream sink = new ByteArrayOutputStream(256);
@@ -29,7 +29,7 @@ final class JsonStreams {
 
   JsonStreams(ObjectMapper mapper) {
     source.offer(new byte[] {' ', ' ', ' ', ' '}); // A new parser looks at four, for an encoding.
-    parser = mapper.createParser(source);
+    parser = JsonParsers.of(source);
     generator = mapper.createGenerator(sink);
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.port;
 
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  *     nodes may have the same sequence.
  * @param workersSpin whether so many turns are stuck and using a core that no more should join
  *     them. Workers ask.
+ * @param allocatedBytes how much heap the calling thread has ever allocated, garbage included
  */
 public record RuntimePorts(
     Executor loop,
@@ -26,4 +28,5 @@ public record RuntimePorts(
     CallTransport calls,
     RuntimeMetrics metrics,
     TimeLimit timeLimit,
-    BooleanSupplier workersSpin) {}
+    BooleanSupplier workersSpin,
+    LongSupplier allocatedBytes) {}

@@ -240,7 +240,11 @@ public final class ObjectHost {
   }
 
   Turn newTurn(ObjectAddress object, BooleanSupplier isOver) {
-    return new Turn(object, new ObjectState(store, isOver, hash), loader);
+    return new Turn(
+        object,
+        new ObjectState(store, isOver, hash),
+        loader,
+        new InstanceSize(ports.allocatedBytes(), limits()));
   }
 
   /** Brings an object into memory, with the events that have been waiting for that. */

@@ -22,6 +22,7 @@ public final class Turn {
   private final ObjectAddress address;
   private final ObjectState state;
   private final Function<Turn, Instance> loader;
+  private final InstanceSize size;
   private final List<Output> outputs = new ArrayList<>();
   private @Nullable Instance instance;
   private @Nullable Life life;
@@ -31,10 +32,15 @@ public final class Turn {
   private long wallMillis;
   private @Nullable Trace trace;
 
-  Turn(ObjectAddress address, ObjectState state, Function<Turn, Instance> loader) {
+  Turn(
+      ObjectAddress address,
+      ObjectState state,
+      Function<Turn, Instance> loader,
+      InstanceSize size) {
     this.address = address;
     this.state = state;
     this.loader = loader;
+    this.size = size;
   }
 
   /** Returns whose turn it is. */
@@ -71,12 +77,14 @@ public final class Turn {
   public Instance instance() {
     if (instance == null) {
       long readBefore = state.storeBytesRead();
+      long allocatedBefore = size.allocatedBytes();
       String ban = state.banWrites("a constructor");
       instance = loader.apply(this);
       everConstructed = true;
       state.banWrites(ban);
-      // The instance's own fields cannot be measured. What it read to build them stands in.
-      instanceBytes = state.storeBytesRead() - readBefore;
+      instanceBytes =
+          size.estimate(
+              state.storeBytesRead() - readBefore, size.allocatedBytes() - allocatedBefore);
     }
     return instance;
   }

@@ -1,16 +1,24 @@
 package dev.holdfast.runtime.app;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonTest {
   record Order(String buyer, List<Integer> seats, long price) {}
+
+  record Tally(Map<String, Integer> counts) {}
 
   record Unwritable(String first, String second) {
     @Override
@@ -64,6 +72,32 @@ class JsonTest {
       return Optional.of(Json.read(text.getBytes(UTF_8), Order.class));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
+    }
+  }
+
+  /** Long names go to a parser of their own, and short ones to the thread's. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 40_000})
+  void theNamesOfFieldsAreNotKept(int length) {
+    var names = new ArrayList<WeakReference<String>>();
+    for (int i = 0; i < 100; i++) {
+      String json = "{\"counts\":{\"" + i + "x".repeat(length) + "\":1}}";
+      Tally tally = Json.read(json.getBytes(UTF_8), Tally.class);
+      names.add(new WeakReference<>(tally.counts().keySet().iterator().next()));
+    }
+
+    System.gc();
+
+    long kept = names.stream().filter(name -> !name.refersTo(null)).count();
+    assertThat(kept * length).isLessThanOrEqualTo(40_000);
+  }
+
+  @Test
+  void bytesThatAreNotUtf8AreRefusedByEitherParser() {
+    for (String space : List.of("", " ")) {
+      byte[] json = (space + ORDER).getBytes(ISO_8859_1);
+      assertThatThrownBy(() -> Json.read(json, Order.class))
+          .isInstanceOf(IllegalArgumentException.class);
     }
   }
 }

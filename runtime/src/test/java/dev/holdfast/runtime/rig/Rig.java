@@ -43,6 +43,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -81,6 +82,9 @@ public final class Rig implements Clock {
 
   /** What each new {@link Thing} declares besides. Replace it and take over, to change the jar. */
   public Consumer<Context> declarations = _ -> {};
+
+  /** Nothing, so that sizes do not depend on which classes the JVM has yet to load. */
+  public LongSupplier allocatedBytes = () -> 0;
 
   public HandLog log;
   public int constructed;
@@ -335,7 +339,8 @@ public final class Rig implements Clock {
               new Outside(),
               RuntimeMetrics.NONE,
               TimeLimit.NONE,
-              () -> false);
+              () -> false,
+              () -> allocatedBytes.getAsLong());
       var feeds =
           new Feeds(
               self.node(),

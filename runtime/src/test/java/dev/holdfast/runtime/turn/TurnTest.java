@@ -3,17 +3,20 @@ package dev.holdfast.runtime.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
 import dev.holdfast.runtime.state.ShardStore;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,11 +141,46 @@ class TurnTest {
     rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 50_000, 1 << 20, 1 << 20), Rig.SERVICE);
     rig.log.folds = false;
     IntStream.range(0, 5000).forEach(i -> rig.turn("unfolded" + i, thing -> thing.count.next()));
-    rig.a.send(rig.get("read", thing -> thing.count.get()));
+    assertThat(rig.a.send(rig.get("read", thing -> thing.count.get())).status).isEqualTo(200);
 
     rig.passMillis(20);
 
     assertThat(rig.a.shards.stats().objects()).isEqualTo(5000);
+  }
+
+  @Test
+  void objectsAreChargedForWhatTheirConstructorsBuildFromNothing() {
+    rig = rigWhoseConstructorsAllocate(1 << 20);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.a.send(rig.get("x" + i, thing -> thing.count.get())).status).isEqualTo(200);
+      rig.passMillis(10);
+    }
+
+    assertThat(rig.a.shards.stats().objects()).isBetween(1, 24);
+  }
+
+  @Test
+  void aConstructorThatMakesMuchGarbageDoesNotGetItsObjectEvictedAfterEveryTurn() {
+    rig = rigWhoseConstructorsAllocate(30 << 20);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(rig.a.send(rig.get("x", thing -> thing.count.get())).status).isEqualTo(200);
+      rig.passMillis(20);
+    }
+
+    assertThat(rig.constructed).isEqualTo(1);
+  }
+
+  /** It has the 24 MiB for objects that a heap of 256 MB gives. */
+  private static Rig rigWhoseConstructorsAllocate(int bytes) {
+    var made =
+        new Rig(Limits.DEFAULTS.withMemory(8 << 20, 24 << 20, 1 << 20, 1 << 20), Rig.SERVICE);
+    made.allocatedBytes =
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes;
+    var latest = new AtomicReference<byte[]>();
+    made.declarations = _ -> latest.set(new byte[bytes]);
+    return made;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.holdfast.server.node;
 
+import com.sun.management.ThreadMXBean;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Registration;
@@ -35,6 +36,7 @@ import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -212,7 +214,8 @@ final class Assembly {
         keep(new HttpCalls(loop, sockets)),
         metrics,
         new FeedTimeLimit(),
-        workers::areSpinning);
+        workers::areSpinning,
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

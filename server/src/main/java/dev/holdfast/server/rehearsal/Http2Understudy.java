@@ -6,9 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
@@ -22,6 +24,10 @@ import java.util.Objects;
 /** One HTTP/2 connection to the {@link Understudy}. */
 final class Http2Understudy extends Http2FrameAdapter {
   private static final int STREAMS_MAX = 8192;
+
+  /** Pings and settings need no password, and their acknowledgements wait on the heap. */
+  private static final int CONTROL_FRAMES_MAX = 16;
+
   private static final Http2Headers OK =
       new DefaultHttp2Headers().status("200").add("content-type", "application/json");
 
@@ -37,12 +43,26 @@ final class Http2Understudy extends Http2FrameAdapter {
   }
 
   static ChannelHandler handler(Understudy.Role role, Password password) {
-    return new Http2ConnectionHandlerBuilder()
-        .server(true)
-        .frameListener(new Http2Understudy(role, password))
-        .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(STREAMS_MAX))
-        .gracefulShutdownTimeoutMillis(0)
-        .build();
+    return new Builder().handlerFor(new Http2Understudy(role, password));
+  }
+
+  /** Netty's own builder does not let the bound on control frames be set. */
+  private static final class Builder
+      extends AbstractHttp2ConnectionHandlerBuilder<Http2ConnectionHandler, Builder> {
+    ChannelHandler handlerFor(Http2Understudy listener) {
+      server(true);
+      frameListener(listener);
+      initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(STREAMS_MAX));
+      encoderEnforceMaxQueuedControlFrames(CONTROL_FRAMES_MAX);
+      gracefulShutdownTimeoutMillis(0);
+      return build();
+    }
+
+    @Override
+    protected Http2ConnectionHandler build(
+        Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+      return new Http2ConnectionHandler(decoder, encoder, settings) {};
+    }
   }
 
   @Override

@@ -84,6 +84,9 @@ public sealed interface Security {
 
     private static final String OLDER_PROTOCOL = "TLSv1.2";
 
+    /** Any stranger can leave a session to be resumed, and by default 20,480 are kept. */
+    private static final int SESSIONS_MAX = 1024;
+
     /** For the older protocol too, only ciphers that keep past traffic safe if a key is stolen. */
     private static final List<String> CIPHERS =
         List.of(
@@ -188,6 +191,7 @@ public sealed interface Security {
     /** Counted references free a connection's native memory as it closes, with no finalizer. */
     private static Tls build(SslContextBuilder builder, String... protocols) throws SSLException {
       var provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
+      builder.sessionCacheSize(SESSIONS_MAX);
       return new Tls(builder.sslProvider(provider).protocols(protocols).ciphers(CIPHERS).build());
     }
   }

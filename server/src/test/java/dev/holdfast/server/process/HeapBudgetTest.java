@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 2048, 32_768})
-  void allBoundsTogetherLeaveNearlyAThirdOfTheHeapFree(long mebibytes) {
+  void theSharesLeaveNearlyAThirdOfTheHeapFreeAndTheirOverdraftsAnEighth(long mebibytes) {
     var heap = new HeapBudget(mebibytes << 20);
     Settings settings = heap.fit(Settings.DEFAULTS);
     Limits limits = heap.fit(Limits.DEFAULTS);
@@ -28,6 +28,14 @@ class HeapBudgetTest {
             + heap.bytes(HeapBudget.Share.CONNECTIONS);
 
     assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 7 / 10);
+
+    // What docs/security.md allows beyond the shares.
+    long views = limits.nodeViewBytes();
+    long busyObjects = 2 * limits.nodeWaitingBytes();
+    long repliesBesideFullMailboxes = limits.nodeWaitingBytes();
+    long tls = heap.bytes(HeapBudget.Share.CONNECTIONS);
+    assertThat(bounds + views + busyObjects + repliesBesideFullMailboxes + tls)
+        .isLessThanOrEqualTo(heap.heapBytes() * 7 / 8);
   }
 
   @Test

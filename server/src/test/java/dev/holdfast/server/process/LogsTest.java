@@ -1,10 +1,15 @@
 package dev.holdfast.server.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import ch.qos.logback.core.joran.spi.JoranException;
+import ch.qos.logback.core.read.ListAppender;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -14,11 +19,8 @@ import org.junit.jupiter.api.Test;
 class LogsTest {
   @Test
   void anOutputThatNobodyReadsHoldsUpNeitherThoseWhoLogNorTheEnd() throws Exception {
-    var shipped = new LoggerContext();
-    shipped.setMDCAdapter(new LogbackMDCAdapter());
-    var configurator = new JoranConfigurator();
-    configurator.setContext(shipped);
-    configurator.doConfigure(Logs.class.getResource("/logback.xml"));
+    LoggerContext shipped = shipped();
+    shipped.resetTurboFilterList(); // Or too few of the messages would reach the queue to fill it.
     var drained = new CompletableFuture<Void>();
     var fullPipe =
         new OutputStream() {
@@ -43,5 +45,37 @@ class LogsTest {
       drained.complete(null);
       System.setErr(real);
     }
+  }
+
+  @Test
+  void aWarningThatIsRepeatedWithoutEndNeitherFillsTheLogNorHidesOthers() throws Exception {
+    LoggerContext shipped = shipped();
+    var written = new ListAppender<ILoggingEvent>();
+    written.start();
+    Logger log = shipped.getLogger(Logs.class);
+    log.setAdditive(false);
+    log.addAppender(written);
+
+    for (int i = 0; i < 5000; i++) {
+      log.error("Failed on {} {}", "GET", i, new NumberFormatException());
+      log.warn("Closed {}", i);
+    }
+    log.warn("Something else");
+    shipped.stop();
+
+    assertThat(written.list.size()).isLessThan(100);
+    assertThat(written.list)
+        .extracting(ILoggingEvent::getFormattedMessage)
+        .contains("Failed on GET 0", "Closed 0", "Something else")
+        .contains("For up to a minute, no more messages like this are logged: Closed {}");
+  }
+
+  private static LoggerContext shipped() throws JoranException {
+    var shipped = new LoggerContext();
+    shipped.setMDCAdapter(new LogbackMDCAdapter());
+    var configurator = new JoranConfigurator();
+    configurator.setContext(shipped);
+    configurator.doConfigure(Logs.class.getResource("/logback.xml"));
+    return shipped;
   }
 }

@@ -172,7 +172,8 @@ public final class NodeProcess {
         calls,
         Reporter.metrics(cluster, machine),
         TimeLimit.NONE,
-        () -> false);
+        () -> false,
+        () -> 0);
   }
 
   private void scheduleTick() {

@@ -1,0 +1,32 @@
+package dev.holdfast.runtime.app;
+
+import java.io.InputStream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+
+/**
+ * Makes parsers that leave nothing behind. Jackson's factory keeps every field name that its
+ * parsers have met, and strangers choose the names, so each parser has a factory of its own.
+ * Turning that table off instead would select a parser that accepts malformed UTF-8.
+ */
+final class JsonParsers {
+  private JsonParsers() {}
+
+  static JsonParser of(byte[] json) {
+    return newFactory().createParser(ObjectReadContext.empty(), json);
+  }
+
+  static JsonParser of(InputStream json) {
+    return newFactory().createParser(ObjectReadContext.empty(), json);
+  }
+
+  private static JsonFactory newFactory() {
+    return JsonFactory.builder()
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .recyclerPool(JsonRecyclerPools.sharedBoundedPool())
+        .build();
+  }
+}
