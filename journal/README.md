@@ -66,7 +66,8 @@ were only weighed, or tried and thrown away.
 - [Choosing a coordinator](choosing-a-coordinator.md): ZooKeeper, and what it did with 1,000 clients.
 - [What is kept in ZooKeeper](coordinator.md): unknown outcomes, and a map that a thousand nodes can read.
 - [The coordinator's own disks](coordinator-disks.md): a member that comes back old must not vote (D6).
-- [Rebuilding the coordinator](rebuilding-the-coordinator.md): from the records that nodes keep, when all its disks are lost (R1 to R5).
+- [Rebuilding the coordinator](rebuilding-the-coordinator.md): from the records that nodes keep, when all its disks are lost (R1 to R6).
+- [A rebuilt record is provisional](provisional-records.md): why a rebuild that missed disks deletes nothing and can be repeated, and the one case that no disk can detect.
 - [Placement](placement.md): copysets, built in rounds.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.

@@ -5,6 +5,8 @@ shard the newest record that any node remembers, in a new range of epochs, and t
 protocol gained one wait: a change of voters is not finished until a majority of the old ones have it on disk. The rules are R1 to R5 in
 [the architecture](../docs/architecture.md#rebuilding-the-coordinator).
 
+Later, [a rebuild that missed disks lost data](provisional-records.md). That added R6 and a limit, and shows that the newest record is not always enough.
+
 ## The problem
 
 An outside check wiped the coordinator of a healthy cluster. Every write was still on three disks, and none could be read: the nodes
@@ -33,7 +35,7 @@ If both are lost, B and C look like an intact majority, and the loss would be si
 have synced the joint record. A fence already carries the record, and its answer already follows a sync, so no message changed.
 
 A disk that did not report may hold the newer record that would have told. So its seat is emptied in the rebuilt record, and it counts as lost even if it turns
-up later. Our first idea was to have such a disk call itself lost when it joins. A second rebuild would have forgotten that, so the fact went into the record.
+up later. (Since R6, a second rebuild counts it again if no owner has served in between.) Our first idea was to have such a disk call itself lost when it joins. A second rebuild would have forgotten that, so the fact went into the record.
 
 ## Why nodes must restart, and promise
 

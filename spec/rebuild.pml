@@ -1,5 +1,5 @@
 /*
- * One shard through the loss and the rebuild of its coordinator (R1 to R5).
+ * One shard through the loss and the rebuild of its coordinator (R1 to R6).
  *
  * It relies on holdfast.pml for what happens inside a generation, so a takeover is one step here,
  * and so is a write. No coordinator is ever really gone: a node that has stopped may join any
@@ -67,7 +67,8 @@
 #define UNPROVEN 1
 #define LOST 2
 
-typedef Disk { int log; short saved; byte trust, promised, ranIn }
+/* A node goes by the record that it has seen (saved), and tells a rebuild the one that it kept. */
+typedef Disk { int log; short saved, kept; byte trust, promised, ranIn }
 Disk disks[NODES];
 #define D disks[n]
 
@@ -79,13 +80,16 @@ byte imageOf = NONE, countedBy = NONE;
 byte runsIn[NODES];
 byte declaredLost;
 
-typedef Generation { short record; byte node; bool owning; int entries }
+typedef Generation { short record; byte node; bool owning, provisional; int entries }
 Generation generations[REBUILDS + 1];
 #define G generations[g]
 
 /* The rebuild that is under way: its generation, and what it has been told. */
 byte asked, reported, present;
 short newest;
+
+/* Whether a claimant has passed T3 under any rebuilt record. */
+bool reopened;
 
 int released;
 short epochsClaimed;
@@ -136,28 +140,37 @@ inline stop(n) {
   runsIn[n] = NONE
 }
 
-/* R1: a replica saves the record that it sees, even one that takes its copy away. */
+/* No rebuild follows the last generation, so what is kept in it would only add states. */
+#define KEPT (g < REBUILDS -> G.record : 0)
+#ifdef WITHOUT_R6
+#define IS_GUESS false
+#else
+#define IS_GUESS (G.provisional && g < REBUILDS)
+#endif
+
+/* R1 and R6: a replica saves the record that it sees, even one that takes its copy away. */
 inline learn(n) {
   D.saved = G.record;
+  D.kept = (IS_GUESS -> D.kept : KEPT);
   if
-  :: n == 2 && SETS(G.record) == NEW_SET ->
+  :: n == 2 && SETS(G.record) == NEW_SET && !IS_GUESS ->
      D.log = 0; D.trust = LOST;
 #ifdef WITHOUT_R1_KEEPING_AFTER_A_DROP
-     D.saved = 0
+     D.kept = 0
 #endif
   :: else
   fi
 }
 
 inline copyDisk(to, from) {
-  to.log = from.log; to.saved = from.saved; to.trust = from.trust;
+  to.log = from.log; to.saved = from.saved; to.kept = from.kept; to.trust = from.trust;
   to.promised = from.promised; to.ranIn = from.ranIn
 }
 
 #ifdef WITHOUT_R1_SAVING
 #define REMEMBERED FIRST_RECORD
 #else
-#define REMEMBERED D.saved
+#define REMEMBERED D.kept
 #endif
 #ifdef WITHOUT_R5_NEWEST_BY_EPOCH
 #define IS_NEWER (!newest || VERSION(REMEMBERED) > VERSION(newest))
@@ -216,7 +229,7 @@ inline nodeSteps(n) {
        stop(n) }
   :: d_step { g == 0 && losses > 0 ->
        losses--; stop(n);
-       D.log = 0; D.saved = 0; D.trust = LOST; D.promised = 0; D.ranIn = 0
+       D.log = 0; D.saved = 0; D.kept = 0; D.trust = LOST; D.promised = 0; D.ranIn = 0
 #endif
      }
   :: d_step { g == 0 && silent > 0 && imageOf == NONE -> imageOf = n; copyDisk(image, D) }
@@ -243,7 +256,8 @@ inline tenureSteps(m) {
        appraise();
        if
        :: MAY_CHOOSE(m) ->
-          G.owning = true;
+          G.owning = true; disks[G.node].kept = KEPT;
+          reopened = reopened || (g > 0 && g < REBUILDS);
           for (i : 0 .. NODES - 1) {
             G.entries = ((m & BIT(i)) && RANK(disks[i].log) > RANK(G.entries) ->
                          disks[i].log : G.entries)
@@ -257,7 +271,7 @@ inline tenureSteps(m) {
        writes--; G.entries = G.entries | (EPOCH(G.record) << (4 * LENGTH(G.entries)));
        for (i : 0 .. NODES - 1) {
          if
-         :: m & BIT(i) -> disks[i].log = G.entries; disks[i].trust = TRUSTED
+         :: m & BIT(i) -> disks[i].log = G.entries; disks[i].trust = TRUSTED; disks[i].kept = KEPT
          :: else
          fi
        }
@@ -284,11 +298,15 @@ end:
   :: tenureSteps(6) :: tenureSteps(7) :: tenureSteps(8) :: tenureSteps(9) :: tenureSteps(10)
   :: tenureSteps(11) :: tenureSteps(12) :: tenureSteps(13) :: tenureSteps(14) :: tenureSteps(15)
 
+  /* R6: an established owner confirms a rebuilt record. */
+  :: d_step { ESTABLISHED && G.provisional ->
+       G.provisional = false; G.record = G.record + NEXT_VERSION }
+
   /* C2, and C3 with R2. */
-  :: d_step { ESTABLISHED && SETS(G.record) == OLD_SET && disks[3].log == G.entries &&
+  :: d_step { ESTABLISHED && !G.provisional && SETS(G.record) == OLD_SET && disks[3].log == G.entries &&
               disks[3].trust == TRUSTED ->
        G.record = G.record + NEXT_VERSION + 1 }
-  :: d_step { ESTABLISHED && SETS(G.record) == BOTH_SETS && G.node != 2 ->
+  :: d_step { ESTABLISHED && !G.provisional && SETS(G.record) == BOTH_SETS && G.node != 2 ->
        appraise();
 #ifdef WITHOUT_R2
        savers = OLD | NEW;
@@ -317,10 +335,14 @@ end:
 #ifdef WITHOUT_R5_ENDING_THE_WAIVER
        G.record = G.record | (newest & WAIVER_BIT);
 #endif
+       G.provisional = (g < REBUILDS);
+
+       /* The promise: if every disk reports, a rebuild that reopened nothing has cost nothing. */
+       appraise(); trusted = 0;
+       assert(present != (OLD | NEW) || losses < LOSSES || reopened || MAY_CHOOSE(OLD | NEW));
        reported = 0; present = 0; newest = 0;
 
        /* The promise: a shard that has lost no more than one disk can reopen. */
-       appraise(); trusted = 0;
        assert(LOSSES - losses + HIDDEN - unmounts > 1 || MAY_CHOOSE(OLD | NEW)) }
 
   od
@@ -330,7 +352,7 @@ end:
 init {
   byte n;
   atomic {
-    for (n : 0 .. NODES - 1) { D.saved = FIRST_RECORD; D.log = 1 }
+    for (n : 0 .. NODES - 1) { D.saved = FIRST_RECORD; D.kept = FIRST_RECORD; D.log = 1 }
     generations[0].record = FIRST_RECORD; generations[0].owning = true; generations[0].entries = 1;
     asked = 1; released = 1; epochsClaimed = BIT(1);
     for (n : 1 .. REBUILDS) { generations[n].node = NONE }

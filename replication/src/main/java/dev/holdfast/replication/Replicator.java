@@ -88,7 +88,7 @@ public final class Replicator {
    */
   public void start(Runnable started) {
     for (Replica replica : replicas.values()) {
-      if (isMember(replica.record())) {
+      if (isMember(replica.record()) || replica.record().provisional()) {
         replica.reportStart();
       } else {
         putOff.add(replica.record().shard());
@@ -279,7 +279,8 @@ public final class Replicator {
       if (isMember(record)) {
         takeUp(record.shard());
       }
-    } else if (isMember(record)) {
+    } else if (isMember(record) || record.provisional()) {
+      // R6: a copy that a rebuild left out may be the only one. It has no vote, and just waits.
       replica.onRecord(record);
     } else if (ready) {
       host.keeper().keep(record);

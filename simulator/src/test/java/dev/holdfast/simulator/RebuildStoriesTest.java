@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The coordinator loses all its disks, and is rebuilt from those of the nodes (R1 to R5). */
+/** The coordinator loses all its disks, and is rebuilt from those of the nodes (R1 to R6). */
 class RebuildStoriesTest extends Stories {
   @Test
   void aHoldThatOnlyOneSurvivorHasIsKeptThroughTwoRebuilds() {
@@ -210,6 +211,86 @@ class RebuildStoriesTest extends Stories {
     coordinator().overrule(record().acceptingLoss(List.of(a.replica(), b.replica(), c.replica())));
     assertThat(holder(c, 14)).isEqualTo(hold);
     itEndsWell();
+  }
+
+  @Test
+  void aRebuildUnderWhichNobodyServedDoesNotOutrankTheDisksThatItMissed() {
+    String hold = givenARebuildThatMissedThePresentVoters();
+
+    coordinator().lose();
+    rebuildWithout();
+
+    assertThat(record().members()).containsExactly(a.id(), d.id(), e.id());
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void aCopyThatARebuildLeftOutIsKeptUntilAnOwnerServes() {
+    String hold = givenARebuildThatMissedThePresentVoters();
+    restartToWait(e);
+    pass(seconds(1));
+
+    coordinator().overrule(record().acceptingLoss(List.of(b.replica(), c.replica(), e.replica())));
+
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    await(() -> d.status(0).isEmpty());
+    itEndsWell();
+  }
+
+  /**
+   * Pins the limit that follows R5. Every disk that knew of c's new disk is gone, so nothing tells
+   * this from the loss of a's disk alone. {@code Losses} keeps the seeds away from it.
+   */
+  @Test
+  void aReplacedDiskThatIsPutBackPassesForCurrentIfNoReportingDiskKnowsBetter() {
+    givenReplicas(3);
+    DataFolder replaced = c.folder().image();
+    c.wipeDisk();
+    c.start();
+    ShardRecord before = record();
+    withhold(to(b).and(any(Message.WithRecord.class)));
+    loseCoordinator(b);
+    await(() -> record().voters().contains(c.replica()));
+    b.cutPower();
+    hold(a, 14);
+
+    coordinator().lose();
+    c.cutPower();
+    c.restoreDisk(replaced);
+    a.destroy();
+    heal();
+    Stream.of(b, c).forEach(this::restartToWait);
+    var rebuild = new Rebuilder(world.cluster, Machine::isDestroyed);
+    step(rebuild);
+    step(rebuild);
+
+    // Two intact seats of three are enough for T3, though neither disk has the hold.
+    assertThat(record().voters()).containsAll(before.voters().subList(1, 3));
+  }
+
+  /** Returns a hold that only d and e have. Their volumes are mounted again after the rebuild. */
+  private String givenARebuildThatMissedThePresentVoters() {
+    givenReplicasAndSpares(3, 2);
+    b.kill();
+    move(a, c, d);
+    c.kill();
+    move(a, d, e);
+    String hold = hold(a, 14);
+    pass(seconds(1));
+    coordinator().lose();
+    a.destroy();
+    List<DataFolder> unmounted = List.of(d.folder().image(), e.folder().image());
+    Stream.of(d, e).forEach(Machine::wipeDisk);
+
+    rebuildWithout(a);
+    assertThat(record().members()).doesNotContain(e.id());
+    Stream.of(d, e).forEach(Machine::cutPower);
+    d.restoreDisk(unmounted.getFirst());
+    e.restoreDisk(unmounted.getLast());
+    Stream.of(d, e).forEach(Machine::start);
+    pass(seconds(1));
+    return hold;
   }
 
   private FakeCoordinator coordinator() {

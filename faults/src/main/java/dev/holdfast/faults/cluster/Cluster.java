@@ -155,7 +155,8 @@ public final class Cluster implements AutoCloseable {
     List<Node> replicas =
         answer.json().required("replicas").valueStream().map(it -> node(it.stringValue())).toList();
     return Optional.of(
-        new Placement(node(answer.text("owner")), replicas, answer.integer("epoch")));
+        new Placement(
+            node(answer.text("owner")), replicas, answer.json().required("epoch").asLong()));
   }
 
   /** Returns where an object is, as soon as its owner agrees. No node may be paused. */

@@ -113,7 +113,7 @@ class BadInputIT {
 
   @Test
   void aSecondProcessOnTheSameDataFolderIsRefused() throws Exception {
-    int epoch = SITE.placement(show).epoch();
+    long epoch = SITE.placement(show).epoch();
 
     assertThat(refusalOf(owner, "--port=" + (SITE.ports.spare() - 10)))
         .contains(owner.data().toString());

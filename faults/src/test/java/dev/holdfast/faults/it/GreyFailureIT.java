@@ -165,7 +165,7 @@ class GreyFailureIT {
     await(
         "the show keeps one owner",
         () -> {
-          int epoch = placement(door).epoch();
+          long epoch = placement(door).epoch();
           for (long end = Time.after(Site.SILENCE); Time.now() < end; ) {
             holds.add(site.hold(door, show, "bob", holds.size() + 1));
             Time.sleep(Duration.ofMillis(200));

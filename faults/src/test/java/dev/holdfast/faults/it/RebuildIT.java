@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rules R1 to R5: the coordinator's disks are all lost, and it is rebuilt from the nodes'. */
+/** Rules R1 to R6: the coordinator's disks are all lost, and it is rebuilt from the nodes'. */
 class RebuildIT {
   private static final String OFF = "--switched-off-for-good";
 

@@ -86,7 +86,7 @@ class UnrulyIT {
         IntStream.range(0, crowd)
             .mapToObj(i -> stick(neighbours.get(i), i < 2 ? "loop" : "block"))
             .toList();
-    int epoch = site.cluster.placement("pad", neighbours.getFirst()).epoch();
+    long epoch = site.cluster.placement("pad", neighbours.getFirst()).epoch();
     var queued = owner.http().send(note(neighbours.getFirst(), "queued", ""), Site.LIMIT);
 
     for (String neighbour : neighbours.subList(crowd, neighbours.size())) {

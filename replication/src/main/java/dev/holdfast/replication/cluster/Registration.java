@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param previousRun the run that registered before this one, or 0 if this is the name's first
  * @param records read fresh after registering (D1): of every shard that has this node among its
- *     members, and of every shard that its store holds
+ *     members, and of every shard that its disk holds
  */
 public record Registration(
     Peer self, long previousRun, int shardCount, Roster roster, List<ShardRecord> records) {}

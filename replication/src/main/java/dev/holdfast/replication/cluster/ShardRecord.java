@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param next the voters to be, while a majority of both sets is needed (C2); otherwise empty
  * @param lossAccepted an operator has agreed to go on from whatever the voters still hold (D4)
  * @param lossEpoch the last epoch that began so, or 0. What was durable before it may be gone.
+ * @param provisional a rebuild made the record, and no owner has been established under it. It may
+ *     name the wrong voters, so it is no reason to forget a record or to delete a copy (R6).
  */
 public record ShardRecord(
     int shard,
@@ -32,17 +34,28 @@ public record ShardRecord(
     List<ReplicaId> planned,
     List<ReplicaId> next,
     boolean lossAccepted,
-    long lossEpoch) {
+    long lossEpoch,
+    boolean provisional) {
 
   /** A new shard's record. The first voter gets the first chance to claim it. */
   public static ShardRecord initial(int shard, List<ReplicaId> voters) {
-    return new ShardRecord(shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false, 0);
+    return new ShardRecord(
+        shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false, 0, false);
   }
 
   /** T1. */
   public ShardRecord claimedBy(Peer claimant) {
     return new ShardRecord(
-        shard, version + 1, epoch + 1, claimant, voters, planned, next, lossAccepted, lossEpoch);
+        shard,
+        version + 1,
+        epoch + 1,
+        claimant,
+        voters,
+        planned,
+        next,
+        lossAccepted,
+        lossEpoch,
+        provisional);
   }
 
   /** C1; an empty plan calls the change off. */
@@ -76,13 +89,19 @@ public record ShardRecord(
         List.of(),
         List.of(),
         true,
-        epoch + 1);
+        epoch + 1,
+        provisional);
   }
 
-  /** Ends the operator's waiver, so that it cannot excuse a later loss. */
+  /** Whether an established owner must write {@link #recovered} before it serves. */
+  public boolean isRecovering() {
+    return lossAccepted || provisional;
+  }
+
+  /** Ends the operator's waiver, so that it cannot excuse a later loss, and confirms a rebuild. */
   public ShardRecord recovered() {
     return new ShardRecord(
-        shard, version + 1, epoch, owner, voters, planned, next, false, lossEpoch);
+        shard, version + 1, epoch, owner, voters, planned, next, false, lossEpoch, false);
   }
 
   /**
@@ -105,7 +124,8 @@ public record ShardRecord(
         checked.apply(planned),
         checked.apply(next),
         false,
-        lossEpoch);
+        lossEpoch,
+        true);
   }
 
   /** The voters, with {@code newcomer} in the seat of {@code leaving}'s node. */
@@ -146,7 +166,8 @@ public record ShardRecord(
         in.list(ReplicaId::read),
         in.list(ReplicaId::read),
         in.flag(),
-        in.number());
+        in.number(),
+        in.flag());
   }
 
   public void write(Encoder out) {
@@ -155,12 +176,21 @@ public record ShardRecord(
       owner.write(out);
     }
     out.list(voters, ReplicaId::write).list(planned, ReplicaId::write).list(next, ReplicaId::write);
-    out.flag(lossAccepted).number(lossEpoch);
+    out.flag(lossAccepted).number(lossEpoch).flag(provisional);
   }
 
   private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
     return new ShardRecord(
-        shard, version + 1, epoch, owner, voters, planned, next, lossAccepted, lossEpoch);
+        shard,
+        version + 1,
+        epoch,
+        owner,
+        voters,
+        planned,
+        next,
+        lossAccepted,
+        lossEpoch,
+        provisional);
   }
 
   private static List<ReplicaId> reseat(List<ReplicaId> seats, ReplicaId successor) {

@@ -31,7 +31,15 @@ public final class RecordKeeper {
     members = List.copyOf(roster.members().values());
   }
 
+  /** R6: a rebuild's guess must not replace what the next rebuild needs to guess better. */
   public void keep(ShardRecord record) {
+    if (!record.provisional()) {
+      keepOwned(record);
+    }
+  }
+
+  /** Keeps a record under which an owner has passed T3, even if it is still provisional. */
+  public void keepOwned(ShardRecord record) {
     if (!record.equals(records.put(record.shard(), record))) {
       save(new LogRecord.RecordSeen(record));
     }

@@ -16,9 +16,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * Works out a new coordinator's data from the nodes' reports (R3 to R5).
+ * Works out a new coordinator's data from the nodes' reports (R3 to R6).
  *
  * <p>It chooses no logs and judges no disks. Each shard gets the newest record that any disk
  * remembers, and then reopens by an ordinary takeover, as after a power cut (D4). That record may
@@ -84,6 +85,14 @@ public final class Rebuild {
     return Optional.empty();
   }
 
+  /**
+   * The shards that cannot reopen, because too few of their voters' disks have reported. R2 says
+   * nothing of these: they may have moved on to nodes that no reporting disk has heard of.
+   */
+  public List<Integer> shardsLeftShut() {
+    return IntStream.range(0, shardCount).filter(it -> !hasMajority(it)).boxed().toList();
+  }
+
   /** A generation that every disk which has reported can promise. */
   public Generation nextGeneration(long token) {
     long last = reports.values().stream().mapToLong(DiskReport::newestGeneration).max().orElse(0);
@@ -115,6 +124,13 @@ public final class Rebuild {
               : found.rebuilt(generation, this::hasReported);
         })
         .toList();
+  }
+
+  private boolean hasMajority(int shard) {
+    ShardRecord record = newest.get(shard);
+    return record != null
+        && record.electorates().stream()
+            .allMatch(set -> set.stream().filter(this::hasReported).count() > set.size() / 2);
   }
 
   private boolean hasReported(ReplicaId disk) {

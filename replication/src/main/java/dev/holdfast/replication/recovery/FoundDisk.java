@@ -3,8 +3,10 @@ package dev.holdfast.replication.recovery;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,20 @@ public record FoundDisk(
     boolean damaged) {
   public static FoundDisk empty() {
     return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
+  }
+
+  /** The shards of which the disk has a copy, be it only in the log. */
+  public Set<Integer> shardsHeld() {
+    var logged = new TreeSet<Integer>();
+    for (byte[] bytes : records) {
+      switch (LogRecord.decode(bytes)) {
+        case LogRecord.Appended appended -> logged.add(appended.shard());
+        case LogRecord.Dropped dropped -> logged.remove(dropped.shard());
+        default -> {}
+      }
+    }
+    logged.addAll(folded.keySet());
+    return logged;
   }
 
   /** The latest run that the disk shows, or 0. */

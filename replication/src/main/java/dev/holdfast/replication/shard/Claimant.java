@@ -182,6 +182,7 @@ final class Claimant implements Role {
     List<Report> reports = reports();
     Report best = Takeover.best(record, reports);
     if (Takeover.allows(end, record, reports, host.roster())) {
+      replica.onOwnerProven();
       var owner = new Owner(replica);
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));

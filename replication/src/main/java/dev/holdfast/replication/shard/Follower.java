@@ -88,6 +88,7 @@ final class Follower implements Role {
     if (host.copies.isStoreBehind(copy)) {
       return; // The owner will offer these again.
     }
+    replica.onOwnerProven();
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));
     copy.retainAfter(append.retainAfter());

@@ -305,7 +305,7 @@ final class Owner implements Role, Tenure {
   }
 
   private void openWhenReady() {
-    if (!isEstablished() || replica.record().lossAccepted()) {
+    if (!isEstablished() || replica.record().isRecovering()) {
       return;
     }
     if (copy.folded() < barrier) {

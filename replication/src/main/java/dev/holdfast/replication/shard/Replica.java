@@ -179,6 +179,13 @@ public final class Replica {
     next.begin();
   }
 
+  /** R6: to be called before any entry of this epoch's owner goes into the log. */
+  void onOwnerProven() {
+    if (record.provisional()) {
+      host.keeper().keepOwned(record);
+    }
+  }
+
   /** The owner's log lacks what is durable here. Only an accepted loss (D4) excuses that. */
   void disown() {
     Invariant.check(

@@ -79,7 +79,7 @@ final class ReplicaChange {
       return;
     }
     ShardRecord record = replica.record();
-    if (record.lossAccepted()) {
+    if (record.isRecovering()) {
       propose(record.recovered());
     } else if (!record.planned().isEmpty() && newcomersHaveCaughtUp(record)) {
       // C2. From before asking: the record may change long before this owner hears that it has.

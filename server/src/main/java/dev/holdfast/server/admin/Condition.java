@@ -5,7 +5,7 @@ enum Condition {
   MAJORITY_LOST(
       true,
       "A majority of their copies is lost (%s), and confirmed writes may be gone with them.",
-      "Run holdfast accept-loss to go on from what is left."),
+      "Run holdfast accept-loss to go on from what is left, but first look for their disks."),
   WAITING_FOR_NODES(
       true,
       "They cannot be sure of having every confirmed write without %s.",

@@ -30,8 +30,9 @@ final class Survivors {
   }
 
   /**
-   * The members with the best logs, learners included, and then available nodes. A seat that nobody
-   * can take stays with a barred node, and is repaired when a node is added.
+   * The nodes with the best logs, and then available nodes. Learners count, and so does a copy that
+   * a rebuild left out (R6). A seat that nobody can take stays with a barred node, and is repaired
+   * when a node is added.
    *
    * @return empty if the nodes that are up would be no majority
    */
@@ -39,7 +40,8 @@ final class Survivors {
     ShardRecord record = shard.record();
     int size = record.voters().size();
     Stream<ReplicaId> living =
-        record.members().stream()
+        Stream.concat(record.members().stream(), holdersOf(shard))
+            .distinct()
             .filter(node -> shard.reports().containsKey(node) && !roster.isBarred(node))
             .sorted(Comparator.comparing((NodeId node) -> endOf(shard, node)).reversed())
             .map(node -> Objects.requireNonNull(roster.members().get(node)).replica());
@@ -60,6 +62,12 @@ final class Survivors {
     }
     long up = voters.stream().filter(voter -> !roster.isBarred(voter.node())).count();
     return up > size / 2 ? Optional.of(voters) : Optional.empty();
+  }
+
+  private static Stream<NodeId> holdersOf(ShardHealth shard) {
+    return shard.reports().keySet().stream()
+        .filter(node -> endOf(shard, node).position() > 0)
+        .sorted();
   }
 
   private static LogPoint endOf(ShardHealth shard, NodeId node) {

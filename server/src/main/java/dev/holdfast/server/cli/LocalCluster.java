@@ -2,6 +2,7 @@ package dev.holdfast.server.cli;
 
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.server.cli.Children.Child;
 import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.coordinator.Founding;
@@ -22,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /** The processes of a cluster on this machine. It starts them once, and never restarts one. */
 final class LocalCluster implements AutoCloseable {
@@ -56,8 +58,12 @@ final class LocalCluster implements AutoCloseable {
     Security security = tls == null ? Security.OFF : Security.load(tls);
     if (hasData && !await("the coordinator", () -> Founding.isDone(servers, security))) {
       System.out.println("The coordinator's data is gone. Rebuilding it from the nodes' disks");
+      Set<NodeId> all =
+          running.nodes().stream().map(node -> new NodeId(node.name())).collect(Collectors.toSet());
       var outcome =
-          await("the rebuild", () -> Rebuilding.run(servers, security, Set.of(), REPORT_PATIENCE));
+          await(
+              "the rebuild",
+              () -> Rebuilding.run(servers, security, all, Set.of(), REPORT_PATIENCE));
       System.out.println(RebuildCoordinatorCommand.describe(outcome));
     }
     await("the coordinator", () -> Founding.initialise(servers, security, shape.newSettings()));

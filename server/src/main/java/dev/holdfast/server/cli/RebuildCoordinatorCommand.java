@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,10 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
   @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
   boolean switchedOff;
 
-  @Option(names = "--wait", paramLabel = "TIME", description = "For the nodes to report.")
+  @Option(
+      names = "--wait",
+      paramLabel = "TIME",
+      description = "For the nodes to report. All of it is used if any shard would stay shut.")
   Duration patience = Duration.ofSeconds(30);
 
   @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
@@ -63,6 +67,7 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
             Rebuilding.run(
                 coordinator.text(),
                 tls == null ? Security.OFF : Security.load(tls),
+                Set.of(),
                 lost.stream().map(NodeId::new).collect(Collectors.toSet()),
                 patience)));
     return 0;
@@ -84,6 +89,16 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
     }
     if (!outcome.withoutData().isEmpty()) {
       lines.add("These nodes had no shard on their disks: " + outcome.withoutData());
+    }
+    if (!barred.isEmpty() || !outcome.withoutData().isEmpty()) {
+      lines.add(
+          "Without their disks, an old disk that was put back in another node can pass for a"
+              + " current one. See docs/runbook.md#rebuilding-the-coordinator");
+    }
+    if (!outcome.shut().isEmpty()) {
+      lines.add(
+          "%d shards stay shut, since too few of their disks reported. If a node or a volume was missing, empty no disk and accept no loss: rebuild again with it."
+              .formatted(outcome.shut().size()));
     }
     lines.add("The nodes are joining. holdfast status shows any shard that stays shut, and why.");
     return String.join("\n", lines);

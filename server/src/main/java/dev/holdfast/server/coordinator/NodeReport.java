@@ -4,21 +4,30 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's answer to a rebuild.
  *
  * @param settings those of the cluster that the disk last joined, or null if it has none
+ * @param schemas the disk's copy of what the cluster's jars have declared
  */
-public record NodeReport(DiskReport disk, Addresses addresses, @Nullable ClusterSettings settings) {
+public record NodeReport(
+    DiskReport disk,
+    Addresses addresses,
+    @Nullable ClusterSettings settings,
+    SchemaHistory schemas) {
   NodeId node() {
     return disk.self().node();
   }
 
   static NodeReport read(Decoder in) {
     return new NodeReport(
-        DiskReport.read(in), Addresses.read(in), in.flag() ? ClusterSettings.read(in) : null);
+        DiskReport.read(in),
+        Addresses.read(in),
+        in.flag() ? ClusterSettings.read(in) : null,
+        SchemaHistory.decode(in.bytes()));
   }
 
   void write(Encoder out) {
@@ -28,5 +37,6 @@ public record NodeReport(DiskReport disk, Addresses addresses, @Nullable Cluster
     if (settings != null) {
       settings.write(out);
     }
+    out.bytes(schemas.encode());
   }
 }

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.rebuild.Rebuild;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.RebuildMailbox.Request;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
@@ -39,8 +40,13 @@ public final class Rebuilding {
    * What was rebuilt.
    *
    * @param withoutData the nodes that reported a disk with no shard on it
+   * @param shut the shards of which too few disks reported
    */
-  public record Outcome(ClusterSettings settings, List<Member> members, List<NodeId> withoutData) {}
+  public record Outcome(
+      ClusterSettings settings,
+      List<Member> members,
+      List<NodeId> withoutData,
+      List<Integer> shut) {}
 
   /** Enough answers to one request. */
   private record Answers(
@@ -53,27 +59,38 @@ public final class Rebuilding {
   }
 
   /**
+   * @param everyNode all the nodes that there are, or empty if only the disks can say
    * @param patience how long to wait for the nodes' reports, each time that they are asked
    * @throws IOException if it is refused. The message says why, in words for an operator.
    */
   public static Outcome run(
-      String servers, Security security, Set<NodeId> declaredLost, Duration patience)
+      String servers,
+      Security security,
+      Set<NodeId> everyNode,
+      Set<NodeId> declaredLost,
+      Duration patience)
       throws IOException, InterruptedException {
     Founding.makeChroot(servers, security);
     try (var connection = new Connection(servers, security)) {
-      return new Rebuilding(connection, declaredLost, patience).run();
+      return new Rebuilding(connection, declaredLost, patience).run(everyNode);
     }
   }
 
-  private Outcome run() throws IOException, InterruptedException {
-    Answers answers = gather(Request.of(Generation.FIRST));
+  private Outcome run(Set<NodeId> everyNode) throws IOException, InterruptedException {
+    Answers answers = gather(Request.of(Generation.FIRST), everyNode);
     while (!answers.plan().isPromised(answers.request().asked())) {
-      answers = gather(Request.of(answers.plan().nextGeneration(RebuildMailbox.randomId())));
+      Generation next = answers.plan().nextGeneration(RebuildMailbox.randomId());
+      answers = gather(Request.of(next), answers.reports().keySet());
     }
     return commit(answers);
   }
 
-  private Answers gather(Request request) throws IOException, InterruptedException {
+  /**
+   * R3. A stale disk's roster may be complete without the nodes that hold the data now. So if any
+   * shard would stay shut, and nobody knows whom to expect, this waits for as long as it may.
+   */
+  private Answers gather(Request request, Set<NodeId> expected)
+      throws IOException, InterruptedException {
     if (!connection.retry(znodes -> new RebuildMailbox(znodes).ask(request))) {
       throw alreadyFounded();
     }
@@ -83,6 +100,7 @@ public final class Rebuilding {
       if (!connection.retry(znodes -> collect(znodes, request, reports))) {
         throw overtaken();
       }
+      boolean isLate = System.nanoTime() - start > patience.toNanos();
       String obstacle =
           reports.isEmpty()
               ? "no node has reported"
@@ -91,12 +109,16 @@ public final class Rebuilding {
       if (old.isPresent()) {
         var disks = reports.values().stream().map(NodeReport::disk).toList();
         var plan = new Rebuild(old.get().shards(), old.get().replicas(), disks, declaredLost);
-        if (plan.obstacle().isEmpty()) {
+        List<NodeId> awaited =
+            expected.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
+        boolean hasHeardAll =
+            expected.isEmpty() ? isLate || plan.shardsLeftShut().isEmpty() : awaited.isEmpty();
+        if (plan.obstacle().isEmpty() && hasHeardAll) {
           return new Answers(request, old.get(), plan, reports);
         }
-        obstacle = plan.obstacle().get();
+        obstacle = plan.obstacle().orElse("there is no report from " + awaited);
       }
-      if (System.nanoTime() - start > patience.toNanos()) {
+      if (isLate) {
         throw new IOException(
             "nothing was rebuilt: "
                 + obstacle
@@ -145,7 +167,8 @@ public final class Rebuilding {
             .filter(report -> report.disk().remembered().records().isEmpty())
             .map(NodeReport::node)
             .toList();
-    return new Outcome(settings, answers.plan().members(), withoutData);
+    return new Outcome(
+        settings, answers.plan().members(), withoutData, answers.plan().shardsLeftShut());
   }
 
   /** Returns whether the coordinator now holds this generation. It is safe to repeat. */
@@ -160,6 +183,12 @@ public final class Rebuilding {
           .carryOver(znodes, member, report == null ? Addresses.UNKNOWN : report.addresses());
     }
     new ShardRecords(layout).create(znodes, records);
+    // A node with an empty disk may join first, and must not admit a jar that the others refuse.
+    SchemaHistory schemas =
+        answers.reports().values().stream()
+            .map(NodeReport::schemas)
+            .reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
+    SchemaRecord.carryOver(znodes, layout, schemas);
     var mailbox = new RebuildMailbox(znodes);
     Optional<Op> unlessOvertaken = mailbox.whileLatest(answers.request());
     if (unlessOvertaken.isEmpty()) {

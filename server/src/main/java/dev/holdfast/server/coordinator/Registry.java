@@ -33,7 +33,7 @@ record Registry(Layout layout) {
       long lastRun = found.map(Registrant::run).orElse(0L);
       if (state == Member.State.BARRED) {
         return new Refused(
-            "node %s was declared lost and may never return; give the machine a new name and an empty data folder"
+            "node %s was declared lost and may never return; give the machine a new name and another data folder, and keep this one while any shard is shut"
                 .formatted(applicant.node()));
       }
       if (found.isPresent() && found.get().token() == token) {
@@ -100,7 +100,7 @@ record Registry(Layout layout) {
       return generation().whyReplacedBy(diskGeneration);
     }
     if (diskGeneration < generation().number()) {
-      return "node %s took no part in the rebuild of the coordinator, so its data cannot be used; start it on an empty data folder"
+      return "node %s took no part in the rebuild of the coordinator, and may hold the only copy of a shard, so keep its data folder. If holdfast status shows shut shards, rebuild the coordinator again with this node running. If not, start it on another folder"
           .formatted(applicant.node());
     }
     return "the coordinator has counted %d runs of node %s, but its disk has seen run %d: the coordinator's data is out of date"

@@ -49,6 +49,12 @@ public final class SchemaRecord {
     });
   }
 
+  /** Writes a new generation's history, before any node can join it. It is safe to repeat. */
+  static void carryOver(Znodes znodes, Layout layout, SchemaHistory history)
+      throws KeeperException, InterruptedException {
+    znodes.commit(List.of(Znodes.create(layout.schemas(), out -> out.bytes(history.encode()))));
+  }
+
   private Found readFresh(Znodes znodes) throws KeeperException, InterruptedException {
     znodes.barrier(layout);
     try {

@@ -209,7 +209,7 @@ public final class DataFolder implements AutoCloseable {
       Path folder, DiskIdentity found, String clusterId, NodeId node) throws RefusedException {
     if (!found.clusterId().equals(clusterId)) {
       throw new RefusedException(
-          "the data folder %s belongs to cluster %s, but this is cluster %s; if the first one's coordinator was lost, empty this one and run holdfast rebuild-coordinator"
+          "the data folder %s belongs to cluster %s, but this is cluster %s; if the first one's coordinator was lost, keep this folder as it is, and run holdfast rebuild-coordinator on an empty coordinator"
               .formatted(folder, found.clusterId(), clusterId));
     }
     if (!found.node().equals(node)) {

@@ -197,7 +197,7 @@ final class Assembly {
         disk,
         found.lastRun(),
         config.addresses(),
-        found.folded().keySet());
+        found.shardsHeld());
   }
 
   private RuntimePorts runtimePorts() {

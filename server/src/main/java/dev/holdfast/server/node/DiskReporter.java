@@ -6,10 +6,12 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.NodeReport;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.DataFolder;
+import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
       log.warn("Telling a rebuild of the coordinator that {} holds no data", config.data());
       var nothing = Remembered.on(FoundDisk.empty());
       var disk = new DiskReport(self(ReplicaId.NO_DISK), asked, nothing);
-      return new NodeReport(disk, config.addresses(), null);
+      return new NodeReport(disk, config.addresses(), null, SchemaHistory.EMPTY);
     }
     // The folder's lock shows that no earlier run is still at work on it.
     try (var folder =
@@ -40,7 +42,10 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
           disk.remembered().records().size(),
           disk.promised().number());
       return new NodeReport(
-          disk, config.addresses(), folder.settings().map(ClusterSettings::decode).orElse(null));
+          disk,
+          config.addresses(),
+          folder.settings().map(ClusterSettings::decode).orElse(null),
+          new SchemaFile(config.data(), cluster.get()).read());
     }
   }
 

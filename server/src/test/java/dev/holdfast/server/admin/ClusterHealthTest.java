@@ -158,6 +158,16 @@ class ClusterHealthTest {
     assertThat(survivors()).contains(seats("d", "a", "b"));
   }
 
+  @Test
+  void aCopyThatARebuildLeftOutIsAmongTheSurvivors() {
+    Stream.of("a", "b", "c").forEach(name -> follows(name, LOST));
+    join("d");
+    reports(
+        "d", new ReplicaReport(RECORD, UNPROVEN, new LogPoint(1, 9), false, false, false, false));
+
+    assertThat(survivors()).contains(seats("d", "a", "b"));
+  }
+
   private static List<ReplicaId> seats(String... names) {
     return Stream.of(names).map(name -> new ReplicaId(new NodeId(name), 1)).toList();
   }

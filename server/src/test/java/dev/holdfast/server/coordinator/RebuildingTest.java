@@ -11,6 +11,8 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +20,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.ZKUtil;
@@ -31,7 +36,9 @@ class RebuildingTest extends CoordinatorFixture {
 
   private final List<Future<ClusterSettings>> waiting = new CopyOnWriteArrayList<>();
   private final List<Generation> promises = new CopyOnWriteArrayList<>();
+  private final AtomicInteger reportsMade = new AtomicInteger();
   private volatile boolean slowToPromise;
+  private volatile List<String> slowNodes = NAMES;
   private ClusterSettings old = new ClusterSettings("old", 4, 3, 3, "monday", Generation.FIRST);
 
   @AfterEach
@@ -57,6 +64,51 @@ class RebuildingTest extends CoordinatorFixture {
     assertThat(join("new").registration.self().run()).isEqualTo(1_000_000_001);
     assertThatThrownBy(() -> join(servers, TestNode.applicant("unheard-of", 7, Set.of())))
         .hasMessageContaining("took no part in the rebuild");
+  }
+
+  @Test
+  void aStaleDiskThatReportsFirstDoesNotEndTheWaitForTheOthers() throws Exception {
+    awaitRebuild("n0", old);
+    var lost = Set.of(new NodeId("n1"), new NodeId("n2"));
+    var rebuild =
+        meanwhile(
+            () -> Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), lost, PATIENT));
+    eventually().until(() -> reportsMade.get() > 0);
+    assertThatThrownBy(() -> rebuild.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+    List<String> present = List.of("n3", "n4", "n5");
+    present.forEach(name -> awaitRebuild(name, old, present));
+
+    assertThat(rebuild.get().members()).hasSize(6);
+  }
+
+  @Test
+  void aNodeThatReportedIsAwaitedForItsPromiseThoughNoOtherDiskKnowsIt() throws Exception {
+    slowToPromise = true;
+    slowNodes = List.of("unknown");
+    awaitRebuild("unknown", old);
+    var rebuild = meanwhile(() -> rebuild(PATIENT));
+    eventually().until(() -> reportsMade.get() > 0);
+    assertThatThrownBy(() -> rebuild.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    NAMES.forEach(name -> awaitRebuild(name, old));
+    eventually().until(() -> promises.size() == NAMES.size() + 1);
+    assertThatThrownBy(() -> rebuild.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+    slowToPromise = false;
+
+    assertThat(rebuild.get().members()).hasSize(NAMES.size() + 1);
+  }
+
+  @Test
+  void everyDisksSchemasAreInTheCoordinatorBeforeAnyNodeJoins() throws Exception {
+    NAMES.forEach(name -> awaitRebuild(name, old));
+
+    rebuild(PATIENT);
+
+    try (var it =
+        ZooKeeperCoordinator.connect(ensemble.connectString(), Security.OFF, Runnable::run)) {
+      assertThat(it.schemas().read().history().encode()).isEqualTo(historyOf(NAMES).encode());
+    }
   }
 
   @Test
@@ -103,16 +155,24 @@ class RebuildingTest extends CoordinatorFixture {
   }
 
   private Rebuilding.Outcome rebuild(Duration patience) throws IOException, InterruptedException {
-    return Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), patience);
+    return Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), Set.of(), patience);
   }
 
   /** Starts a node whose disk has every shard of a cluster of three. */
   private void awaitRebuild(String name, ClusterSettings settings) {
-    List<ReplicaId> voters = NAMES.stream().map(RebuildingTest::diskOf).toList();
+    awaitRebuild(name, settings, NAMES);
+  }
+
+  /** Voters other than the first three came later, so their records are newer. */
+  private void awaitRebuild(String name, ClusterSettings settings, List<String> holders) {
+    List<ReplicaId> voters = holders.stream().map(RebuildingTest::diskOf).toList();
     List<ShardRecord> records =
         IntStream.range(0, settings.shards())
             .mapToObj(i -> ShardRecord.initial(i, voters))
+            .map(first -> holders.equals(NAMES) ? first : first.planning(List.of()))
             .toList();
+    List<Member> roster =
+        voters.stream().map(it -> new Member(it, "z", Member.State.ACTIVE)).toList();
     var self = new Member(diskOf(name), "z", Member.State.ACTIVE);
     var reporter =
         new ZooKeeperCoordinator.Reporter() {
@@ -120,14 +180,18 @@ class RebuildingTest extends CoordinatorFixture {
 
           @Override
           public NodeReport report(Generation asked) {
+            reportsMade.incrementAndGet();
             if (asked.number() > promised.number()) {
               promised = asked;
               promises.add(asked);
-              eventually().until(() -> !slowToPromise);
+              eventually().until(() -> !slowToPromise || !slowNodes.contains(name));
             }
-            var disk = new DiskReport(self, promised, new Remembered(7, records, List.of()));
+            var disk = new DiskReport(self, promised, new Remembered(7, records, roster));
             return new NodeReport(
-                disk, TestNode.applicant(name, 7, Set.of()).addresses(), settings);
+                disk,
+                TestNode.applicant(name, 7, Set.of()).addresses(),
+                settings,
+                historyOf(List.of(name)));
           }
         };
     String servers = ensemble.connectString();
@@ -138,6 +202,13 @@ class RebuildingTest extends CoordinatorFixture {
             return it.settings();
           }
         }));
+  }
+
+  /** A history of jars with these fingerprints, which declare nothing. */
+  private static SchemaHistory historyOf(List<String> jars) {
+    var out = new Encoder();
+    out.list(jars, (jar, _) -> out.text(jar)).list(List.<String>of(), (_, _) -> {});
+    return SchemaHistory.decode(out.toBytes());
   }
 
   private static ReplicaId diskOf(String name) {

@@ -129,7 +129,7 @@ public final class Machine {
       coordinator.register(
           replica(),
           zone,
-          found.folded().keySet(),
+          found.shardsHeld(),
           started,
           registration ->
               process = new NodeProcess(cluster, this, started, dice.fork(), registration, found));
