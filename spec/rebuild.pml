@@ -140,12 +140,13 @@ inline stop(n) {
   runsIn[n] = NONE
 }
 
-/* No rebuild follows the last generation, so what is kept in it would only add states. */
-#define KEPT (g < REBUILDS -> G.record : 0)
+/* Nothing reads what is kept after the last rebuild, so it is cleared, which saves states. */
+#define IS_OVER (generations[REBUILDS].record != 0)
+#define KEPT (IS_OVER -> 0 : G.record)
 #ifdef WITHOUT_R6
 #define IS_GUESS false
 #else
-#define IS_GUESS (G.provisional && g < REBUILDS)
+#define IS_GUESS G.provisional
 #endif
 
 /* R1 and R6: a replica saves the record that it sees, even one that takes its copy away. */
@@ -162,8 +163,13 @@ inline learn(n) {
   fi
 }
 
+/* R6: an owner has passed T3, so the record that node k has seen is no longer a guess. */
+inline keepOwned(k) {
+  disks[k].kept = (g > 0 && !IS_OVER -> disks[k].saved : disks[k].kept)
+}
+
 inline copyDisk(to, from) {
-  to.log = from.log; to.saved = from.saved; to.kept = from.kept; to.trust = from.trust;
+  to.log = from.log; to.saved = from.saved; to.kept = (IS_OVER -> 0 : from.kept); to.trust = from.trust;
   to.promised = from.promised; to.ranIn = from.ranIn
 }
 
@@ -256,8 +262,8 @@ inline tenureSteps(m) {
        appraise();
        if
        :: MAY_CHOOSE(m) ->
-          G.owning = true; disks[G.node].kept = KEPT;
-          reopened = reopened || (g > 0 && g < REBUILDS);
+          G.owning = true; keepOwned(G.node);
+          reopened = reopened || (g > 0 && !IS_OVER);
           for (i : 0 .. NODES - 1) {
             G.entries = ((m & BIT(i)) && RANK(disks[i].log) > RANK(G.entries) ->
                          disks[i].log : G.entries)
@@ -271,7 +277,7 @@ inline tenureSteps(m) {
        writes--; G.entries = G.entries | (EPOCH(G.record) << (4 * LENGTH(G.entries)));
        for (i : 0 .. NODES - 1) {
          if
-         :: m & BIT(i) -> disks[i].log = G.entries; disks[i].trust = TRUSTED; disks[i].kept = KEPT
+         :: m & BIT(i) -> disks[i].log = G.entries; disks[i].trust = TRUSTED; keepOwned(i)
          :: else
          fi
        }
@@ -341,6 +347,8 @@ end:
        appraise(); trusted = 0;
        assert(present != (OLD | NEW) || losses < LOSSES || reopened || MAY_CHOOSE(OLD | NEW));
        reported = 0; present = 0; newest = 0;
+       reopened = reopened && !IS_OVER;
+       for (i : 0 .. NODES - 1) { disks[i].kept = (IS_OVER -> 0 : disks[i].kept) }
 
        /* The promise: a shard that has lost no more than one disk can reopen. */
        assert(LOSSES - losses + HIDDEN - unmounts > 1 || MAY_CHOOSE(OLD | NEW)) }

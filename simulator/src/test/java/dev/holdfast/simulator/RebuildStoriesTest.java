@@ -2,11 +2,13 @@ package dev.holdfast.simulator;
 
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeCoordinator;
@@ -246,27 +248,22 @@ class RebuildStoriesTest extends Stories {
   void aReplacedDiskThatIsPutBackPassesForCurrentIfNoReportingDiskKnowsBetter() {
     givenReplicas(3);
     DataFolder replaced = c.folder().image();
+    ShardRecord before = record();
+    b.cutPower();
     c.wipeDisk();
     c.start();
-    ShardRecord before = record();
-    withhold(to(b).and(any(Message.WithRecord.class)));
-    loseCoordinator(b);
     await(() -> record().voters().contains(c.replica()));
-    b.cutPower();
     hold(a, 14);
 
     coordinator().lose();
     c.cutPower();
     c.restoreDisk(replaced);
     a.destroy();
-    heal();
-    Stream.of(b, c).forEach(this::restartToWait);
-    var rebuild = new Rebuilder(world.cluster, Machine::isDestroyed);
-    step(rebuild);
-    step(rebuild);
+    rebuildWithout(a);
 
     // Two intact seats of three are enough for T3, though neither disk has the hold.
     assertThat(record().voters()).containsAll(before.voters().subList(1, 3));
+    assertThatThrownBy(() -> holder(b, 14)).isInstanceOf(Promise.Broken.class);
   }
 
   /** Returns a hold that only d and e have. Their volumes are mounted again after the rebuild. */
