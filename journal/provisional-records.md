@@ -34,6 +34,11 @@ These were weighed on paper, and only the last was built.
   took that jar for one that had run before.
 - No message advises emptying a data folder.
 
+## What the checks showed
+
+All three scripts of the search now keep every write, or refuse the jar, on real processes. The model breaks without R6. It also taught us that R6 covers part of
+what ranking by epoch did: with one claim, a model that ranks by version alone no longer breaks, so that case now has two.
+
 ## The limit that we kept
 
 A node gets a new disk and its seat, while a second voter is down. Later the old disk is put back, and the third voter's disk and the coordinator are lost. The
