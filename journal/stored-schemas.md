@@ -68,7 +68,8 @@ them with all that any earlier jar declared, and not only with the last, because
 A jar that has run before is always admitted. Otherwise an old node that crashed during an upgrade could not return.
 
 The history is in the coordinator, so that of two jars that start together one sees the other. It only grows, so copies merge. Each node
-has a copy on its disk that refills a rebuilt coordinator, and a backup has the union of those.
+has a copy on its disk that refills a rebuilt coordinator, and a backup has the union of those. At first a node copied it only at its own start, which
+[lost the jar of a node that was down](what-a-restore-must-prove.md#a-backup-forgot-a-jar).
 
 **What it misses.** It does not see what a constructor declares only for some ids or states, nor anything after a constructor throws.
 Every read checks the value's own schema, so such a miss fails a turn and misreads nothing. The exception is a renamed cell or map,

@@ -42,9 +42,11 @@ public interface Context {
   Instant now();
 
   /**
-   * Returns a name that changes whenever this object's state may have gone back in time, which
-   * happens only when an operator restores a backup or accepts a loss. It is empty until then, and
-   * afterwards has up to 40 letters, digits and dots. No name is ever used again.
+   * Returns a name that changes whenever an operator restores a backup or accepts a loss, and so
+   * may have taken this object's state back in time. It is empty until then, and afterwards has up
+   * to 40 letters, digits and dots. No name is ever used again. It cannot see one thing: old disks
+   * put back on all nodes together with a reboot, as when virtual machines are rolled back to
+   * snapshots. That looks like a power cut, so operators must restore a backup instead.
    *
    * <p>Counters go back with the state, while clients and services remember the numbers that they
    * were given. So an id that must never be given out twice needs this name beside the number.

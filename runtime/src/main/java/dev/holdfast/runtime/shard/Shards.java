@@ -171,7 +171,16 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Returns those of them that were restored, and have since lost all of the backup's data. */
   public List<Integer> emptied() {
     return served.entrySet().stream()
-        .filter(shard -> shard.getValue().origin().emptied())
+        .filter(shard -> shard.getValue().origin().emptiedIn() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns those that were emptied by their latest accepted loss, and not by an earlier one. */
+  public List<Integer> emptiedByLastLoss() {
+    return served.entrySet().stream()
+        .filter(shard ->
+            shard.getValue().origin().emptiedIn() >= Math.max(1, lossEpochOf(shard.getKey())))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -11,10 +11,11 @@ import dev.holdfast.replication.wire.Encoder;
  * @param backup the backup's id, or empty for a shard that began empty
  * @param cluster the id of the cluster that it was restored into, or empty likewise
  * @param epochs how many the shard had been through in earlier clusters
- * @param emptied whether an accepted loss has since taken all of the backup's data
+ * @param emptiedIn the epoch in which it reopened without the backup's data after an accepted loss,
+ *     or 0
  */
-public record Origin(String backup, String cluster, long epochs, boolean emptied) {
-  private static final Origin NONE = new Origin("", "", 0, false);
+public record Origin(String backup, String cluster, long epochs, long emptiedIn) {
+  private static final Origin NONE = new Origin("", "", 0, 0);
 
   /** Reads a shard's origin. */
   public static Origin of(Head head) {
@@ -23,12 +24,12 @@ public record Origin(String backup, String cluster, long epochs, boolean emptied
 
   /** Reads what {@link #write} wrote. */
   public static Origin read(Decoder in) {
-    return new Origin(in.text(), in.text(), in.number(), in.flag());
+    return new Origin(in.text(), in.text(), in.number(), in.number());
   }
 
   /** Writes what {@link #read} reads, and returns {@code out}. */
   public Encoder write(Encoder out) {
-    return out.text(backup).text(cluster).number(epochs).flag(emptied);
+    return out.text(backup).text(cluster).number(epochs).number(emptiedIn);
   }
 
   /**
@@ -55,9 +56,9 @@ public record Origin(String backup, String cluster, long epochs, boolean emptied
   }
 
   /** Returns the log entry that deletes all of a shard's keys, and records that it was emptied. */
-  public byte[] toEmptyingEntry() {
+  public byte[] toEmptyingEntry(long epoch) {
     var entry = new Changes().deleteRange(Layout.HEAD.bytes(), Layout.END.bytes());
-    return new Origin(backup, cluster, epochs, true).putInto(entry).toBytes();
+    return new Origin(backup, cluster, epochs, epoch).putInto(entry).toBytes();
   }
 
   private Changes putInto(Changes entry) {

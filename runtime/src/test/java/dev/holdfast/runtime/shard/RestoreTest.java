@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -86,7 +87,7 @@ class RestoreTest implements RestoreRegistry {
 
   @Test
   void aRestoredShardThatGoesBackToHalfItsDataServesNoneOfIt() {
-    chunks.subList(0, chunks.size() - 1).forEach(rig.owner().shards.sealed().get(0)::load);
+    load(rig, chunks.size() - 1);
     rig.settle();
     assertThat(rig.store.count(ROWS_OF_Y)).isPositive();
     Runnable halfLoaded = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
@@ -101,7 +102,7 @@ class RestoreTest implements RestoreRegistry {
   @Test
   void aShardThatIsLostBeforeItsRestoreEndsStillWaitsForTheBackup() {
     Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
-    rig.owner().shards.sealed().get(0).load(chunks.getFirst());
+    load(rig, 1);
     rig.settle();
 
     acceptLoss(empty);
@@ -109,6 +110,24 @@ class RestoreTest implements RestoreRegistry {
 
     restore(rig, "cluster");
     assertThat(rig.owner().shards.emptied()).isEmpty();
+    assertThat(rig.diary("y")).containsExactly("backed up");
+  }
+
+  @Test
+  void aRestoreThatGoesOnAfterItsChunksWereLostCannotOpenTheShard() {
+    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    load(rig, 1);
+    rig.settle();
+    acceptLoss(empty);
+
+    SealedShard shard = rig.owner().shards.sealed().get(0);
+    assertThatThrownBy(() -> shard.load(1, chunks.get(1))).hasMessageContaining("earlier one");
+    assertThatThrownBy(() -> shard.finish(1, origin("cluster")))
+        .hasMessageContaining("without all");
+    rig.settle();
+    assertThat(rig.owner().shards.served()).isEmpty();
+
+    restore(rig, "cluster");
     assertThat(rig.diary("y")).containsExactly("backed up");
   }
 
@@ -135,10 +154,20 @@ class RestoreTest implements RestoreRegistry {
   }
 
   private void restore(Rig into, String cluster) {
-    SealedShard shard = into.owner().shards.sealed().get(0);
-    chunks.forEach(shard::load);
-    shard.finish(new Origin(backup(), cluster, 21, false));
+    load(into, chunks.size()).finish(chunks.size(), origin(cluster));
     into.settle();
+  }
+
+  private SealedShard load(Rig into, int count) {
+    SealedShard shard = into.owner().shards.sealed().get(0);
+    for (int chunk = 0; chunk < count; chunk++) {
+      shard.load(chunk, chunks.get(chunk));
+    }
+    return shard;
+  }
+
+  private Origin origin(String cluster) {
+    return new Origin(backup(), cluster, 21, 0);
   }
 
   private void acceptLoss(Runnable savepoint) {

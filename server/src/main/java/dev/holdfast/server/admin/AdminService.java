@@ -133,13 +133,17 @@ public final class AdminService implements Service {
     route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.number(2), it.body));
     route("DELETE", backup, (at, it) -> at.exports.end(it.name(1)));
 
-    String restore = "/restore" + NAME + SHARD;
+    String restore = "/restore" + NAME + SHARD + "/after/([0-9]{1,9})";
     route("GET", "/restore", (at, _) -> at.imports.standing());
-    route("POST", restore, (at, it) -> at.imports.load(it.name(1), it.number(2), it.body));
+    route(
+        "POST",
+        restore,
+        (at, it) -> at.imports.load(it.name(1), it.number(2), it.number(3), it.body));
     route(
         "POST",
         restore + "/open/([0-9]{1,15})",
-        (at, it) -> at.imports.open(it.name(1), it.number(2), Long.parseLong(it.name(3))));
+        (at, it) ->
+            at.imports.open(it.name(1), it.number(2), it.number(3), Long.parseLong(it.name(4))));
   }
 
   @Override

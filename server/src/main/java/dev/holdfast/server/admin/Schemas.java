@@ -7,19 +7,22 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.SchemaRecord;
 import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in remembering what the cluster's jars have declared.
  *
  * <p>The coordinator has the history, so that of two jars that start at once, one sees the other.
- * Each node keeps a copy from its own start, and merges it back at the next. Every jar that has run
- * is thus on some node's disk, from where it returns to a rebuilt coordinator and gets into
- * backups.
+ * Every node follows it, and keeps a copy on its disk. So a jar is remembered even if the only node
+ * that ran it is lost, and it gets into a backup or a rebuilt coordinator without the old one.
  */
 public final class Schemas {
+  private static final Logger log = LoggerFactory.getLogger(Schemas.class);
+
   private final JarSchema jar;
   private final SchemaRecord shared;
   private final SchemaFile own;
@@ -69,14 +72,15 @@ public final class Schemas {
     }
   }
 
-  /** Writes the node's copy, once it holds its data folder. */
-  public synchronized void save() throws IOException {
+  /** Writes the node's copy, and keeps it up to date. The node must hold its data folder. */
+  public void follow() throws IOException {
     own.write(known);
+    shared.follow(this::keep);
   }
 
-  /** Returns the node's copy, for a backup. */
+  /** Returns the history for a backup: the coordinator's if it answers, or else the node's copy. */
   CompletableFuture<Encoded> export() {
-    return CompletableFuture.completedFuture(Encoded.of(known));
+    return shared.merge(known).exceptionally(_ -> known).thenApply(Encoded::of);
   }
 
   /** Takes on the history of a backup, unless this node's jar may not follow it. */
@@ -91,11 +95,16 @@ public final class Schemas {
   }
 
   private synchronized void keep(SchemaHistory more) {
-    known = known.merge(more);
+    SchemaHistory merged = known.merge(more);
+    if (Arrays.equals(merged.encode(), known.encode())) {
+      return;
+    }
+    known = merged;
     try {
-      save();
+      own.write(merged);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // The other nodes have copies, and this one is written again at the next change or start.
+      log.warn("Could not save this node's copy of the schemas", e);
     }
   }
 }

@@ -24,9 +24,14 @@ public final class Imports {
    *
    * @param backup the one that the cluster was made for, or empty
    * @param emptied the open shards that have lost all of its data since they were restored
+   * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
    */
   public record Standing(
-      String backup, List<Integer> sealed, List<Integer> open, List<Integer> emptied) {}
+      String backup,
+      List<Integer> sealed,
+      List<Integer> open,
+      List<Integer> emptied,
+      List<Integer> emptiedByLastLoss) {}
 
   public Imports(Loop loop, Shards shards, ClusterSettings settings) {
     this.loop = loop;
@@ -38,27 +43,37 @@ public final class Imports {
   public CompletableFuture<Standing> standing() {
     return loop.ask(() ->
         new Standing(
-            backup, List.copyOf(shards.sealed().keySet()), shards.served(), shards.emptied()));
+            backup,
+            List.copyOf(shards.sealed().keySet()),
+            shards.served(),
+            shards.emptied(),
+            shards.emptiedByLastLoss()));
   }
 
-  /** Adds keys to a sealed shard. */
-  public CompletableFuture<Void> load(String id, int shard, byte[] puts) {
+  /** Adds one chunk of keys to a sealed shard. Chunks are numbered from 0. */
+  public CompletableFuture<Void> load(String id, int shard, int chunk, byte[] puts) {
     requirePuts(puts);
-    return write(id, shard, sealed -> sealed.load(puts));
+    return write(id, shard, chunk, sealed -> sealed.load(chunk, puts));
   }
 
   /** Opens a sealed shard, which had been through {@code epochs} when it was backed up. */
-  public CompletableFuture<Void> open(String id, int shard, long epochs) {
-    return write(id, shard, sealed -> sealed.finish(new Origin(backup, cluster, epochs, false)));
+  public CompletableFuture<Void> open(String id, int shard, int chunks, long epochs) {
+    var origin = new Origin(backup, cluster, epochs, 0);
+    return write(id, shard, chunks, sealed -> sealed.finish(chunks, origin));
   }
 
-  private CompletableFuture<Void> write(String id, int shard, ToLongFunction<SealedShard> entry) {
+  private CompletableFuture<Void> write(
+      String id, int shard, int chunksBefore, ToLongFunction<SealedShard> entry) {
     return Polling.on(
         loop,
         () -> {
           SealedShard sealed = shards.sealed().get(shard);
           if (sealed == null || !id.equals(backup)) {
             throw new NotNowException("That shard is not waiting here for that backup.");
+          }
+          if (!sealed.hasChunks(chunksBefore)) {
+            throw new NotNowException(
+                "A shard has changed hands, and must be sent from its start.");
           }
           return Polling.until(loop, () -> !sealed.isLoading(), sealed::hasRoom)
               .thenCompose(_ -> {

@@ -1,9 +1,11 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
@@ -49,10 +51,26 @@ public final class SchemaRecord {
     });
   }
 
+  /** Gives the history to {@code follower} now and after each change, on a background thread. */
+  public void follow(Consumer<SchemaHistory> follower) {
+    connection.keep((znodes, watch) -> {
+      while (true) {
+        if (znodes.exists(layout.schemas(), watch)) {
+          znodes.find(layout.schemas(), SchemaRecord::decode).ifPresent(follower);
+        }
+        watch.await();
+      }
+    });
+  }
+
   /** Writes a new generation's history, before any node can join it. It is safe to repeat. */
   static void carryOver(Znodes znodes, Layout layout, SchemaHistory history)
       throws KeeperException, InterruptedException {
     znodes.commit(List.of(Znodes.create(layout.schemas(), out -> out.bytes(history.encode()))));
+  }
+
+  private static SchemaHistory decode(Decoder in) {
+    return SchemaHistory.decode(in.bytes());
   }
 
   private Found readFresh(Znodes znodes) throws KeeperException, InterruptedException {
@@ -60,8 +78,7 @@ public final class SchemaRecord {
     try {
       var stat = new Stat();
       byte[] data = znodes.zooKeeper().getData(layout.schemas(), false, stat);
-      return new Found(
-          Znodes.decode(data, in -> SchemaHistory.decode(in.bytes())), stat.getVersion());
+      return new Found(Znodes.decode(data, SchemaRecord::decode), stat.getVersion());
     } catch (KeeperException.NoNodeException _) {
       return new Found(SchemaHistory.EMPTY, ABSENT);
     }

@@ -159,7 +159,7 @@ public final class NodeServer implements AutoCloseable {
     Schemas schemas = Schemas.admit(JarSchema.of(blueprint), coordinator.schemas(), schemaFile);
     Engine engine = assembly.join(coordinator);
     reportOutOfMemory(engine.node().replicator(), coordinator.clusterId());
-    schemas.save();
+    schemas.follow();
     assembly.data().keepSettings(coordinator.settings().encode());
     keep(new RoomProbe(config.data().resolve("room"), Assembly::diskFailed));
     Node node = engine.node();

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 
 /** What disks and operators do to files. */
-final class Damage {
+public final class Damage {
   private Damage() {}
 
   static byte[] noise(long seed, int length) {
@@ -42,7 +42,7 @@ final class Damage {
   }
 
   /** Like {@code cp -r}: one file after another, skipping any that vanishes meanwhile. */
-  static void copy(Path from, Path to) throws IOException {
+  public static void copy(Path from, Path to) throws IOException {
     try {
       if (Files.isDirectory(from)) {
         Files.createDirectories(to);

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.app.Json;
+import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.disk.Damage;
+import dev.holdfast.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class BackupIT {
   private static final int COINS = 10 * Ring.PURSES;
+  private static final String GOES_ON = "from the best copy left";
 
   private @TempDir Path folder;
 
@@ -64,6 +68,64 @@ class BackupIT {
     }
   }
 
+  @Test
+  void acceptLossSaysWhatBecameOfShardsThatWereMadeForABackup() throws Exception {
+    String backup = folder.resolve("backup").toString();
+    try (var cluster = new TestCluster(folder.resolve("a"), Ring.class, "--shards=1")) {
+      assertThat(cluster.command("backup", backup)).isEmpty();
+    }
+
+    try (var cluster = new TestCluster(folder.resolve("b"), Ring.class, "--restore", backup)) {
+      await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
+      saveDisks(cluster, "sealed");
+      await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
+      assertThat(goBackTo(cluster, "sealed")).contains("holdfast restore").doesNotContain(GOES_ON);
+      refusesToOpenWithoutTheEarlierChunks(cluster, Path.of(backup));
+
+      assertThat(cluster.command("restore", backup)).isEmpty();
+      assertThat(goBackTo(cluster, "sealed")).contains("start empty").doesNotContain(GOES_ON);
+
+      saveDisks(cluster, "emptied");
+      assertThat(cluster.call("POST", "/purses/0/coins").statusCode()).isEqualTo(204);
+      assertThat(goBackTo(cluster, "emptied")).contains(GOES_ON).doesNotContain("start empty");
+    }
+  }
+
+  /** These are the requests of a restore that was suspended while its chunks were lost. */
+  private static void refusesToOpenWithoutTheEarlierChunks(TestCluster cluster, Path backup)
+      throws IOException {
+    String next = "/restore/" + new BackupFolder(backup).manifest().id() + "/shards/0/after/1";
+    for (String path : List.of(next, next + "/open/1")) {
+      assertThat(
+              IntStream.range(0, TestCluster.NODES)
+                  .mapToObj(node -> cluster.admin(node, "POST", path, "").body()))
+          .anyMatch(answer -> answer.contains("must be sent from its start"));
+    }
+  }
+
+  private void saveDisks(TestCluster cluster, String name) throws Exception {
+    cluster.stopNodes();
+    copyDisks(folder.resolve("b"), folder.resolve(name));
+    cluster.awaitStarts(cluster.startNodes());
+  }
+
+  /** Puts saved disks back on every node, and returns what {@code accept-loss} then says. */
+  private String goBackTo(TestCluster cluster, String name) throws Exception {
+    cluster.stopNodes();
+    copyDisks(folder.resolve(name), folder.resolve("b"));
+    cluster.awaitStarts(cluster.startNodes());
+    await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("majority_lost"));
+    return cluster.output("accept-loss", "--confirmed-writes-may-be-lost");
+  }
+
+  private static void copyDisks(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (int node = 0; node < TestCluster.NODES; node++) {
+      Folders.deleteTree(to.resolve("data" + node));
+      Damage.copy(from.resolve("data" + node), to.resolve("data" + node));
+    }
+  }
+
   private static void refusesWhatIsDamaged(TestCluster cluster, Path backup) throws IOException {
     Path file = backup.resolve("shards/7");
     byte[] whole = Files.readAllBytes(file);
@@ -77,7 +139,7 @@ class BackupIT {
     assertThat(cluster.command("restore", backup.toString())).contains(manifest + " is damaged");
     Files.writeString(manifest, json);
 
-    assertThat(cluster.admin(0, "POST", "/restore/any/shards/0", "junk").statusCode())
+    assertThat(cluster.admin(0, "POST", "/restore/any/shards/0/after/0", "junk").statusCode())
         .isEqualTo(400);
     await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
     for (int node = 0; node < TestCluster.NODES; node++) {

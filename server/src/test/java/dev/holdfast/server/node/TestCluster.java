@@ -1,12 +1,15 @@
 package dev.holdfast.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
@@ -19,9 +22,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooKeeper;
 import org.awaitility.Awaitility;
 
 /** Three whole nodes and a coordinator in this process, seen through their ports. */
@@ -31,6 +37,7 @@ final class TestCluster implements AutoCloseable {
   final List<NodeServer> nodes = new ArrayList<>();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final ExecutorService starters = Executors.newVirtualThreadPerTaskExecutor();
   private final TestEnsemble ensemble;
   private final int basePort;
   private final Path services;
@@ -59,14 +66,36 @@ final class TestCluster implements AutoCloseable {
     assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
     basePort = FreePorts.run(3 * NODES);
     configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
+    awaitStarts(startNodes());
+  }
+
+  /** Begins to start every node. Each is added to {@link #nodes} by {@link #awaitStarts}. */
+  List<Future<NodeServer>> startNodes() {
+    return IntStream.range(0, NODES)
+        .mapToObj(node -> starters.submit(() -> NodeServer.start(configs.of(node, "app"))))
+        .toList();
+  }
+
+  void awaitStarts(List<Future<NodeServer>> starts) throws Exception {
+    for (Future<NodeServer> start : starts) {
+      nodes.add(start.get());
+    }
+  }
+
+  void stopNodes() {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      var starts =
-          IntStream.range(0, NODES)
-              .mapToObj(node -> threads.submit(() -> NodeServer.start(configs.of(node, "app"))))
-              .toList();
-      for (Future<NodeServer> start : starts) {
-        nodes.add(start.get());
-      }
+      nodes.forEach(node -> threads.execute(node::close));
+    }
+    nodes.clear();
+  }
+
+  /** Deletes all that the coordinator holds. */
+  void loseCoordinator() throws Exception {
+    var zooKeeper = new ZooKeeper(coordinator(), 30_000, _ -> {});
+    try {
+      ZKUtil.deleteRecursive(zooKeeper, "/holdfast");
+    } finally {
+      zooKeeper.close();
     }
   }
 
@@ -93,6 +122,19 @@ final class TestCluster implements AutoCloseable {
     return exit == 0 ? "" : exit + " " + complaint;
   }
 
+  /** Runs an operator's command that must succeed, and returns what it printed. */
+  String output(String... arguments) {
+    PrintStream usual = System.out;
+    var printed = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    try {
+      assertThat(command(arguments)).isEmpty();
+    } finally {
+      System.setOut(usual);
+    }
+    return printed.toString(UTF_8);
+  }
+
   HttpResponse<String> call(String method, String path, String... headers) {
     return send(basePort, method, path, "", headers);
   }
@@ -110,14 +152,14 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() throws Exception {
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      nodes.forEach(node -> threads.execute(node::close));
-    }
+    stopNodes();
+    starters.shutdownNow();
     client.shutdownNow();
     ensemble.close();
   }
 
-  private void install(Class<? extends Application> application) throws IOException {
+  /** Makes this the jar of any node that starts from now on. */
+  void install(Class<? extends Application> application) throws IOException {
     Files.writeString(services.resolve(Application.class.getName()), application.getName());
   }
 

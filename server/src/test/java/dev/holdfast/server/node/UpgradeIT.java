@@ -6,8 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Reply;
+import dev.holdfast.server.coordinator.Rebuilding;
+import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.security.Security;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +49,50 @@ class UpgradeIT {
     @Override
     public void define(Definition app) {
       definePurses(app, Renamed.class, new Renamed(0, 0));
+    }
+  }
+
+  public static final class WithNote implements Application {
+    @Override
+    public void define(Definition app) {
+      defineNotes(app, "note");
+    }
+  }
+
+  public static final class WithRenamedNote implements Application {
+    @Override
+    public void define(Definition app) {
+      defineNotes(app, "memo");
+    }
+  }
+
+  @Test
+  void aJarIsRememberedAlthoughTheOnlyNodeThatRanItIsDown() throws Exception {
+    String backup = folder.resolve("backup").toString();
+    try (var cluster = new TestCluster(folder.resolve("a"), First.class, "--shards=4")) {
+      Path copy = folder.resolve("a/data0/schemas");
+      long before = Files.size(copy);
+      cluster.restartLast(WithNote.class);
+      TestCluster.await(() -> Files.size(copy) > before);
+      cluster.nodes.getLast().close();
+      assertThat(cluster.command("backup", backup)).isEmpty();
+
+      try (var restored =
+          new TestCluster(folder.resolve("b"), WithRenamedNote.class, "--restore", backup)) {
+        assertThat(restored.command("restore", backup)).contains("note", "memo");
+      }
+
+      // With that node's disk gone too, only the other nodes can tell a rebuilt coordinator.
+      cluster.stopNodes();
+      Folders.deleteTree(folder.resolve("a/data2"));
+      cluster.loseCoordinator();
+      cluster.install(WithRenamedNote.class);
+      List<Future<NodeServer>> starts = cluster.startNodes();
+      Rebuilding.run(
+          cluster.coordinator(), Security.OFF, Set.of(), Set.of(), Duration.ofSeconds(100));
+      assertThat(starts)
+          .allSatisfy(
+              start -> assertThatThrownBy(start::get).hasMessageContainingAll("note", "memo"));
     }
   }
 
@@ -81,6 +132,11 @@ class UpgradeIT {
     } finally {
       zooKeeper.close();
     }
+  }
+
+  private static void defineNotes(Definition app, String cell) {
+    app.type(
+        "purse", self -> List.of(self.cell("money", Money.class), self.cell(cell, String.class)));
   }
 
   private static <V> void definePurses(Definition app, Class<V> type, V filled) {

@@ -3,8 +3,10 @@ package dev.holdfast.server.cli.operate;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Orders;
+import dev.holdfast.server.backup.Imports;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Parameters;
 public final class AcceptLossCommand implements Callable<Integer> {
   private static final String CONFIRMATION = "--confirmed-writes-may-be-lost";
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Parameters(paramLabel = "NODE", description = "Missing nodes, to be declared lost first.")
   List<String> names = List.of();
@@ -38,7 +41,18 @@ public final class AcceptLossCommand implements Callable<Integer> {
 
   @Mixin Report report;
 
-  private record Outcome(List<String> barred, List<Integer> shards, List<Integer> empty) {}
+  /**
+   * The last three lists are parts of {@code shards}. The rest go on from the best copy left.
+   *
+   * @param sealed those that still wait for the backup that the cluster was made for
+   * @param unknown those of such a cluster that have not reopened in time to tell
+   */
+  private record Outcome(
+      List<String> barred,
+      List<Integer> shards,
+      List<Integer> empty,
+      List<Integer> sealed,
+      List<Integer> unknown) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -53,17 +67,46 @@ public final class AcceptLossCommand implements Callable<Integer> {
     while (admin.health().nodes().stream().anyMatch(this::isYetToBeBarred)) {
       Thread.sleep(POLL);
     }
+    boolean restored = !admin.get("/restore", Imports.Standing.class).backup().isEmpty();
     Orders.Accepted loss =
         Json.read(
             admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class);
     if (loss.shards().isEmpty()) {
       showShut();
     }
-    report.result(new Outcome(names, loss.shards(), loss.empty()), describe(loss));
+    Outcome outcome =
+        restored && !loss.shards().isEmpty()
+            ? awaitOutcome(loss.shards())
+            : new Outcome(names, loss.shards(), loss.empty(), List.of(), List.of());
+    report.result(outcome, describe(outcome));
     return 0;
   }
 
-  private static String describe(Orders.Accepted loss) {
+  /**
+   * A copy from before the end of a shard's restore is of no use, however long its log. Only the
+   * shard's next owner finds out whether the best copy is such a one.
+   */
+  private Outcome awaitOutcome(List<Integer> shards) throws InterruptedException {
+    long began = System.nanoTime();
+    while (true) {
+      var survey = RestoreSurvey.take(admin, _ -> {});
+      List<Integer> unknown =
+          shards.stream()
+              .filter(it -> !survey.open.contains(it) && !survey.sealed.containsKey(it))
+              .toList();
+      if (unknown.isEmpty() || System.nanoTime() - began > PATIENCE.toNanos()) {
+        return new Outcome(
+            names,
+            shards,
+            shards.stream().filter(survey.emptiedByLastLoss::contains).toList(),
+            shards.stream().filter(survey.sealed::containsKey).toList(),
+            unknown);
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static String describe(Outcome loss) {
     if (loss.shards().isEmpty()) {
       return "No shard is shut for a lost majority, so no loss was accepted.";
     }
@@ -78,13 +121,27 @@ public final class AcceptLossCommand implements Callable<Integer> {
     Whatever is sent from now on arrives once and in order. To reconcile the rest, see
     %s\
     """
-        .formatted(
-            StatusText.shards(loss.shards()),
-            loss.empty().isEmpty()
-                ? "Each goes on from the best copy left."
-                : "No copy is left of %s%nThose start empty."
-                    .formatted(StatusText.shards(loss.empty())),
-            StatusText.AFTER_A_LOSS);
+        .formatted(StatusText.shards(loss.shards()), describeFates(loss), StatusText.AFTER_A_LOSS);
+  }
+
+  private static String describeFates(Outcome loss) {
+    var lines = new ArrayList<String>();
+    if (!loss.empty.isEmpty()) {
+      lines.add("No usable copy is left of " + StatusText.shards(loss.empty));
+      lines.add("Those start empty.");
+    }
+    if (!loss.sealed.isEmpty()) {
+      lines.add("The backup is still to be loaded into " + StatusText.shards(loss.sealed));
+      lines.add("Those stay sealed until holdfast restore has run.");
+    }
+    if (!loss.unknown.isEmpty()) {
+      lines.add("No owner has yet reopened " + StatusText.shards(loss.unknown));
+      lines.add("Any whose best copy is older than its restore will have no data.");
+    }
+    if (loss.empty.size() + loss.sealed.size() + loss.unknown.size() < loss.shards.size()) {
+      lines.add((lines.isEmpty() ? "Each" : "Each other") + " goes on from the best copy left.");
+    }
+    return String.join("\n", lines);
   }
 
   private boolean isYetToBeBarred(ClusterHealth.Node node) {

@@ -72,7 +72,7 @@ final class Backup {
     }
   }
 
-  /** Each node knows the jars that had run when it started. */
+  /** It asks every node, since with the coordinator away some nodes' copies may be behind. */
   private SchemaHistory gatherSchemas() throws IOException, InterruptedException {
     var copies = new ConcurrentLinkedQueue<SchemaHistory>();
     everywhere(node ->

@@ -36,10 +36,6 @@ final class Progress {
     done.add(shard);
   }
 
-  synchronized int shardsLeft() {
-    return shards - done.size();
-  }
-
   static String size(long bytes) {
     if (bytes < 1 << 20) {
       return Math.ceilDiv(bytes, 1 << 10) + " KiB";

@@ -1,6 +1,5 @@
 package dev.holdfast.server.cli.operate;
 
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.DamagedBackupException;
@@ -8,18 +7,16 @@ import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
  * whose owner fails is sent again from its start: the puts are the same, and nothing else writes.
+ * Each request says how many chunks came before it, and an owner that lacks any of them refuses.
  */
 final class Restore {
   private static final int AT_ONCE = 16;
@@ -32,11 +29,8 @@ final class Restore {
   private final Report report;
   private final Progress progress;
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
-  private final Set<Integer> emptied = new ConcurrentSkipListSet<>();
   private volatile long movedAtNanos;
   private volatile String lastFailure = "No node owns them.";
-
-  private record Errand(Roll.Entry owner, Manifest.Shard shard) {}
 
   private record Restored(
       String id, String cluster, String began, int shards, long bytes, List<Integer> emptied) {}
@@ -69,17 +63,7 @@ final class Restore {
 
     admin.ask("POST", "/schemas", manifest.schemas());
     report.progress("Loading %d shards.".formatted(shards));
-    movedAtNanos = System.nanoTime();
-    for (List<Errand> errands = survey(); progress.shardsLeft() > 0; errands = survey()) {
-      if (System.nanoTime() - movedAtNanos > PATIENCE.toNanos()) {
-        throw new IOException(
-            "%d shards are still to be restored. %s See holdfast status, and then run this again."
-                .formatted(progress.shardsLeft(), lastFailure));
-      }
-      Together.each(errands, AT_ONCE, this::load);
-      Thread.sleep(PAUSE);
-    }
-    List<Integer> lost = List.copyOf(emptied);
+    List<Integer> lost = List.copyOf(loadUntilAllAreOpen().emptied);
     report.result(
         new Restored(
             manifest.id(), nodes.cluster(), manifest.began(), shards, manifest.totalBytes(), lost),
@@ -95,38 +79,42 @@ final class Restore {
     return lost.isEmpty();
   }
 
-  private List<Errand> survey() throws InterruptedException {
-    var errands = new ConcurrentLinkedQueue<Errand>();
-    try {
-      Together.each(
-          admin.nodesUp().nodes(),
-          AT_ONCE,
-          node -> {
-            var standing = Json.read(admin.askAt(node, "GET", "/restore"), Imports.Standing.class);
-            emptied.addAll(standing.emptied());
-            standing.open().forEach(progress::finished);
-            standing
-                .sealed()
-                .forEach(it -> errands.add(new Errand(node, manifest.shards().get(it))));
-          });
-    } catch (IOException failure) {
-      note(failure);
+  /** Only a survey ends it, since a shard that was loaded earlier may have been lost since. */
+  private RestoreSurvey loadUntilAllAreOpen() throws IOException, InterruptedException {
+    movedAtNanos = System.nanoTime();
+    while (true) {
+      var survey = RestoreSurvey.take(admin, this::note);
+      survey.open.forEach(progress::finished);
+      int left = manifest.shards().size() - survey.open.size();
+      if (left == 0) {
+        return survey;
+      }
+      if (System.nanoTime() - movedAtNanos > PATIENCE.toNanos()) {
+        throw new IOException(
+            "%d shards are not open yet. %s See holdfast status, and then run this again."
+                .formatted(left, lastFailure));
+      }
+      // In the order of shards, which mixes the nodes.
+      Together.each(survey.sealed.entrySet(), AT_ONCE, it -> load(it.getKey(), it.getValue()));
+      Thread.sleep(PAUSE);
     }
-    // In the order of shards, which mixes the nodes.
-    return errands.stream().sorted(Comparator.comparingInt(it -> it.shard.shard())).toList();
   }
 
-  private void load(Errand errand) throws DamagedBackupException, InterruptedException {
-    String path = "/restore/" + manifest.id() + "/shards/" + errand.shard.shard();
+  private void load(int shard, Roll.Entry owner)
+      throws DamagedBackupException, InterruptedException {
+    BackupFolder.Verified file = Objects.requireNonNull(verified.get(shard));
+    String after = "/restore/" + manifest.id() + "/shards/" + shard + "/after/";
+    var sent = new AtomicInteger();
     try {
       folder.read(
-          Objects.requireNonNull(verified.get(errand.shard.shard())),
+          file,
           chunk -> {
-            admin.askAt(errand.owner, "POST", path, chunk);
+            admin.askAt(owner, "POST", after + sent.getAndIncrement(), chunk);
             progress.moved(chunk.length);
           });
-      admin.askAt(errand.owner, "POST", path + "/open/" + errand.shard.epochs());
-      progress.finished(errand.shard.shard());
+      admin.askAt(
+          owner, "POST", after + file.chunkChecksums().size() + "/open/" + file.shard().epochs());
+      progress.finished(shard);
       movedAtNanos = System.nanoTime();
     } catch (DamagedBackupException damage) {
       throw damage;
