@@ -129,7 +129,8 @@ class DecoderFuzzTest {
     Target target = bytes -> decoder.invoke(null, raw ? bytes : new Decoder(bytes));
     var accepted = new ArrayList<byte[]>();
     byte[] input = {};
-    for (int step = 1; step <= STEPS; step++) {
+    // A format with many fields is seldom completed by chance, so it gets more steps.
+    for (int step = 1; step <= STEPS || (accepted.isEmpty() && step <= 100 * STEPS); step++) {
       byte[] longer = new Encoder().raw(input).raw(field()).toBytes();
       Verdict verdict = offer(target, longer);
       if (verdict == Verdict.ACCEPTED) {
@@ -138,7 +139,7 @@ class DecoderFuzzTest {
       input = verdict == Verdict.WANTS_MORE ? longer : input;
       input = verdict == Verdict.ACCEPTED || step % FIELDS_MAX == 0 ? new byte[0] : input;
     }
-    assertThat(accepted).as("inputs that got all the way through").isNotEmpty();
+    assertThat(accepted).as("inputs that got all the way through " + decoder).isNotEmpty();
     mutate(target, accepted);
   }
 
