@@ -32,6 +32,7 @@ were only weighed, or tried and thrown away.
 - [Schemas by name](stored-schemas.md): changing stored records, what old code keeps, the check at start, and text that did not read back.
 - [A call's request is a stored value](call-requests.md): why its JSON is never read back, and the 31 bytes that this costs.
 - [Unknown components without guessing](unknown-components-without-guessing.md): why old code refuses to change an element of a list, and what is still lost.
+- [Carrying components by place](carrying-components-by-place.md): parts that a constructor rebuilds, one class that becomes two, and feed versions that survive a deletion by an older jar.
 - [Turns and their gates](turns-and-gates.md): a gate for each object, and admission by forecast.
 - [Threads for turns](turn-threads.md): a small pool that outgrows its stuck threads.
 - [Forwarding and keys](forwarding-and-keys.md): resending only on evidence, and three ways to charge a refused buyer.

@@ -31,7 +31,7 @@ moves to another list or key in the value, and a built record in the place of on
 
 - A record whose constructor rebuilds its parts lost their components even in `cell.set(cell.get().get())`, since the parts were not
   the instances that had been decoded. `Sources` now holds the whole stored record, and the parts continue its parts. A list in it is
-  paired by index only if it still looks exactly as it was read.
+  paired by index only if it still looks exactly as it was read. That pairing [now happens as the record is read](carrying-components-by-place.md).
 - A record was remembered as read only if its own cell or map had unknown components. So one from another cell, or from a message,
   counted as built and inherited from what it overwrote. `UnknownComponents` now decides this for the object, for each record class.
 - A cell shared its decoded value unless the type had an array. But a constructor can copy a list into an `ArrayList`, and a change to

@@ -19,11 +19,11 @@ public interface Cell<V> {
    */
   void set(V value);
 
-  /** Stores a value that has nothing to do with the old one, so that nothing of that is kept. */
-  default void replace(V value) {
-    clear();
-    set(value);
-  }
+  /**
+   * Stores a value that has nothing to do with the old one, so that nothing of that is kept. If it
+   * throws, the old value stays.
+   */
+  void replace(V value);
 
   /** Removes the value. */
   void clear();

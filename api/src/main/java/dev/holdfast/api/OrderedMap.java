@@ -24,11 +24,11 @@ public interface OrderedMap<K, V> {
    */
   void put(K key, V value);
 
-  /** Stores a value that has nothing to do with the old one, so that nothing of that is kept. */
-  default void replace(K key, V value) {
-    remove(key);
-    put(key, value);
-  }
+  /**
+   * Stores a value that has nothing to do with the old one, so that nothing of that is kept. If it
+   * throws, the old value stays.
+   */
+  void replace(K key, V value);
 
   /** Removes {@code key}, if it is there. */
   void remove(K key);

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -141,12 +142,16 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /**
    * Fails the test, and names each component at fault, if a cluster that has run {@code earlierJar}
-   * would refuse this application. The jar is given the same settings. This starts no node.
+   * would refuse this application. It also fails if a constructor throws, which hides what that
+   * declares. The jar is given the same settings. This starts no node.
    */
   public void assertCanFollow(Path earlierJar) {
     try (var jar = new EarlierJar(earlierJar, application.getClass().getClassLoader())) {
-      SchemaHistory earlier = admit(SchemaHistory.EMPTY, Blueprint.of(jar.application(), settings));
-      admit(earlier, Blueprint.of(application, settings));
+      Blueprint earlier = Blueprint.of(jar.application(), settings);
+      Blueprint next = Blueprint.of(application, settings);
+      admit(admit(SchemaHistory.EMPTY, earlier), next);
+      assertWhollyChecked(earlier, "the earlier jar");
+      assertWhollyChecked(next, "this application");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -163,6 +168,18 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   /** Returns the time as objects see it. */
   public Instant now() {
     return stage().now();
+  }
+
+  private static void assertWhollyChecked(Blueprint application, String which) {
+    List<String> unfinished = JarSchema.of(application).unfinishedTypes();
+    if (!unfinished.isEmpty()) {
+      throw new AssertionError(
+          """
+          In %s, the constructors of %s threw, so what they declare cannot be checked. A \
+          constructor must accept an empty object with the id "0".\
+          """
+              .formatted(which, unfinished));
+    }
   }
 
   private static SchemaHistory admit(SchemaHistory history, Blueprint application) {

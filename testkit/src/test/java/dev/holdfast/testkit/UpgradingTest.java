@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,16 @@ class UpgradingTest {
     assertThatThrownBy(() -> next.assertCanFollow(unsafe))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("wallet/money, value.cents is stored as int");
+  }
+
+  @Test
+  void aTypeWhoseConstructorThrowsDoesNotPassForChecked(@TempDir Path folder) throws IOException {
+    Path earlier = earlierWallets(folder, "long cents");
+    var next = TestCluster.of(app -> app.type("wallet", self -> UUID.fromString(self.id())));
+
+    assertThatThrownBy(() -> next.assertCanFollow(earlier))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("constructors of [wallet] threw");
   }
 
   private static Path earlierWallets(Path folder, String components) throws IOException {

@@ -88,10 +88,14 @@ final class Compatibility {
     }
   }
 
-  /** Returns the components of {@code record} that {@code other} neither has nor has retired. */
+  /**
+   * Returns the components of {@code record} that {@code other} neither has nor has retired. One
+   * that was only carried may have come from another place, so it is no sign of a rename.
+   */
   private static List<String> unexplained(RecordType record, RecordType other) {
     return record.components().stream()
         .map(Component::name)
+        .filter(name -> !record.isCarried(name))
         .filter(name -> other.component(name) == null && !other.retired().contains(name))
         .toList();
   }

@@ -21,6 +21,18 @@ final class Fields {
   /** Whether {@link #source} is what this very record was read from, and not what it overwrites. */
   boolean wasRead;
 
+  /** In a tree that was made of a Java value: the record itself. */
+  @Nullable Object instance;
+
+  /**
+   * In a stored tree: whether the record that was read from this holds parts that {@link Sources}
+   * cannot know, such as a shared constant or the copy that an accessor makes.
+   */
+  volatile boolean hasUntrackedParts;
+
+  /** Whether this stands for a stored record that could not be told from others. */
+  boolean isInDoubt;
+
   /** {@code values} has null for each absent component. */
   Fields(RecordType type, @Nullable Object[] values) {
     this.type = type;

@@ -43,6 +43,19 @@ final class Merge {
     }
   }
 
+  /**
+   * Gives the parts of a record that has just been read their sources among the parts of {@code
+   * stored}, and returns whether that left no doubt.
+   */
+  static boolean pairParts(RecordType type, Fields read, Fields stored) {
+    try {
+      new Merge(type.javaClass().name(), true).mergeWithinRead(type, read, stored);
+      return true;
+    } catch (SchemaConflictException _) {
+      return false; // Reading loses nothing, so only a write of such a part is refused.
+    }
+  }
+
   private void merge(ValueType type, Object next, @Nullable Object previous) {
     switch (type) {
       case RecordType record -> mergeRecords(record, (Fields) next, (Fields) previous);
@@ -61,9 +74,24 @@ final class Merge {
     if (own == null) {
       next.source = previous;
       mergeComponents(type, next, previous);
-      return;
+    } else if (own.isInDoubt) {
+      throw new SchemaConflictException(
+          """
+          a %s in %s was rebuilt by the constructor of the record that it was read in, so it is \
+          not certain which stored components that this jar lacks are its own, and nothing was \
+          written. Run a jar that has them. To give them up, build a new one and write it with \
+          replace\
+          """
+              .formatted(type.javaClass().name(), place));
+    } else if (own.hasUntrackedParts) {
+      mergeWithinRead(type, next, own);
+    } else {
+      // Its parts have their own sources, but for any that the author has put in a list or a map.
+      mergeComponents(type, next, previous);
     }
-    // Its parts need not be the instances that were read, since its constructor may copy them.
+  }
+
+  private void mergeWithinRead(RecordType type, Fields next, Fields own) {
     new Merge(place, true).mergeComponents(type, next, own);
     MergeCheck.requireCertain(type, next, own, place);
     Trees.forEachRecord(type, next, (_, part) -> part.wasRead = part.source != null);

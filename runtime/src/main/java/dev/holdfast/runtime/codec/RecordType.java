@@ -82,6 +82,14 @@ final class RecordType implements ValueType {
     return retired;
   }
 
+  /**
+   * Returns whether the writer lacked one of these components, and only kept it for another jar.
+   * {@link Widening} lists such a component as retired too, which no author's record may do.
+   */
+  boolean isCarried(String name) {
+    return retired.contains(name);
+  }
+
   RecordClass javaClass() {
     return Objects.requireNonNull(javaClass);
   }

@@ -112,6 +112,7 @@ final class Trees {
     Object record = type.construct(values);
     if (notesSources) {
       type.javaClass().sources().put(record, fields);
+      RebuiltParts.note(type, record, values, fields);
     }
     return record;
   }
@@ -126,6 +127,7 @@ final class Trees {
       }
     }
     var fields = new Fields(type, values);
+    fields.instance = record;
     fields.source = type.javaClass().sources().get(record);
     fields.wasRead = fields.source != null;
     return fields;

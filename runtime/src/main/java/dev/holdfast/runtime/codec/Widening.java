@@ -4,22 +4,29 @@ import dev.holdfast.runtime.codec.RecordType.Component;
 import dev.holdfast.runtime.codec.ValueType.ListOf;
 import dev.holdfast.runtime.codec.ValueType.MapOf;
 import dev.holdfast.runtime.codec.ValueType.OptionalOf;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Makes the schema to write a tree with: the writer's own, and room for all that the tree keeps.
+ * Each place is widened on its own, since another jar may have two classes where the writer has
+ * one.
  */
 final class Widening {
-  /** For each of the writer's records, the stored types from which it keeps components. */
-  private final Map<RecordType, Set<RecordType>> keptFrom = new HashMap<>();
+  /** The wide types of the records that enclose the present place, for those that recur in it. */
+  private final Map<RecordType, RecordType> enclosing = new HashMap<>();
 
-  private final Map<RecordType, RecordType> widened = new HashMap<>();
   private final String place;
 
   private Widening(String place) {
@@ -27,59 +34,98 @@ final class Widening {
   }
 
   static Schema schemaFor(ValueType writer, Object tree, String place) {
-    var widening = new Widening(place);
-    Trees.forEachRecord(writer, tree, widening::note);
-    return Schema.of(widening.widen(writer));
+    return Schema.of(new Widening(place).widen(writer, List.of(tree)));
   }
 
-  private void note(RecordType own, Fields fields) {
-    if (fields.source != null && fields.keepsUnknown()) {
-      keptFrom.computeIfAbsent(own, _ -> new LinkedHashSet<>()).add(fields.source.type);
-    }
-  }
-
-  private ValueType widen(ValueType type) {
+  /** {@code trees} are all the values in one place, such as the elements of a list. */
+  private ValueType widen(ValueType type, List<?> trees) {
     return switch (type) {
-      case RecordType record -> widenRecord(record);
-      case ListOf list -> new ListOf(widen(list.element()));
-      case OptionalOf optional -> new OptionalOf(widen(optional.element()));
-      case MapOf map -> new MapOf(widen(map.key()), widen(map.value()));
+      case RecordType record -> widenRecord(record, trees);
+      case ListOf list ->
+          new ListOf(widen(list.element(), inner(trees, it -> ((List<?>) it).stream())));
+      case OptionalOf optional ->
+          new OptionalOf(
+              widen(optional.element(), inner(trees, it -> ((Optional<?>) it).stream())));
+      case MapOf map ->
+          new MapOf(
+              widen(map.key(), inner(trees, it -> ((Map<?, ?>) it).keySet().stream())),
+              widen(map.value(), inner(trees, it -> ((Map<?, ?>) it).values().stream())));
       default -> type;
     };
   }
 
-  private RecordType widenRecord(RecordType own) {
-    RecordType wide = widened.get(own);
-    if (wide != null) {
-      return wide;
+  private RecordType widenRecord(RecordType own, List<?> trees) {
+    RecordType recurring = enclosing.get(own);
+    if (recurring != null) {
+      return recurring;
     }
+    var all = new LinkedHashSet<Fields>();
+    trees.forEach(tree -> Trees.forEachRecord(own, tree, (_, record) -> all.add(record)));
+    if (all.stream().noneMatch(Fields::keepsUnknown)) {
+      return own;
+    }
+    List<Fields> records = all.stream().filter(record -> record.type.equals(own)).toList();
+    List<RecordType> keptFrom =
+        records.stream()
+            .filter(Fields::keepsUnknown)
+            .map(record -> Objects.requireNonNull(record.source).type)
+            .distinct()
+            .toList();
+    Collection<Component> carried = carried(own, keptFrom);
     var retired = new TreeSet<>(own.retired());
-    var extra = new TreeMap<String, Component>();
-    for (RecordType stored : keptFrom.getOrDefault(own, Set.of())) {
-      retired.addAll(stored.retired());
-      stored.components().stream()
-          .filter(component -> own.component(component.name()) == null)
-          .forEach(component -> extra.merge(component.name(), component, this::same));
-    }
-    if (own.components().size() + extra.size() > RecordType.COMPONENTS_MAX) {
-      throw new SchemaConflictException(place + " has no room to keep " + extra.keySet());
-    }
-    wide = new RecordType(List.copyOf(retired), null);
-    widened.put(own, wide);
+    keptFrom.forEach(stored -> retired.addAll(stored.retired()));
+    carried.forEach(component -> retired.add(component.name()));
+    own.components().forEach(component -> retired.remove(component.name()));
+
+    var wide = new RecordType(List.copyOf(retired), null);
+    enclosing.put(own, wide);
     for (Component component : own.components()) {
-      wide.add(new Component(component.name(), widen(component.type()), component.primitive()));
+      List<?> values = inner(records, it -> Stream.ofNullable(it.values.get(component.name())));
+      wide.add(
+          new Component(component.name(), widen(component.type(), values), component.primitive()));
     }
-    extra.values().forEach(wide::add);
+    enclosing.remove(own);
+    carried.forEach(wide::add);
     return wide;
   }
 
-  private Component same(Component one, Component other) {
-    if (one.primitive() != other.primitive()
-        || !Schema.of(one.type()).equals(Schema.of(other.type()))) {
-      throw new SchemaConflictException(
-          "%s would mix two versions of %s, which this jar does not know"
-              .formatted(place, one.name()));
+  /** Returns the components to keep. A retired one is given up if it would make the write fail. */
+  private Collection<Component> carried(RecordType own, List<RecordType> keptFrom) {
+    var carried = new TreeMap<String, Component>();
+    Set<String> mixed = new HashSet<>();
+    for (RecordType stored : keptFrom) {
+      for (Component component : stored.components()) {
+        if (own.component(component.name()) == null
+            && !isSame(carried.computeIfAbsent(component.name(), _ -> component), component)) {
+          mixed.add(component.name());
+        }
+      }
     }
-    return one;
+    for (String name : mixed) {
+      if (!own.retired().contains(name)) {
+        throw new SchemaConflictException(
+            "%s would mix two versions of %s, which this jar does not know".formatted(place, name));
+      }
+      carried.remove(name);
+    }
+    int room = RecordType.COMPONENTS_MAX - own.components().size();
+    for (String name : own.retired()) {
+      if (carried.size() > room) {
+        carried.remove(name);
+      }
+    }
+    if (carried.size() > room) {
+      throw new SchemaConflictException(place + " has no room to keep " + carried.keySet());
+    }
+    return carried.values();
+  }
+
+  private static boolean isSame(Component one, Component other) {
+    return one.primitive() == other.primitive()
+        && Schema.of(one.type()).equals(Schema.of(other.type()));
+  }
+
+  private static <T> List<?> inner(List<T> trees, Function<T, Stream<?>> parts) {
+    return trees.stream().<Object>flatMap(parts).toList();
   }
 }

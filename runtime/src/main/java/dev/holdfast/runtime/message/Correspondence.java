@@ -75,8 +75,10 @@ public record Correspondence(
         got -> {
           var in = new Decoder(got.payload());
           if (askedQuestions.contains(turn, MessageNumber.read(in))) {
-            handler.accept(
-                unknown.decode(questions, in.bytes()), unknown.decode(answers, in.bytes()));
+            byte[] asked = in.bytes();
+            byte[] answer = in.bytes();
+            unknown.expect(answers, answer);
+            handler.accept(unknown.decode(questions, asked), unknown.decode(answers, answer));
           }
         });
     return sender(

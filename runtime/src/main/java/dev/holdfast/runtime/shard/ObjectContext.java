@@ -133,7 +133,12 @@ final class ObjectContext implements Context {
 
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
-    Counter version = new StoredCounter(cell(feed.name(), Long.class), turn.life().feedFloor());
+    Key versionKey = turn.life().feedVersions().name(ObjectAddress.requireName(feed.name()));
+    instance.register(Key.class, feed.name(), versionKey);
+    Counter version =
+        new StoredCounter(
+            new StoredCell<>(turn.state(), schemas, feed.name(), versionKey, Long.class),
+            turn.life().feedFloor());
     Counter revision = counter(feed.name() + ".revision");
     var recent = map(feed.name() + ".recent", Integer.class, RecentChanges.Run.class);
     Schema changes = Codec.of(feed.changeType()).schema();

@@ -17,6 +17,9 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
   /** Each range deletion slows the store's reads until it is compacted, so few keys go singly. */
   private static final int SINGLE_DELETIONS_MAX = 32;
 
+  /** Far more feeds than all the versions of one type could declare. */
+  private static final int FEEDS_MAX = 4096;
+
   /** Reads an object's present life. Its first has no record. */
   public static Life read(ObjectAddress object, ObjectState state) {
     byte[] stored = state.get(Part.LIFE.of(object));
@@ -50,9 +53,23 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return state.hasWritesUnder(prefixOf(Part.CELL)) || state.hasWritesUnder(prefixOf(Part.MAP));
   }
 
-  /** Within a turn: records the next life, whose feeds start above {@code feedVersion}. */
-  public void writeNext(ObjectState state, long feedVersion) {
-    var next = new Encoder().number(number + 1).number(Math.max(feedFloor, feedVersion) + 1);
+  /**
+   * Returns the prefix of the cells that hold the versions of this life's feeds. They are kept
+   * together so that a jar finds even those of feeds that it does not declare. No other cell has an
+   * empty name.
+   */
+  public Key feedVersions() {
+    return prefixOf(Part.CELL).name("");
+  }
+
+  /** Within a turn: records the next life, whose feeds start above every version of this one. */
+  public void writeNext(ObjectState state) {
+    Key prefix = feedVersions();
+    long highest = feedFloor;
+    for (var row : state.scan(prefix, prefix.end(), FEEDS_MAX).list()) {
+      highest = Math.max(highest, StoredCounter.valueOf(row.getValue()));
+    }
+    var next = new Encoder().number(number + 1).number(highest + 1);
     state.write(Part.LIFE.of(object), next.toBytes());
   }
 

@@ -40,6 +40,16 @@ public final class StoredCell<V> implements Cell<V> {
   @Override
   public void set(V value) {
     values.put(key, value);
+    wrote(value);
+  }
+
+  @Override
+  public void replace(V value) {
+    values.replace(key, value);
+    wrote(value);
+  }
+
+  private void wrote(V value) {
     // A counter is set and read in most turns, and a number is sure to read back as itself.
     known = value instanceof Long;
     this.value = known ? value : null;

@@ -8,7 +8,7 @@ import dev.holdfast.runtime.codec.Schema;
 
 /** A counter, which is a cell of a long, and is {@code start} while that is empty. */
 public record StoredCounter(Cell<Long> cell, long start) implements Counter {
-  /** Reads a counter's row from outside any turn, as a checker does. */
+  /** Reads a counter's row without its declaration. */
   public static long valueOf(byte[] row) {
     var in = new Decoder(row);
     return Codec.of(Long.class).decode(Schema.BUILT_IN.get(in.count()), in, false);

@@ -53,12 +53,12 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
 
   @Override
   public void put(K key, V value) {
-    Key stored = storedKey(key);
-    if (!keysRecorded) {
-      schemas.add(keysName, keySchema);
-      keysRecorded = true;
-    }
-    values.put(stored, value);
+    values.put(keyToWrite(key), value);
+  }
+
+  @Override
+  public void replace(K key, V value) {
+    values.replace(keyToWrite(key), value);
   }
 
   @Override
@@ -129,6 +129,15 @@ public final class StoredMap<K, V> implements OrderedMap<K, V> {
       Map.Entry<Key, byte[]> row = page.next();
       return Map.entry(keyReader.apply(row.getKey().after(prefix)), values.decode(row.getValue()));
     }
+  }
+
+  private Key keyToWrite(K key) {
+    Key stored = storedKey(key);
+    if (!keysRecorded) {
+      schemas.add(keysName, keySchema);
+      keysRecorded = true;
+    }
+    return stored;
   }
 
   private Key storedKey(K key) {

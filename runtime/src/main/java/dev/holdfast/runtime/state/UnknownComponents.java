@@ -30,12 +30,19 @@ public final class UnknownComponents {
 
   /** Decodes a value that has come to the object with its schema, as a message does. */
   public <V> V decode(Codec<V> codec, byte[] bytes) {
+    expect(codec, bytes);
     var in = new Decoder(bytes);
-    Schema sent = Schema.read(in);
-    if (codec.lacksPartOf(sent)) {
+    return codec.decode(Schema.read(in), in, mayAffect(codec));
+  }
+
+  /**
+   * Notes a value that will be decoded. If a handler is given several, each must be noted before
+   * any is decoded, or the first would not be known as read when it overwrites the second.
+   */
+  public void expect(Codec<?> codec, byte[] bytes) {
+    if (codec.lacksPartOf(Schema.read(new Decoder(bytes)))) {
       add(codec);
     }
-    return codec.decode(sent, in, mayAffect(codec));
   }
 
   void declare(String name, Codec<?> codec) {

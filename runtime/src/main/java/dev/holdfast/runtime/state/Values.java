@@ -44,6 +44,11 @@ public final class Values<V> implements Header {
     state.write(key, codec.encode(value, this, mayMeetUnknown() ? state.get(key) : null));
   }
 
+  void replace(Key key, V value) {
+    state.requireWritable();
+    state.write(key, encode(value));
+  }
+
   /** Returns whether a value that was just decoded may be given to the author more than once. */
   boolean canShare(V decoded) {
     return codec.isImmutable(decoded);

@@ -45,11 +45,6 @@ public final class Instance {
     }
   }
 
-  /** Returns the highest version of any of the object's feeds, or 0. */
-  long feedVersion() {
-    return feeds.stream().mapToLong(ObjectFeed::version).max().orElse(0);
-  }
-
   /** Ends the declarations. */
   public void constructed(Object object) {
     this.object = object;

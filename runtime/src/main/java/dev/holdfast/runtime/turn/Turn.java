@@ -69,7 +69,7 @@ public final class Turn {
   /** Has the object deleted as the turn ends. */
   public void delete() {
     // Written now as well, so that from here on this counts as a turn that writes.
-    life().writeNext(state, 0);
+    life().writeNext(state);
     deleting = true;
   }
 
@@ -137,7 +137,7 @@ public final class Turn {
   /** Does what had to wait until the handler had returned. */
   void end() {
     if (deleting) {
-      life().writeNext(state, instance().feedVersion());
+      life().writeNext(state);
       life().erase(state);
       life = null;
       deleting = false;

@@ -49,6 +49,11 @@ public final class JarSchema {
     return jar;
   }
 
+  /** Returns the types whose constructors threw, and which are therefore checked only in part. */
+  public List<String> unfinishedTypes() {
+    return unfinished.stream().sorted().toList();
+  }
+
   List<Declaration> declarations() {
     return declarations;
   }

@@ -176,6 +176,11 @@ final class RecordingContext implements Context {
     }
 
     @Override
+    public void replace(V value) {
+      refuse();
+    }
+
+    @Override
     public void clear() {
       refuse();
     }
@@ -189,6 +194,11 @@ final class RecordingContext implements Context {
 
     @Override
     public void put(K key, V value) {
+      refuse();
+    }
+
+    @Override
+    public void replace(K key, V value) {
       refuse();
     }
 

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -73,6 +73,31 @@ class SchemaChangeTest {
       return new Item(item.sku.toLowerCase(Locale.ROOT), item.count);
     }
   }
+
+  private record Editable(List<Item> items) {
+    Editable {
+      items = new ArrayList<>(items);
+    }
+  }
+
+  /** Its constructor puts one shared instance in the place of any item that has run out. */
+  private record Sparing(Item first, List<Item> items) {
+    static final Item NONE = new Item("none", 0);
+
+    Sparing {
+      first = first.count == 0 ? NONE : first;
+    }
+  }
+
+  private record Pair(Item left, Item right) {}
+
+  private record Weighed(String sku, int count, long note, int grams) {}
+
+  private record Priced(String sku, int count, long cents) {}
+
+  private record SplitPair(NotedItem left, Weighed right) {}
+
+  private record ColouredItem(Colour colour, String sku, int count) {}
 
   private record History(Item first, List<Item> items) {}
 
@@ -265,6 +290,95 @@ class SchemaChangeTest {
   }
 
   @Test
+  void aPartThatAConstructorHasRebuiltCountsAsRead() {
+    Tidy tidy = read(stored(new NotedHistory(noted("a", 1), List.of(noted("b", 2)))), Tidy.class);
+
+    byte[] other = rewrite(stored(noted("other", 1)), Item.class, _ -> tidy.first);
+
+    assertThat(read(other, NotedItem.class)).isEqualTo(noted("a", 1));
+    assertThat(read(stored(tidy.items.getFirst()), NotedItem.class)).isEqualTo(noted("b", 2));
+  }
+
+  @Test
+  void anElementOfAListThatItsConstructorChangesCannotBePassedOn() {
+    Tidy tidy = read(stored(new NotedHistory(noted("a", 1), List.of(noted("B", 2)))), Tidy.class);
+
+    assertRefused(() -> stored(tidy.items.getFirst()));
+  }
+
+  @Test
+  void aConstantThatAConstructorSubstitutesGetsNothingOfOneValue() {
+    var history = new NotedHistory(noted("none", 0), List.of());
+    Sparing sparing = read(stored(history), Sparing.class);
+
+    assertThat(read(stored(Sparing.NONE), NotedItem.class)).isEqualTo(plain("none", 0));
+    assertThat(read(stored(sparing), NotedHistory.class)).isEqualTo(history);
+  }
+
+  @Test
+  void aMutableListInARecordThatWasReadIsEditedInTwoWritesOrReplaced() {
+    byte[] before = stored(new NotedItems(List.of(noted("a", 1), noted("b", 2))));
+    Editable cart = read(before, Editable.class);
+    var expected = new NotedItems(List.of(noted("b", 2), plain("c", 3)));
+
+    cart.items.removeFirst();
+    byte[] shorter = rewrite(before, Editable.class, _ -> cart);
+    cart.items.add(new Item("c", 3));
+
+    assertRefused(() -> rewrite(before, Editable.class, _ -> cart));
+    assertThat(read(rewrite(shorter, Editable.class, _ -> cart), NotedItems.class))
+        .isEqualTo(expected);
+    assertThat(read(stored(cart), NotedItems.class)).isEqualTo(expected);
+  }
+
+  @Test
+  void oneClassThatANewerJarHasSplitKeepsEachPlaceApart() {
+    for (long note : List.of(0L, 7L)) {
+      var pair = new SplitPair(noted("a", 1), new Weighed("b", 2, note, 0));
+
+      byte[] value = rewrite(stored(pair), Pair.class, it -> new Pair(it.left, it.right));
+
+      assertThat(read(value, SplitPair.class)).isEqualTo(pair);
+    }
+  }
+
+  @Test
+  void aComponentThatWasCarriedToAnotherPlaceIsNotTakenForARename() {
+    byte[] moved = stored(read(stored(noted("a", 1)), Item.class));
+
+    assertThat(read(moved, Priced.class)).isEqualTo(new Priced("a", 1, 0));
+    assertThat(read(rewrite(moved, Priced.class, it -> it), NotedItem.class))
+        .isEqualTo(noted("a", 1));
+  }
+
+  @Test
+  void aRetiredComponentOfWhichTwoVersionsMeetIsDropped() {
+    var items =
+        List.of(
+            read(stored(noted("a", 1)), BareItem.class),
+            read(stored(new ColouredItem(Colour.RED, "b", 2)), BareItem.class));
+
+    assertThat(read(stored(new BareItems(items)), NotedItems.class).items)
+        .containsExactly(new NotedItem(null, "a", "note of a", 1), plain("b", 2));
+  }
+
+  @Test
+  void aRetiredComponentForWhichThereIsNoRoomIsDropped() {
+    var earlier = new RecordType(List.of(), null);
+    var later = new RecordType(List.of("c0"), null);
+    var values = new Object[RecordType.COMPONENTS_MAX];
+    for (int i = 0; i < values.length; i++) {
+      earlier.add(new RecordType.Component("c" + i, Scalar.LONG, true));
+      later.add(new RecordType.Component("c" + (i + 1), Scalar.LONG, true));
+      values[i] = 1L;
+    }
+    var record = new Fields(later, values);
+    record.source = new Fields(earlier, values);
+
+    assertThat(Widening.schemaFor(later, record, "value")).isEqualTo(Schema.of(later));
+  }
+
+  @Test
   void ofElementsThatLookAlikeEachKeepsItsOwn() {
     var twin = new NotedItem(null, "a", "twin", 1);
 
@@ -294,16 +408,16 @@ class SchemaChangeTest {
     for (int round = 0; round < 2_000; round++) {
       List<NotedItem> before =
           IntStream.range(0, random.nextInt(6)).mapToObj(i -> noted("s" + i, 100 * i)).toList();
-      var isAmbiguous = new AtomicBoolean();
-      try {
-        for (NotedItem item :
-            afterEditing(before, items -> isAmbiguous.set(editAtRandom(items, random)))) {
-          boolean isNew = item.sku.startsWith("new");
-          assertThat(item)
-              .isEqualTo(isNew ? plain(item.sku, item.count) : noted(item.sku, item.count));
-        }
-      } catch (SchemaConflictException _) {
-        assertThat(isAmbiguous).as("only a write that both builds and drops is refused").isTrue();
+      byte[] value = stored(new NotedItems(before));
+      var items = new ArrayList<>(read(value, Items.class).items);
+      boolean isAmbiguous = editAtRandom(items, random);
+      Supplier<byte[]> write = () -> rewrite(value, Items.class, _ -> new Items(items));
+
+      if (isAmbiguous) {
+        assertRefused(write::get);
+      } else {
+        assertThat(read(write.get(), NotedItems.class).items)
+            .isEqualTo(items.stream().map(SchemaChangeTest::withItsOwnComponents).toList());
       }
     }
   }
@@ -338,6 +452,10 @@ class SchemaChangeTest {
     }
     long passedOn = items.stream().filter(read::contains).count();
     return passedOn < items.size() && passedOn < read.size();
+  }
+
+  private static NotedItem withItsOwnComponents(Item item) {
+    return item.sku.startsWith("new") ? plain(item.sku, item.count) : noted(item.sku, item.count);
   }
 
   private static void assertRefused(ThrowingCallable write) {

@@ -22,6 +22,11 @@ final class StoredRuns implements OrderedMap<Integer, Run> {
   }
 
   @Override
+  public void replace(Integer key, Run value) {
+    put(key, value);
+  }
+
+  @Override
   public void remove(Integer key) {
     stored.remove(key);
   }

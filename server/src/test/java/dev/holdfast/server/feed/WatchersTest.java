@@ -264,6 +264,9 @@ class WatchersTest {
     public void put(Integer key, Run value) {}
 
     @Override
+    public void replace(Integer key, Run value) {}
+
+    @Override
     public void remove(Integer key) {}
 
     @Override

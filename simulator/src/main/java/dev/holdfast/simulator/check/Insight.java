@@ -17,6 +17,9 @@ public interface Insight extends Witness {
   /** An output has revealed that one of an object's counters has reached {@code value}. */
   default void released(ObjectAddress object, String counter, long value) {}
 
+  /** The same for the version of a feed. */
+  default void releasedVersion(ObjectAddress object, String feed, long version) {}
+
   /** The object has answered a request that was sent at {@code sentAt}. */
   default void answered(ObjectAddress object, long sentAt) {}
 }

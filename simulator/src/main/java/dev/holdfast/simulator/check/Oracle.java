@@ -14,7 +14,9 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Life;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.simulator.core.Time;
 import dev.holdfast.simulator.disk.ShardState;
@@ -125,7 +127,16 @@ public final class Oracle implements Insight {
 
   @Override
   public void released(ObjectAddress object, String counter, long value) {
-    byte[] key = Layout.Part.CELL.of(object).name(counter).bytes();
+    requireDurable(object, Layout.Part.CELL.of(object), counter, value);
+  }
+
+  @Override
+  public void releasedVersion(ObjectAddress object, String feed, long version) {
+    requireDurable(object, new Life(object, 0, 0).feedVersions(), feed, version);
+  }
+
+  private void requireDurable(ObjectAddress object, Key prefix, String counter, long value) {
+    byte[] key = prefix.name(counter).bytes();
     byte[] stored = logs.get(cluster.shardOf(object)).state().get(key);
     long durable = stored == null ? 0 : StoredCounter.valueOf(stored);
     RELEASED_MEANS_SYNCED.check(

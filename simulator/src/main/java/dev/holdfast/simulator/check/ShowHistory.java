@@ -21,7 +21,7 @@ import java.util.function.BiConsumer;
  * ones, and again at the end against the show's whole {@link Timeline}.
  */
 public final class ShowHistory {
-  private static final String VERSION_COUNTER = "seats";
+  private static final String FEED_NAME = "seats";
 
   /** Who was told. */
   public enum Observer {
@@ -120,7 +120,7 @@ public final class ShowHistory {
           .filter(seen -> seen.version() <= version && isGrantOf(id, seen.sighting()))
           .forEach(seen -> failLost(seen, "at version " + version + " there is no such hold"));
     }
-    insight.released(address, VERSION_COUNTER, version);
+    insight.releasedVersion(address, FEED_NAME, version);
   }
 
   /** When anyone first knew that the hold had ended. */

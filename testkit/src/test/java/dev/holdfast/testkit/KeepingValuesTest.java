@@ -1,0 +1,123 @@
+package dev.holdfast.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Feed;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.Publisher;
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Reply;
+import dev.holdfast.api.Sender;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What an object has stored outlives a write that fails, and a jar that knows less. */
+class KeepingValuesTest {
+  record Item(String sku) {}
+
+  record NotedItem(String sku, long note) {}
+
+  record Names(List<String> names) {}
+
+  private static final Feed<Item, Item> ITEMS =
+      Feed.json("items", Item.class, Item.class, (_, next) -> next);
+
+  @RegisterExtension final TestCluster cluster = TestCluster.of(boxes(_ -> () -> ""));
+
+  @Test
+  void aQuestionGetsNothingOfItsAnswer() {
+    cluster.upgradeTo(
+        boxes(self -> {
+          Cell<Item> item = self.cell("item", Item.class);
+          self.on(
+              new Question<>("box", "ask", Item.class, NotedItem.class),
+              _ -> new NotedItem("a", 7));
+          Sender<Item> asker =
+              self.asker(
+                  "asked",
+                  new Question<>("box", "ask", Item.class, Item.class),
+                  (question, answer) -> {
+                    item.set(answer);
+                    item.set(question);
+                  });
+          return () -> {
+            asker.send("other", new Item("q"));
+            return "";
+          };
+        }));
+    run();
+    cluster.advance(Duration.ofSeconds(5));
+
+    cluster.upgradeTo(app -> {
+      app.retired("box/ask");
+      app.retired("box/asked");
+      boxes(self -> self.cell("item", NotedItem.class).get()::orElseThrow).define(app);
+    });
+
+    assertThat(run().as(NotedItem.class)).isEqualTo(new NotedItem("q", 0));
+  }
+
+  @Test
+  void aReplacementThatFailsLeavesTheOldValue() {
+    var good = new Names(List.of("a"));
+    var bad = new Names(Collections.singletonList(null));
+    cluster.upgradeTo(
+        boxes(self -> {
+          Cell<Names> cell = self.cell("cell", Names.class);
+          OrderedMap<String, Names> map = self.map("map", String.class, Names.class);
+          return () -> {
+            cell.replace(good);
+            map.replace("key", good);
+            assertThatNullPointerException().isThrownBy(() -> cell.replace(bad));
+            assertThatNullPointerException().isThrownBy(() -> map.replace("key", bad));
+            return List.of(cell.get().isPresent(), map.get("key").isPresent());
+          };
+        }));
+
+    assertThat(run().body()).isEqualTo("[true,true]");
+  }
+
+  @Test
+  void versionsGoOnRisingAfterADeletionByAJarThatLacksTheFeed() {
+    Application publishing =
+        boxes(self -> {
+          Publisher<Item> items = self.publisher(ITEMS, Optional::empty);
+          return () -> items.publish(new Item("a"));
+        });
+    cluster.upgradeTo(publishing);
+    run();
+    run();
+    long before = run().as(Long.class);
+
+    cluster.upgradeTo(
+        boxes(self ->
+            () -> {
+              self.delete();
+              return "";
+            }));
+    run();
+    cluster.upgradeTo(publishing);
+
+    assertThat(run().as(Long.class)).isGreaterThan(before + 1);
+  }
+
+  private Answer run() {
+    return cluster.post("/boxes/a", "");
+  }
+
+  /** Each box is the one action that its constructor returns. */
+  private static Application boxes(Function<Context, Supplier<Object>> constructor) {
+    return app ->
+        app.type("box", constructor::apply).post("/boxes/{id}", (box, _) -> Reply.ok(box.get()));
+  }
+}
