@@ -99,6 +99,10 @@ class SchemaChangeTest {
 
   private record ColouredItem(Colour colour, String sku, int count) {}
 
+  private record Crate(Item label, List<Crate> crates) {}
+
+  private record NotedCrate(NotedItem label, List<NotedCrate> crates, String seal) {}
+
   private record History(Item first, List<Item> items) {}
 
   private record NotedHistory(NotedItem first, List<NotedItem> items) {}
@@ -340,6 +344,17 @@ class SchemaChangeTest {
 
       assertThat(read(value, SplitPair.class)).isEqualTo(pair);
     }
+  }
+
+  @Test
+  void aRecordThatContainsItselfKeepsWhatOnlyItsDeepestPartHas() {
+    var crate = new NotedCrate(noted("a", 1), List.of(), "sealed");
+    for (int depth = 0; depth < 3; depth++) {
+      crate = new NotedCrate(plain("b", depth), List.of(crate), null);
+    }
+
+    assertThat(read(rewrite(stored(crate), Crate.class, it -> it), NotedCrate.class))
+        .isEqualTo(crate);
   }
 
   @Test
