@@ -129,9 +129,11 @@ class DecoderFuzzTest {
     Target target = bytes -> decoder.invoke(null, raw ? bytes : new Decoder(bytes));
     var accepted = new ArrayList<byte[]>();
     byte[] input = {};
-    // A format with many fields is seldom completed by chance, so it gets more steps.
+    // A format with many fields is seldom completed by chance, so it gets more steps, of
+    // plain fields, which keep its lists short.
     for (int step = 1; step <= STEPS || (accepted.isEmpty() && step <= 100 * STEPS); step++) {
-      byte[] longer = new Encoder().raw(input).raw(field()).toBytes();
+      byte[] longer =
+          new Encoder().raw(input).raw(step <= STEPS ? field() : plainField()).toBytes();
       Verdict verdict = offer(target, longer);
       if (verdict == Verdict.ACCEPTED) {
         accepted.add(longer);
@@ -153,6 +155,17 @@ class DecoderFuzzTest {
       }
       offer(target, mutant);
     }
+  }
+
+  /** A run of zeros with its length before it reads as a nested format whose lists are empty. */
+  private byte[] plainField() {
+    var out = new Encoder();
+    switch (random.nextInt(8)) {
+      case 0, 1 -> out.text("n1");
+      case 2 -> out.bytes(new byte[random.nextInt(2, 4)]);
+      default -> out.tag(random.nextInt(2));
+    }
+    return out.toBytes();
   }
 
   private byte[] field() throws IOException {
