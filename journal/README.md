@@ -101,6 +101,7 @@ were only weighed, or tried and thrown away.
 - [Security](security.md): one switch for every port; configuration and the release.
 - [Containing an author's mistakes](containing-an-authors-mistakes.md): one guard, quarantine, parking, suspension and the bulkhead.
 - [Quarantine needs a cause of death](quarantine-needs-a-cause-of-death.md): why innocent objects were stopped, and how a node says that its heap ran out.
+- [Blaming the right object](blaming-the-right-object.md): overlapping trials, runaway messages, large blocked requests, and a resume that outlasts its owner.
 
 ## Checking, and what it found
 

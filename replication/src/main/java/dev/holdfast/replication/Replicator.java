@@ -109,6 +109,11 @@ public final class Replicator {
     host.liveness().onOwnOutOfMemory(previousRun);
   }
 
+  /** Returns whether the last run of this node ended because its heap ran out. */
+  public boolean lastRunRanOutOfMemory() {
+    return host.liveness().ownOutOfMemoryRun() != 0;
+  }
+
   public Peer self() {
     return self;
   }

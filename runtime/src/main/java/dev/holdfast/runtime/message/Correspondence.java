@@ -91,6 +91,7 @@ public record Correspondence(
   /** Within a turn of the receiver: runs the handler of a message. */
   static void handle(Turn turn, Envelope envelope) {
     turn.join(envelope.trace());
+    turn.handleMessageFrom(envelope.sender());
     if (envelope.kind() == Kind.ANSWER && !turn.life().hasSigned(envelope.handler())) {
       return; // The asker has been deleted since.
     }
@@ -100,7 +101,7 @@ public record Correspondence(
 
   private <M> Sender<M> sender(String type, Kind kind, String name, Function<M, byte[]> encoder) {
     ObjectAddress.requireName(name);
-    instance.sendsTo(outbox::isFull);
+    instance.sendsTo(() -> outbox.isFullFor(turn.address()));
     return (to, message) -> {
       MessageNumber number =
           outbox.post(turn, new ObjectAddress(type, to), kind, name, encoder.apply(message));

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.index.PagedIndex;
 import dev.holdfast.runtime.index.Row;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -24,6 +25,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The messages that a shard's objects have sent and that have not been accepted yet, oldest first.
@@ -35,6 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * wait for it.
  */
 public final class MessageOutbox {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageOutbox.class);
   private static final int PAYLOAD_BYTES_MAX = 1 << 20;
   private static final int IN_FLIGHT_PER_PAIR_MAX = 256;
   private static final int FAILURES_BEFORE_PARKING = 3;
@@ -51,6 +56,7 @@ public final class MessageOutbox {
   private final List<Key> accepted = new ArrayList<>();
 
   private final PairsSetAside setAside;
+  private final MessageBacklog backlog;
 
   private int holds;
 
@@ -63,11 +69,13 @@ public final class MessageOutbox {
     tenure = Origin.of(head).ordinalOf(host.tenure());
     tenurePrefix = Layout.MESSAGES.number(tenure);
     setAside = new PairsSetAside(host.ports().random());
+    backlog = new MessageBacklog(host.limits().messageBacklog(), index::size);
   }
 
   /** Loads more messages, and resumes the conversations that have backed off. */
   public void tick(long nowNanos) {
     index.tick(nowNanos);
+    backlog.tick(nowNanos, this::suspendRunaway);
     if (!index.hasAside()) {
       setAside.clear();
     }
@@ -100,9 +108,14 @@ public final class MessageOutbox {
     holds--;
   }
 
+  /** Returns the objects whose writes are refused because their messages fill the backlog. */
+  public Stream<StoppedObject> backlogged(long nowNanos) {
+    return backlog.refused(nowNanos);
+  }
+
   /** Any thread may ask. */
-  boolean isFull() {
-    return index.size() >= host.limits().messageBacklog();
+  boolean isFullFor(ObjectAddress sender) {
+    return backlog.isFullFor(sender);
   }
 
   /** Within a turn of the sender: adds a message, and returns its number. */
@@ -117,7 +130,17 @@ public final class MessageOutbox {
         new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace()).encode();
     turn.state().writeUnread(key, envelope);
     turn.emit(index.changed(key, envelope));
+    if (backlog.isLong()) {
+      var pair = new Pair(turn.address(), to);
+      boolean growsLoop = turn.countMessageTo(to);
+      turn.emit(() -> backlog.charge(pair, number, growsLoop));
+    }
     return number;
+  }
+
+  private void suspendRunaway(ObjectAddress object) {
+    LOG.error("{} sends itself messages far faster than it handles them", object);
+    host.quarantine().suspend(object);
   }
 
   private long nanos() {
@@ -215,6 +238,7 @@ public final class MessageOutbox {
       inFlight.remove(message.envelope.number(), message);
       if (outcome == Outcome.Receipt.ACCEPTED) {
         accepted.add(message.key());
+        backlog.onAccepted(message.pair, message.envelope.number());
         setbacks = 0;
         progressAtNanos = nanos();
         stirred.add(this);

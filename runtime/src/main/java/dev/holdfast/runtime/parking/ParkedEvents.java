@@ -3,6 +3,7 @@ package dev.holdfast.runtime.parking;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
@@ -15,16 +16,27 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
-/**
- * Lists, retries and drops the parked events of one shard's objects.
- *
- * @param unpark within a turn, takes a parked event out of storage and returns what runs its
- *     handler. The event's notice has been removed by then.
- */
-public record ParkedEvents(ObjectHost host, BiFunction<Turn, Notice, Runnable> unpark) {
+/** Lists, retries and drops the parked events of one shard's objects. */
+public final class ParkedEvents {
   private static final int OBJECTS_LISTED_MAX = 200;
   private static final int LISTED_PER_OBJECT_MAX = 5;
   private static final int COUNTED_PER_OBJECT_MAX = 1000;
+
+  private final ObjectHost host;
+  private final BiFunction<Turn, Notice, Runnable> unpark;
+  private final OpenRetries open;
+
+  /**
+   * Takes over the shard's parked events.
+   *
+   * @param unpark within a turn, takes a parked event out of storage and returns what runs its
+   *     handler. The event's notice has been removed by then.
+   */
+  public ParkedEvents(ObjectHost host, Head head, BiFunction<Turn, Notice, Runnable> unpark) {
+    this.host = host;
+    this.unpark = unpark;
+    open = new OpenRetries(host.tenure(), head);
+  }
 
   /** On a worker: lists a few events of each object, so that no object's can hide another's. */
   public static List<ParkedEvent> list(ShardStore store) {
@@ -41,8 +53,14 @@ public record ParkedEvents(ObjectHost host, BiFunction<Turn, Notice, Runnable> u
     return found;
   }
 
-  /** Tries each of an object's parked events once. Those that throw again stay parked. */
+  /** Carries on the retries that an earlier owner began. Call it at every tick. */
+  public void tick() {
+    open.tick(this::retry);
+  }
+
+  /** Tries each of an object's parked events. Those that throw again stay parked. */
   public void retry(ObjectAddress object) {
+    open.begin(object);
     host.deliver(object, new Chore(turn -> retryFrom(turn, Layout.PARKED.address(object))));
   }
 
@@ -87,7 +105,11 @@ public record ParkedEvents(ObjectHost host, BiFunction<Turn, Notice, Runnable> u
   /** The next event gets a turn of its own, under its own label, in case it kills the node. */
   private void retryFrom(Turn turn, Key from) {
     ObjectAddress object = turn.address();
-    for (var row : turn.state().scan(from, Layout.PARKED.address(object).end(), 1).list()) {
+    var rows = turn.state().scan(from, Layout.PARKED.address(object).end(), 1).list();
+    if (rows.isEmpty()) {
+      turn.emit(() -> open.end(object));
+    }
+    for (var row : rows) {
       var next = new Retry(row.getKey(), Notice.decode(row.getValue()).label());
       turn.emit(() -> host.deliver(object, next));
     }

@@ -20,7 +20,8 @@ import java.util.concurrent.TimeUnit;
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
  *     rest
- * @param messageBacklog how many undelivered messages a shard may have before senders refuse writes
+ * @param messageBacklog how many undelivered messages a shard may have before those that sent them
+ *     refuse writes
  * @param keyLifeNanos the least time for which an idempotency key is remembered
  */
 public record Limits(

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.port;
 
 /**
- * An object that is handling no events.
+ * An object that is handling no events, or no writes.
  *
  * @param event the name of the event that is to blame, or empty
  * @param nanos for how long this owner has known it to be so
@@ -11,9 +11,13 @@ public record StoppedObject(ObjectAddress object, Cause cause, String event, lon
   public enum Cause {
     /** Its owners kept dying while they ran the event. */
     QUARANTINED,
-    /** It was stopped by an operator, or because it was stuck and its calls filled a backlog. */
+    /**
+     * It was stopped by an operator, or by its owner for filling a backlog of calls or messages.
+     */
     SUSPENDED,
     /** The event's handler blocks or spins. */
-    STUCK
+    STUCK,
+    /** Its undelivered messages have filled its shard's backlog, so its writes are refused. */
+    BACKLOGGED
   }
 }

@@ -62,7 +62,7 @@ public final class ShardTenant {
             node.ports(),
             this::construct,
             this::retryParked);
-    parked = new ParkedEvents(objects, this::unpark);
+    parked = new ParkedEvents(objects, head, this::unpark);
     keys = new RequestKeys(objects, head);
     clerk = new Clerk(objects);
     timers = new ShardTimers(objects, head);
@@ -80,8 +80,8 @@ public final class ShardTenant {
   /** Deletes an event that is parked or quarantined, and has its object try the others. */
   public void drop(ObjectAddress object, String event) {
     parked.drop(object, event);
-    objects.quarantine().drop(object, event);
     parked.retry(object);
+    objects.quarantine().drop(object, event);
   }
 
   void receive(Errand errand, Consumer<Outcome> answer) {
@@ -124,6 +124,7 @@ public final class ShardTenant {
 
   void tick(long nowNanos) {
     objects.tick(nowNanos);
+    parked.tick();
     keys.tick(nowNanos);
     timers.tick(nowNanos);
     messages.tick(nowNanos);
@@ -162,7 +163,8 @@ public final class ShardTenant {
     return timers;
   }
 
-  MessageOutbox messages() {
+  /** Returns the messages that the shard has yet to deliver. */
+  public MessageOutbox messages() {
     return messages;
   }
 

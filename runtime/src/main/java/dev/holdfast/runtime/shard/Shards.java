@@ -132,11 +132,12 @@ public final class Shards implements Tenant.Factory, Reception {
         });
   }
 
-  /** Lists this node's objects that are quarantined, suspended or stuck. */
+  /** Lists this node's objects that are quarantined, suspended, stuck or backlogged. */
   public List<StoppedObject> stopped() {
     long now = ports.clock().nanos();
     return Stream.of(
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
+            served.values().stream().flatMap(it -> it.messages().backlogged(now)),
             residents.stuckFor(residents.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())

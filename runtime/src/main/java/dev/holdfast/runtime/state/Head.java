@@ -4,6 +4,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -40,6 +41,16 @@ public final class Head {
   /** Returns the record that describes the keys under {@code prefix}, if one was ever saved. */
   public Optional<Decoder> recordOf(Key prefix) {
     return Optional.ofNullable(records.get(Layout.headOf(prefix))).map(Decoder::new);
+  }
+
+  /** Returns the objects that have a record of their own, for their keys under {@code prefix}. */
+  public List<ObjectAddress> objectsWithRecordOf(Key prefix) {
+    Key first = Layout.headOf(prefix);
+    return records.keySet().stream()
+        .filter(key -> key.isIn(first, first.end()))
+        .sorted()
+        .map(key -> ObjectAddress.read(key.after(first)))
+        .toList();
   }
 
   /** Returns the stored restriction of each object that is suspect or stopped. */

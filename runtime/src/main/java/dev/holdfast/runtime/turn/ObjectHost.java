@@ -90,7 +90,7 @@ public final class ObjectHost {
     long now = ports.clock().nanos();
     Resident resident = residents.get(object);
     refreshRoom();
-    if (gates.hasRoom(0) && (resident != null ? resident.admits(arrival, now) : mayLoad())) {
+    if (gates.hasRoom(0) && (resident != null ? resident.admits(arrival, now) : mayLoad(arrival))) {
       (resident != null ? resident : load(object)).post(arrival, now);
     } else {
       arrival.refused();
@@ -217,8 +217,10 @@ public final class ObjectHost {
     return busyObjects.hasRoom(limits().nodeWaitingBytes());
   }
 
-  private boolean mayLoad() {
-    return logHasRoom && residents.hasRoomBeside(0) && hasRoomForAnotherObject();
+  private boolean mayLoad(Arrival arrival) {
+    return logHasRoom
+        && residents.hasRoomBeside(0, arrival.weightBytes())
+        && hasRoomForAnotherObject();
   }
 
   /** Has a supervisor released once the log is durable far enough. */

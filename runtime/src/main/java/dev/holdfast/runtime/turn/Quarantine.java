@@ -82,12 +82,13 @@ public final class Quarantine {
 
   /** Lets an object run again if it was stopped, and has its parked events tried. */
   public void resume(ObjectAddress object) {
+    // First, so that no prefix of the log has the object running with its events left parked.
+    retryParked.accept(object);
     Restriction before = restrictionOf(object);
     if (before != null) {
       LOG.info("{} is resumed", object);
       apply(object, before.deaths() == 0 ? null : before.in(State.SUSPECT));
     }
-    retryParked.accept(object);
   }
 
   /** Lets an object run again, if it is quarantined for an event of this name. */
@@ -141,29 +142,43 @@ public final class Quarantine {
    */
   boolean mayTry(ObjectAddress object, long nowNanos) {
     InForce inForce = review(object);
-    return inForce == null
-        || inForce.restriction.deaths() == 0
-        || inForce.restriction.lostOwners().isEmpty()
-        || nowNanos - inForce.sinceNanos >= RESTART_NANOS;
+    if (inForce == null || inForce.restriction.deaths() == 0) {
+      return true;
+    }
+    long ageNanos = nowNanos - inForce.sinceNanos;
+    if (inForce.restriction.state() == State.SLOW_SUSPECT && ageNanos < Trials.WAIT_NANOS_MAX) {
+      return false;
+    }
+    return inForce.restriction.lostOwners().isEmpty() || ageNanos >= RESTART_NANOS;
+  }
+
+  /** Returns whether the object has seen a heap run out, and its last trial was not alone. */
+  boolean mustRunAlone(ObjectAddress object) {
+    Restriction now = restrictionOf(object);
+    return now != null
+        && now.deaths() > 0
+        && (now.state() == State.CROWDED_SUSPECT || now.state() == State.SLOW_SUSPECT);
   }
 
   /**
-   * Records that an event is running, and returns the position of that entry. Only a trial can lead
-   * to quarantine, because a heap that is running out makes its neighbours' turns slow as well.
+   * Records that an event is running, and returns the position of that entry. Only a trial that
+   * runs alone can lead to quarantine, because a heap that is running out makes its neighbours'
+   * turns slow as well.
    */
-  long accuse(ObjectAddress object, Label event, boolean alone) {
+  long accuse(ObjectAddress object, Label event, Company company) {
     Restriction before = restrictionOf(object);
     if (before != null && before.stopsObject()) {
       return host.tenure().durable();
     }
-    Restriction history = alone && before != null ? before : new Restriction(State.SUSPECT, event);
-    return log(object, history.ifLostDuring(event, host.tenure().owner()));
+    Restriction history =
+        company != Company.ANY && before != null ? before : new Restriction(State.SUSPECT, event);
+    return log(object, history.ifLostDuring(event, host.tenure().owner(), company));
   }
 
   /** Records that an accused event has ended without harm. */
   void acquit(ObjectAddress object, Label event) {
     Restriction before = restrictionOf(object);
-    if (before != null && before.state() == State.SUSPECT && before.event().equals(event)) {
+    if (before != null && before.isSuspect() && before.event().equals(event)) {
       apply(object, null);
     } else {
       log(object, before);
@@ -173,7 +188,7 @@ public final class Quarantine {
   /** Takes in what has been heard of an object's lost owners, and returns what is then in force. */
   private @Nullable InForce review(ObjectAddress object) {
     InForce before = restricted.get(object);
-    if (before == null || before.restriction.lostOwners().isEmpty()) {
+    if (before == null || !before.restriction.awaitsFates()) {
       return before;
     }
     Restriction after = before.restriction.given(host.tenure()::fateOf);

@@ -89,7 +89,7 @@ final class Resident {
   }
 
   boolean admits(Arrival arrival, long nowNanos) {
-    if (!hasRoom() || !node.hasRoomBeside(mailboxBytes + gateBytes)) {
+    if (!hasRoom() || !node.hasRoomBeside(mailboxBytes + gateBytes, arrival.weightBytes())) {
       return false;
     }
     if (arrival.isUrgent()) {
@@ -291,7 +291,7 @@ final class Resident {
     node.addWaitingBytes(mailboxChange + gateChange);
     host.gates().add(gateChange);
     accountBusy();
-    boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes);
+    boolean full = gateBytes > 0 && !node.hasRoomBeside(gateBytes, 0);
     // The worker reads it in every turn, and a write would cost it a cache miss.
     if (full != gateFull) {
       gateFull = full;

@@ -136,12 +136,12 @@ public final class Residents {
   }
 
   /**
-   * Returns whether an object that has {@code objectBytes} waiting may take on more. The second
-   * half of the node's bound is kept for modest objects, so that a few crowds cannot shut out the
-   * rest.
+   * Returns whether an object that has {@code objectBytes} waiting may take on {@code moreBytes}.
+   * The second half of the node's bound is kept for modest objects, so that a few crowds or large
+   * requests cannot shut out the rest.
    */
-  boolean hasRoomBeside(long objectBytes) {
-    boolean modest = objectBytes <= limits.objectWaitingBytes() / MODEST_SHARE;
+  boolean hasRoomBeside(long objectBytes, long moreBytes) {
+    boolean modest = objectBytes + moreBytes <= limits.objectWaitingBytes() / MODEST_SHARE;
     return objectBytes < limits.objectWaitingBytes()
         && waitingBytes < limits.nodeWaitingBytes() / (modest ? 1 : 2);
   }

@@ -13,9 +13,12 @@ import java.util.function.Function;
  *
  * @param event the event that is to blame, or {@link Label#NONE}
  * @param deaths how many owners are known to have run out of heap while they ran that event
- * @param lostOwners the latest owners that were lost while they ran it, and have not said why
+ * @param lostOwners the latest owners that were lost while they ran it alone, and have not said why
+ * @param sharedOwners the same, for those that ran it beside other turns. However many of these ran
+ *     out of heap, they count only as the first death.
  */
-record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) {
+record Restriction(
+    State state, Label event, int deaths, List<Peer> lostOwners, List<Peer> sharedOwners) {
   private static final int LOST_OWNERS_MAX = 4;
 
   /** Stored by position. */
@@ -29,17 +32,25 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
     /** An operator has dropped the event. If it comes again, it is parked. */
     DROPPED,
     /** Its owner has stopped the object for a few seconds. All its events are parked. */
-    BRIEFLY_SUSPENDED
+    BRIEFLY_SUSPENDED,
+    /** A suspect whose trial was one of several. If a heap has run out, the next waits its turn. */
+    CROWDED_SUSPECT,
+    /** The same, but its trial had kept others waiting for long, so they go first. */
+    SLOW_SUSPECT
   }
 
   Restriction(State state, Label event) {
-    this(state, event, 0, List.of());
+    this(state, event, 0, List.of(), List.of());
   }
 
   static Restriction decode(byte[] stored) {
     var in = new Decoder(stored);
     return new Restriction(
-        in.choice(State.values()), Label.read(in), in.count(), in.list(Peer::read));
+        in.choice(State.values()),
+        Label.read(in),
+        in.count(),
+        in.list(Peer::read),
+        in.list(Peer::read));
   }
 
   byte[] encode() {
@@ -47,29 +58,45 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
         .write(new Encoder().choice(state))
         .number(deaths)
         .list(lostOwners, Peer::write)
+        .list(sharedOwners, Peer::write)
         .toBytes();
   }
 
   Restriction in(State other) {
-    return new Restriction(other, event, deaths, List.of());
+    return new Restriction(other, event, deaths, List.of(), List.of());
   }
 
   /** Returns what the next owner shall find if {@code owner} is lost while it runs {@code next}. */
-  Restriction ifLostDuring(Label next, Peer owner) {
-    var owners = new ArrayList<>(lostOwners);
-    owners.remove(owner);
-    owners.add(owner);
-    if (owners.size() > LOST_OWNERS_MAX) {
-      owners.removeFirst();
+  Restriction ifLostDuring(Label next, Peer owner, Company company) {
+    if (company == Company.ALONE) {
+      return new Restriction(State.SUSPECT, next, deaths, with(lostOwners, owner), sharedOwners);
     }
-    return new Restriction(State.SUSPECT, next, deaths, owners);
+    State suspect =
+        switch (company) {
+          case ANY, ALONE -> State.SUSPECT;
+          case OTHER_TRIALS -> State.CROWDED_SUSPECT;
+          case OUTLASTED -> State.SLOW_SUSPECT;
+        };
+    return new Restriction(suspect, next, deaths, lostOwners, with(sharedOwners, owner));
   }
 
   /** Counts the lost owners that ran out of heap, and forgets those that did not. */
   Restriction given(Function<Peer, Fate> fates) {
-    int more = (int) lostOwners.stream().map(fates).filter(Fate.OUT_OF_MEMORY::equals).count();
-    List<Peer> silent = lostOwners.stream().filter(it -> fates.apply(it) == Fate.UNKNOWN).toList();
-    return new Restriction(state, event, deaths + more, silent);
+    int first = Math.min(1, whose(sharedOwners, fates, Fate.OUT_OF_MEMORY).size());
+    return new Restriction(
+        state,
+        event,
+        Math.max(deaths, first) + whose(lostOwners, fates, Fate.OUT_OF_MEMORY).size(),
+        whose(lostOwners, fates, Fate.UNKNOWN),
+        whose(sharedOwners, fates, Fate.UNKNOWN));
+  }
+
+  boolean awaitsFates() {
+    return !lostOwners.isEmpty() || !sharedOwners.isEmpty();
+  }
+
+  boolean isSuspect() {
+    return !stopsObject() && state != State.DROPPED;
   }
 
   boolean stopsObject() {
@@ -88,7 +115,22 @@ record Restriction(State state, Label event, int deaths, List<Peer> lostOwners) 
     return switch (state) {
       case QUARANTINED -> "Its object was quarantined.";
       case SUSPENDED, BRIEFLY_SUSPENDED -> "Its object was suspended.";
-      case SUSPECT, DROPPED -> "It came again after it had been dropped.";
+      case SUSPECT, CROWDED_SUSPECT, SLOW_SUSPECT, DROPPED ->
+          "It came again after it had been dropped.";
     };
+  }
+
+  private static List<Peer> with(List<Peer> earlier, Peer owner) {
+    var owners = new ArrayList<>(earlier);
+    owners.remove(owner);
+    owners.add(owner);
+    if (owners.size() > LOST_OWNERS_MAX) {
+      owners.removeFirst();
+    }
+    return owners;
+  }
+
+  private static List<Peer> whose(List<Peer> owners, Function<Peer, Fate> fates, Fate fate) {
+    return owners.stream().filter(it -> fates.apply(it) == fate).toList();
   }
 }

@@ -38,6 +38,7 @@ final class Supervisor {
   private boolean trialPutOff;
 
   private long accusedAtPosition;
+  private Company company = Company.ANY;
 
   Supervisor(Resident resident, Mailbox mailbox, Trials trials) {
     this.resident = resident;
@@ -73,17 +74,28 @@ final class Supervisor {
     if (alone) {
       askForTrial(nowNanos);
     } else {
-      accuse(false);
+      accuse(Company.ANY);
     }
   }
 
   /** Accuses the letter that is held. */
-  void accuse(boolean alone) {
+  void accuse(Company beside) {
     if (held != null) {
       accused = held;
-      accusedAtPosition = host.quarantine().accuse(resident.address(), held.event().label(), alone);
+      logAccusation(held, beside);
       host.awaitDurable(this);
     }
+  }
+
+  /** Records that another trial is starting beside this one, unless the log says as much. */
+  void accuseAgain(Company beside) {
+    if (accused != null && company != beside && company != Company.OUTLASTED) {
+      logAccusation(accused, beside);
+    }
+  }
+
+  boolean mustRunAlone() {
+    return host.quarantine().mustRunAlone(resident.address());
   }
 
   /** Sends the worker back to the letter that is held, and returns false if it is too early. */
@@ -133,6 +145,12 @@ final class Supervisor {
     }
   }
 
+  private void logAccusation(Letter letter, Company beside) {
+    company = beside;
+    accusedAtPosition =
+        host.quarantine().accuse(resident.address(), letter.event().label(), beside);
+  }
+
   private void askForTrial(long nowNanos) {
     trialPutOff = !host.quarantine().mayTry(resident.address(), nowNanos);
     if (!trialPutOff) {
@@ -146,7 +164,7 @@ final class Supervisor {
     }
     if (accused == null && !slowEvent.equals(Label.NONE) && host.tenure().hasRoom()) {
       accused = slow;
-      host.quarantine().accuse(resident.address(), slowEvent, false);
+      host.quarantine().accuse(resident.address(), slowEvent, Company.ANY);
     }
   }
 }

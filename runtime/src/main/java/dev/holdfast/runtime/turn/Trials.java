@@ -1,22 +1,29 @@
 package dev.holdfast.runtime.turn;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node's suspect events run one at a time. A death makes suspects of all the turns that were
  * slow at that moment, and if they ran together again, a second death would condemn them all.
  *
- * <p>The queue holds at most one trial for each object in memory. For the loop only.
+ * <p>Most suspects are innocent, so none waits for long at first. Trials that then overlap prove
+ * nothing. If the heap runs out during those, they do wait for each other at the next owner.
+ *
+ * <p>It holds at most one trial for each object in memory. For the loop only.
  */
 final class Trials {
-  /** A suspect that merely blocks must not hold up the others for longer than this. */
-  private static final long WAIT_NANOS_MAX = TimeUnit.SECONDS.toNanos(3);
+  /** How long a trial waits to run alone, unless it {@linkplain Supervisor#mustRunAlone must}. */
+  static final long WAIT_NANOS_MAX = TimeUnit.SECONDS.toNanos(3);
+
+  /** A suspect that merely blocks holds up those that must run alone for no longer than this. */
+  private static final long RUN_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
 
   private final ArrayDeque<Trial> waiting = new ArrayDeque<>();
-  private @Nullable Supervisor running;
-  private long runningSinceNanos;
+  private final Set<Supervisor> running = new LinkedHashSet<>();
+  private long lastStartNanos;
 
   private record Trial(Supervisor object, long askedAtNanos) {}
 
@@ -28,20 +35,36 @@ final class Trials {
   /** The object's trial has ended, or will never begin. */
   void remove(Supervisor object) {
     waiting.removeIf(it -> it.object == object);
-    if (running == object) {
-      running = null;
-    }
+    running.remove(object);
   }
 
   /** Starts the trials whose time has come. */
   void advance(long nowNanos) {
-    while (!waiting.isEmpty()
-        && (running == null
-            || nowNanos - runningSinceNanos >= WAIT_NANOS_MAX
-            || nowNanos - waiting.element().askedAtNanos >= WAIT_NANOS_MAX)) {
-      running = waiting.remove().object;
-      runningSinceNanos = nowNanos;
-      running.accuse(true);
+    if (waiting.isEmpty()) {
+      return;
     }
+    if (running.isEmpty() || nowNanos - lastStartNanos >= RUN_NANOS_MAX) {
+      running.forEach(it -> it.accuseAgain(Company.OUTLASTED));
+      start(waiting.remove().object, nowNanos);
+    }
+    for (int left = waiting.size(); left > 0; left--) {
+      Trial next = waiting.remove();
+      if (nowNanos - next.askedAtNanos >= WAIT_NANOS_MAX && !next.object.mustRunAlone()) {
+        start(next.object, nowNanos);
+      } else {
+        waiting.add(next);
+      }
+    }
+  }
+
+  private void start(Supervisor object, long nowNanos) {
+    // Only one that is by itself can still be accused as alone.
+    if (running.size() == 1) {
+      running.iterator().next().accuseAgain(Company.OTHER_TRIALS);
+    }
+    Company company = running.isEmpty() ? Company.ALONE : Company.OTHER_TRIALS;
+    running.add(object);
+    lastStartNanos = nowNanos;
+    object.accuse(company);
   }
 }

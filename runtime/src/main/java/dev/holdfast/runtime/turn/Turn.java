@@ -28,6 +28,8 @@ public final class Turn {
   private @Nullable Life life;
   private boolean deleting;
   private boolean everConstructed;
+  private boolean handlingOwnMessage;
+  private int messagesToItself;
   private long instanceBytes;
   private long wallMillis;
   private @Nullable Trace trace;
@@ -107,6 +109,20 @@ public final class Turn {
     return trace;
   }
 
+  /** Notes who sent the message that the turn handles. */
+  public void handleMessageFrom(ObjectAddress sender) {
+    handlingOwnMessage = sender.equals(address);
+    messagesToItself = 0;
+  }
+
+  /**
+   * Counts a message that the turn sends, and returns whether it makes a loop grow: the turn
+   * handles a message from the object to itself, and has already sent another in its place.
+   */
+  public boolean countMessageTo(ObjectAddress receiver) {
+    return handlingOwnMessage && receiver.equals(address) && ++messagesToItself > 1;
+  }
+
   /** Puts an effect behind the output gate. */
   public void emit(Output output) {
     state.requireTurn();
@@ -124,6 +140,7 @@ public final class Turn {
   }
 
   void begin(long wallMillis) {
+    handlingOwnMessage = false;
     this.wallMillis = wallMillis;
   }
 

@@ -15,6 +15,7 @@ import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,6 +178,51 @@ class QuarantineTest {
     rig.passMillis(1000);
 
     assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+  }
+
+  /** The bystander's turn lasts until the culprit has killed the owner, or for 40 seconds. */
+  @Test
+  void aTrialThatRunsBesideAnotherProvesNothing() {
+    var blamed = new HashSet<ObjectAddress>();
+    rig.onLine =
+        line -> {
+          if (line.equals("lethal")) {
+            kill();
+            return;
+          }
+          int before = deaths;
+          for (int i = 0; i < 4000 && deaths == before; i++) {
+            rig.passMillis(10);
+          }
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ofMillis(200)));
+    rig.turn("bystander", it -> it.timers.set("slow", Duration.ofMillis(100)));
+    for (int i = 0; i < 20; i++) {
+      rig.passMillis(1000);
+      stopped().forEach(it -> blamed.add(it.object()));
+    }
+
+    assertThat(blamed).containsExactly(X);
+    assertThat(rig.diary("bystander")).containsExactly("slow");
+    assertThat(deaths).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void aResumeOutlastsATakeover() {
+    rig.turn(
+        "x", x -> List.of("a", "b", "c").forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.passMillis(2000);
+    fate = Fate.NOT_OUT_OF_MEMORY;
+    deathsMax = 1;
+    rig.onLine = _ -> kill();
+
+    rig.retry("x");
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).containsExactly("a", "b", "c");
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
   }
 
   @Test

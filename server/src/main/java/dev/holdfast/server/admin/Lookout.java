@@ -22,11 +22,13 @@ public final class Lookout {
   private static final byte PARKED = (byte) 253;
   private static final byte REMEDY = (byte) 252;
   private static final int ASKINGS_MAX = 6;
+  private static final Duration OUT_OF_MEMORY_SHOWN_FOR = Duration.ofMinutes(10);
 
   private final Canvass.Reach reach;
   private final Node node;
   private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
+  private final long startedAtNanos = System.nanoTime();
 
   public Lookout(
       Loop loop, Network network, Node node, Supplier<List<Member>> members, Metrics metrics) {
@@ -100,6 +102,15 @@ public final class Lookout {
   }
 
   private void listParked(Consumer<Parked> done) {
-    node.shards().parked(all -> done.accept(Parked.ofOneNode(node.shards().stopped(), all)));
+    node.shards()
+        .parked(all -> done.accept(Parked.ofOneNode(node.shards().stopped(), all, outOfMemory())));
+  }
+
+  /** A heap may be filled with no event to blame, and the node's quick return would hide that. */
+  private List<String> outOfMemory() {
+    boolean lately = System.nanoTime() - startedAtNanos < OUT_OF_MEMORY_SHOWN_FOR.toNanos();
+    return lately && node.replicator().lastRunRanOutOfMemory()
+        ? List.of(node.replicator().self().node().toString())
+        : List.of();
   }
 }

@@ -13,10 +13,11 @@ import java.util.concurrent.TimeUnit;
  * The answer to {@code GET /parked}: all that an application's mistakes hold up in the cluster.
  * Each node lists only so many of either kind.
  *
- * @param stopped the objects that are quarantined, suspended or stuck
+ * @param stopped the objects that are quarantined, suspended, stuck or backlogged
  * @param unlistedStopped how many more of those there are
  * @param parked the messages, timers and answers that wait for an operator
  * @param unlisted how many more of those there are
+ * @param outOfMemory nodes that were restarted in the last ten minutes because their heaps ran out
  * @param silent nodes that did not answer, and may have more
  */
 public record Parked(
@@ -24,6 +25,7 @@ public record Parked(
     long unlistedStopped,
     List<Event> parked,
     long unlisted,
+    List<String> outOfMemory,
     List<String> silent) {
   private static final int LISTED_PER_NODE_MAX = 100;
 
@@ -61,7 +63,8 @@ public record Parked(
     }
   }
 
-  static Parked ofOneNode(List<StoppedObject> stopped, List<ParkedEvent> parked) {
+  static Parked ofOneNode(
+      List<StoppedObject> stopped, List<ParkedEvent> parked, List<String> outOfMemory) {
     return new Parked(
         stopped.stream()
             .sorted(Comparator.comparing(StoppedObject::cause))
@@ -71,6 +74,7 @@ public record Parked(
         Math.max(0, stopped.size() - LISTED_PER_NODE_MAX),
         parked.stream().limit(LISTED_PER_NODE_MAX).map(Event::of).toList(),
         parked.stream().skip(LISTED_PER_NODE_MAX).mapToLong(ParkedEvent::waiting).sum(),
+        outOfMemory,
         List.of());
   }
 
@@ -81,16 +85,23 @@ public record Parked(
         nodes.stream().mapToLong(Parked::unlistedStopped).sum(),
         nodes.stream().flatMap(it -> it.parked.stream()).distinct().toList(),
         nodes.stream().mapToLong(Parked::unlisted).sum(),
+        nodes.stream().flatMap(it -> it.outOfMemory.stream()).sorted().toList(),
         heard.silent());
   }
 
   static Parked read(Decoder in) {
     return new Parked(
-        in.list(Stopped::read), in.number(), in.list(Event::read), in.number(), List.of());
+        in.list(Stopped::read),
+        in.number(),
+        in.list(Event::read),
+        in.number(),
+        in.list(Decoder::text),
+        List.of());
   }
 
   void write(Encoder out) {
     out.list(stopped, Stopped::write).number(unlistedStopped);
     out.list(parked, Event::write).number(unlisted);
+    out.list(outOfMemory, (name, to) -> to.text(name));
   }
 }

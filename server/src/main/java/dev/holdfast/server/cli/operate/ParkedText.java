@@ -22,6 +22,18 @@ final class ParkedText {
 
   /** Returns the lines for {@code status}, which are none if all is well. */
   static String summary(Parked all) {
+    return heldUp(all) + outOfMemory(all.outOfMemory());
+  }
+
+  private static String outOfMemory(List<String> nodes) {
+    return nodes.isEmpty()
+        ? ""
+        : "\nNodes that ran out of heap in the last ten minutes: %s. If no object is quarantined,\n"
+                .formatted(String.join(", ", nodes))
+            + "look for one that keeps ever more in its own fields.\n";
+  }
+
+  private static String heldUp(Parked all) {
     if (all.stopped().isEmpty() && all.parked().isEmpty()) {
       return "";
     }

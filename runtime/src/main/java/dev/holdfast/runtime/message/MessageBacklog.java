@@ -1,0 +1,129 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.forward.MessageNumber;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.StoppedObject;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Charges a shard's undelivered messages to their senders, so that a full backlog refuses the
+ * writes of those that filled it, and not of their neighbours.
+ *
+ * <p>Nothing is counted while the backlog is short, nor what earlier owners left. So an object is
+ * never charged for more than it has waiting. For the loop only, but where a method says otherwise.
+ */
+final class MessageBacklog {
+  /** Counting begins at this part of the bound, and a sender that is charged as much is heavy. */
+  private static final int HEAVY_SHARE = 16;
+
+  private static final int SENDERS_MAX = 1024;
+
+  private final long bound;
+  private final LongSupplier size;
+  private final Map<ObjectAddress, Charge> charges = new LinkedHashMap<>();
+  private volatile Heavy heavy = Heavy.NONE;
+  private long fullSinceNanos;
+
+  /** What the heavy senders have beyond their shares does not count against the others. */
+  private record Heavy(Set<ObjectAddress> senders, long excess) {
+    static final Heavy NONE = new Heavy(Set.of(), 0);
+  }
+
+  private static final class Charge {
+    final MessageNumber first;
+    long messages;
+    long toItself;
+
+    /** At most how many of those came from a loop that sends several messages for one. */
+    long loopGrowth;
+
+    Charge(MessageNumber first) {
+      this.first = first;
+    }
+  }
+
+  MessageBacklog(long bound, LongSupplier size) {
+    this.bound = bound;
+    this.size = size;
+  }
+
+  /** Returns whether new messages should be {@linkplain #charge charged}. Any thread may ask. */
+  boolean isLong() {
+    return size.getAsLong() >= bound / HEAVY_SHARE;
+  }
+
+  /** Returns whether a sender's writes must be refused. Any thread may ask. */
+  boolean isFullFor(ObjectAddress sender) {
+    long all = size.getAsLong();
+    Heavy known = heavy;
+    return all >= bound && (all - known.excess >= bound || known.senders.contains(sender));
+  }
+
+  void charge(Pair pair, MessageNumber number, boolean growsLoop) {
+    ObjectAddress sender = pair.sender();
+    if (charges.size() < SENDERS_MAX || charges.containsKey(sender)) {
+      Charge charge = charges.computeIfAbsent(sender, _ -> new Charge(number));
+      charge.messages++;
+      charge.toItself += sender.equals(pair.receiver()) ? 1 : 0;
+      charge.loopGrowth += growsLoop ? 1 : 0;
+    }
+  }
+
+  void onAccepted(Pair pair, MessageNumber number) {
+    Charge charge = charges.isEmpty() ? null : charges.get(pair.sender());
+    if (charge != null && !charge.first.isAfter(number)) {
+      if (charge.toItself > 0 && pair.sender().equals(pair.receiver())) {
+        charge.toItself--;
+        charge.loopGrowth = Math.min(charge.loopGrowth, charge.toItself);
+      }
+      if (--charge.messages <= 0) {
+        charges.remove(pair.sender());
+      }
+    }
+  }
+
+  /**
+   * Finds the heavy senders, and reports any whose loop of messages to itself has grown by half the
+   * bound. Refusing requests would never slow such a loop, and no crowd or slow receiver causes it.
+   */
+  void tick(long nowNanos, Consumer<ObjectAddress> runaway) {
+    if (size.getAsLong() < bound) {
+      fullSinceNanos = nowNanos;
+    }
+    if (!isLong()) {
+      charges.clear();
+    }
+    if (charges.isEmpty()) {
+      heavy = Heavy.NONE;
+      return;
+    }
+    var senders = new LinkedHashSet<ObjectAddress>();
+    long excess = 0;
+    for (var entry : charges.entrySet()) {
+      Charge charge = entry.getValue();
+      if (charge.messages >= bound / HEAVY_SHARE) {
+        senders.add(entry.getKey());
+        excess += charge.messages - bound / HEAVY_SHARE;
+      }
+      if (charge.loopGrowth >= bound / 2) {
+        charge.loopGrowth = 0; // An operator who resumes it is not overruled at the next tick.
+        runaway.accept(entry.getKey());
+      }
+    }
+    heavy = new Heavy(senders, excess);
+  }
+
+  /** Returns the heavy senders, if their writes are being refused. */
+  Stream<StoppedObject> refused(long nowNanos) {
+    return heavy.senders.stream()
+        .filter(this::isFullFor)
+        .map(it ->
+            new StoppedObject(it, StoppedObject.Cause.BACKLOGGED, "", nowNanos - fullSinceNanos));
+  }
+}

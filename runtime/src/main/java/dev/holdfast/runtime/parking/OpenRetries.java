@@ -1,0 +1,54 @@
+package dev.holdfast.runtime.parking;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The objects of one shard whose parked events are being retried. Each has a record in the shard's
+ * head until its retries end, so that a new owner starts them again. For the loop only.
+ */
+final class OpenRetries {
+  private final Tenure tenure;
+  private final ArrayDeque<ObjectAddress> inherited;
+  private final ArrayDeque<ObjectAddress> ended = new ArrayDeque<>();
+  private final Map<ObjectAddress, Integer> underWay = new HashMap<>();
+
+  OpenRetries(Tenure tenure, Head head) {
+    this.tenure = tenure;
+    inherited = new ArrayDeque<>(head.objectsWithRecordOf(Layout.PARKED));
+  }
+
+  void begin(ObjectAddress object) {
+    if (underWay.merge(object, 1, Integer::sum) == 1) {
+      tenure.append(new Changes().put(keyOf(object), new byte[0]).toBytes());
+    }
+  }
+
+  void end(ObjectAddress object) {
+    ended.add(object);
+  }
+
+  /** Has the retries that earlier owners left started again, and forgets those that have ended. */
+  void tick(Consumer<ObjectAddress> retry) {
+    while (!inherited.isEmpty() && tenure.hasRoom()) {
+      retry.accept(inherited.remove());
+    }
+    while (!ended.isEmpty() && tenure.hasRoom()) {
+      ObjectAddress object = ended.remove();
+      if (underWay.computeIfPresent(object, (_, count) -> count == 1 ? null : count - 1) == null) {
+        tenure.append(new Changes().delete(keyOf(object)).toBytes());
+      }
+    }
+  }
+
+  private static byte[] keyOf(ObjectAddress object) {
+    return Layout.headOf(Layout.PARKED.address(object)).bytes();
+  }
+}
