@@ -49,6 +49,7 @@ were only weighed, or tried and thrown away.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
 - [A client claims an outcome only when it is certain](certain-outcomes.md): hidden repeats, keys that merged, and framing.
+- [A change keeps its object across upgrades](routes-across-upgrades.md): a moved route defeated the idempotency key.
 - [Proving that a change never left the client](proving-that-a-change-never-left.md): TLS renegotiation, 421, and `key_reused` after an honest repeat.
 - [Idempotency keys across callers, and across a change of authenticator](keys-across-callers.md): when another caller's use of a key is refused.
 - [`status` looks again before it calls a handover an outage](status-during-a-handover.md): why one census is not enough.

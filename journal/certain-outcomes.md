@@ -20,8 +20,9 @@ answer which arrives is the duplicate's. In `BrowserRetriesIT` the old client sa
 | Add a field to an object's problems. | It could collide with an application's field, and would be stored with every refusal. |
 | **Mark an object's refusals with a header.** | Chosen. If a proxy drops the header, the client says `OutcomeUnknown`, which is never wrong. |
 
-One exception remains. An unmarked 400, 413, 414 or 431 refuses the request's own bytes, which a hidden duplicate shares. It is `Refused`
-if it answers the first attempt under a key that the client made up.
+At first we made one exception, and it was wrong. We took an unmarked 400, 413, 414 or 431 as final, believing that a hidden duplicate has
+the same bytes. Then a balancer that repeated a request with one more header got 431 for a change that had run. The other three are no
+safer: a proxy can spoil a header or lengthen a path, and the next proxy on the way can have a lower limit on bodies. All four now end in `OutcomeUnknown`.
 
 This costs some comfort. A change that met only 429s ends in `OutcomeUnknown`, and so, at once, does one with a mistyped path or a bad
 token. The message gives the status or its reason. We rejected a setting that says "nothing between us repeats requests", because

@@ -68,7 +68,7 @@ export declare class Holdfast {
      * Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`.
      *
      * Once a change has left this process, only its object's answer says what became of it. Any other
-     * answer, even a 429, may be to a duplicate that the browser or a proxy sent after the original had run.
+     * answer, even a 429 or a 431, may be to a duplicate that the browser or a proxy sent after the original had run.
      */
     send<A>(method: string, path: string, value: unknown, options?: CallOptions): Promise<A>;
     /** Gives the ids that a listing route has, fetching a page whenever one is needed. */

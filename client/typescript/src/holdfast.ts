@@ -76,8 +76,6 @@ const WALL_MILLIS_MAX = 45 * 60_000;
 /** A node sends a heartbeat after 2.5 seconds with nothing else to send. */
 const SILENCE_MILLIS = 7_000;
 const SILENCE_MILLIS_MAX = 120_000;
-/** These statuses refuse a request's own bytes, so no duplicate of it has run either. */
-const MALFORMED = [400, 413, 414, 431];
 /** HTTP would trim outer spaces and replace other characters, so that two keys became one. */
 const KEY = /^[!-~]([ -~]{0,254}[!-~])?$/;
 
@@ -114,7 +112,7 @@ export class Holdfast {
    * Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`.
    *
    * Once a change has left this process, only its object's answer says what became of it. Any other
-   * answer, even a 429, may be to a duplicate that the browser or a proxy sent after the original had run.
+   * answer, even a 429 or a 431, may be to a duplicate that the browser or a proxy sent after the original had run.
    */
   async send<A>(method: string, path: string, value: unknown, options: CallOptions = {}): Promise<A> {
     const { key = newKey() } = options;
@@ -125,17 +123,19 @@ export class Holdfast {
     const wallDeadline = Date.now() + WALL_MILLIS_MAX;
     const [writes, body] = [method !== "GET", JSON.stringify(value)];
     const isOwnKey = options.key !== undefined; // It may have been sent before this call.
+    const ended = new Promise<undefined>((resolve) => over.addEventListener("abort", () => resolve(undefined)));
+    const hasTime = () => !over.aborted && Date.now() < wallDeadline;
     let sent = false; // Whether some attempt may have left this process.
     let timeoutMillis = FIRST_TIMEOUT_MILLIS;
     let cause: unknown;
 
-    for (let failures = 0; !over.aborted && Date.now() < wallDeadline; failures++) {
+    for (let failures = 0; hasTime(); failures++) {
       const node = this.#node;
       const sentBefore = sent;
       let restMillis = 0;
       try {
-        const headers = new Headers(await this.#options.credentials?.());
-        if (over.aborted) break;
+        const headers = new Headers(await Promise.race([this.#options.credentials?.(), ended]));
+        if (!hasTime()) break;
         if (writes) {
           headers.set("Content-Type", "application/json");
           headers.set("Idempotency-Key", key);
@@ -158,7 +158,7 @@ export class Holdfast {
           this.#leave(node);
         } else if (status !== 429 && status !== 408 && !(writes && sentBefore)) {
           // Most likely the caller's mistake, which trying again would only hide.
-          if (!writes || (MALFORMED.includes(status) && !isOwnKey)) throw refusal;
+          if (!writes) throw refusal;
           break;
         }
       } catch (error) {

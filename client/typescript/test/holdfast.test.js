@@ -66,12 +66,44 @@ test("no other refusal settles a change, as a proxy may have sent it twice", asy
   }
 });
 
-test("a malformed request is refused, unless another attempt may have run", async (t) => {
-  const [first, second] = [await node(t, [413]), await node(t, HANG_UP, [413])];
+test("a malformed change is in doubt, as a proxy may have altered only its duplicate", async (t) => {
+  for (const status of [400, 413, 414, 431]) {
+    const one = await node(t, [status]);
 
-  await assert.rejects(clientOf(first).post("/a", {}), Refused);
-  await assert.rejects(clientOf(first).post("/a", {}, { key: "k" }), OutcomeUnknown);
-  await assert.rejects(clientOf(second, { patienceMillis: 1000 }).post("/a", {}), OutcomeUnknown);
+    await assert.rejects(clientOf(one).post("/a", {}), OutcomeUnknown);
+    assert.equal(one.seen.length, 1);
+    await assert.rejects(clientOf(one).get("/a"), Refused);
+  }
+});
+
+test("at a dead port a change is in doubt, and a read was not run", async (t) => {
+  const dead = await node(t);
+  await once(dead.server.close(), "close");
+  const failureOf = (method) => {
+    const stop = new AbortController();
+    const fetchOnce = (url, init) => fetch(url, { ...init, signal: null }).finally(() => stop.abort());
+    return clientOf(dead, { fetch: fetchOnce }).send(method, "/a", undefined, { signal: stop.signal }).catch((it) => it);
+  };
+
+  const [change, read] = [await failureOf("POST"), await failureOf("GET")];
+
+  assert.deepEqual([change.name, change.cause.cause.code], ["OutcomeUnknown", "ECONNREFUSED"]);
+  assert.deepEqual([read.name, read.cause.cause.code], ["NotRun", "ECONNREFUSED"]);
+});
+
+test("nothing is sent if the key may have expired while the credentials were fetched", async (t) => {
+  const one = await node(t, [201, {}]);
+  let now = Date.now();
+  t.mock.method(Date, "now", () => now);
+  const credentials = () => ((now += 2 * 3_600_000), {});
+
+  await assert.rejects(clientOf(one, { credentials }).post("/a", {}), NotRun);
+});
+
+test("credentials that never come do not outlast a call's patience", { timeout: 20_000 }, async (t) => {
+  const credentials = () => new Promise(() => {});
+
+  await assert.rejects(clientOf(await node(t), { credentials, patienceMillis: 100 }).post("/a", {}), NotRun);
 });
 
 test("a change that never left was not run, unless its key may have been used before", async (t) => {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,8 @@ import tools.jackson.core.JsonParser;
  * All the attempts at one call, and what they add up to.
  *
  * <p>Once a change has left this process, only its object's answer says what became of it. Any
- * other answer, even a 429, may be to a duplicate that a proxy sent after the original had run.
+ * other answer, even a 429 or a 431, may be to a duplicate that a proxy sent after the original had
+ * run.
  */
 final class Delivery {
   /** A paused owner has been replaced by then. It doubles, so that a slow handler gets its time. */
@@ -30,9 +30,6 @@ final class Delivery {
 
   /** Keys last an hour. The monotonic clock stands still while a machine sleeps. */
   private static final Duration WALL_TIME_MAX = Duration.ofMinutes(45);
-
-  /** These refuse a request's own bytes, so no duplicate of it has run either. */
-  private static final Set<Integer> MALFORMED = Set.of(400, 413, 414, 431);
 
   private final Call<?, ?> call;
   private final Wire wire;
@@ -44,7 +41,8 @@ final class Delivery {
   private int attempts;
   private Duration timeout = FIRST_TIMEOUT;
   private Duration rest = Duration.ZERO;
-  private Throwable trouble = new IOException("the client is closed");
+  private Throwable trouble =
+      new IOException("time ran out, or the client was closed, before any attempt");
 
   /** Whether some attempt has left this process. */
   private boolean sent;
@@ -59,15 +57,23 @@ final class Delivery {
     key = Objects.requireNonNullElseGet(call.key, () -> UUID.randomUUID().toString());
   }
 
+  String key() {
+    return key;
+  }
+
   /** Returns the body of a success. */
   byte[] run() {
     try {
       while (!wire.isClosed() && rest.compareTo(timeLeft()) < 0) {
         Thread.sleep(rest);
-        if (wallClock.instant().isAfter(wallDeadline)) {
+        URI node = guide.nodeFor(call);
+        var body = new Body(call.body);
+        HttpRequest request = wire.withCredentials(request(node, body));
+        // The map and the credentials may have taken any time, so the clocks are read after them.
+        if (!timeLeft().isPositive() || wallClock.instant().isAfter(wallDeadline)) {
           break;
         }
-        byte[] success = attempt(guide.nodeFor(call));
+        byte[] success = attempt(node, request, body);
         if (success != null) {
           return success;
         }
@@ -86,11 +92,11 @@ final class Delivery {
     throw mayHaveChanged() ? new OutcomeUnknown(call, key, trouble) : new NotRun(call, trouble);
   }
 
-  private byte @Nullable [] attempt(URI node) throws InterruptedException {
+  private byte @Nullable [] attempt(URI node, HttpRequest request, Body body)
+      throws InterruptedException {
     rest = Wire.backOff(attempts++);
     Duration left = timeLeft();
-    var body = new Body(call.body);
-    var pending = wire.send(request(node, body), left.compareTo(timeout) < 0 ? left : timeout);
+    var pending = wire.send(request, left.compareTo(timeout) < 0 ? left : timeout);
     boolean sentBefore = sent;
     sent = true;
     HttpResponse<byte[]> response;
@@ -130,8 +136,7 @@ final class Delivery {
       throw refusal;
     } else if (!sentBefore) {
       // Most likely the caller's mistake, which trying again would only hide.
-      boolean certain = MALFORMED.contains(status) && call.key == null;
-      throw certain ? refusal : new OutcomeUnknown(call, key, trouble);
+      throw new OutcomeUnknown(call, key, trouble);
     }
   }
 

@@ -63,7 +63,7 @@ final class Guide {
     if (direct && now - fetchedAtNanos >= life && fetching.compareAndSet(false, true)) {
       URI node = anyNode();
       CompletableFuture.completedFuture(HttpRequest.newBuilder(node.resolve("/.holdfast/map")))
-          .thenCompose(request -> wire.send(request, FETCH_TIME))
+          .thenCompose(request -> wire.send(wire.withCredentials(request), FETCH_TIME))
           .thenAccept(this::learn)
           .whenComplete((_, failure) -> {
             if (failure != null) {

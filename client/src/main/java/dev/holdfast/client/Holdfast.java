@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,12 +53,18 @@ public final class Holdfast implements AutoCloseable {
    * Sends a call, and returns the body of its success, or null if the route's is {@code Void}. If
    * the thread is interrupted, it gives up as if time had run out.
    *
-   * @throws HoldfastException that says whether it was refused, was not run, or may have been
+   * @throws HoldfastException that says whether it was refused, was not run, may have been, or
+   *     succeeded with an answer that does not fit its type
    */
   public <A> A send(Call<?, A> call) {
-    byte[] body = new Delivery(call, wire, guide, patience, InstantSource.system()).run();
+    var delivery = new Delivery(call, wire, guide, patience, InstantSource.system());
+    byte[] body = delivery.run();
     boolean wanted = call.route.answerType() != Void.class && body.length > 0;
-    return JSON.readValue(wanted ? body : JSON.writeValueAsBytes(null), call.route.answerType());
+    try {
+      return JSON.readValue(wanted ? body : JSON.writeValueAsBytes(null), call.route.answerType());
+    } catch (JacksonException e) {
+      throw new HoldfastException.UnreadableAnswer(call, delivery.key(), body, e);
+    }
   }
 
   /** Returns the ids that a listing route gives, fetching a page whenever one is needed. */
@@ -125,7 +132,10 @@ public final class Holdfast implements AutoCloseable {
       return this;
     }
 
-    /** Sets the headers that say who is calling. It is asked before every attempt. */
+    /**
+     * Sets the headers that say who is calling. It is asked before every attempt, on the caller's
+     * thread. If it outlasts the call's patience, that attempt is not sent.
+     */
     public Builder credentials(Supplier<Map<String, String>> headers) {
       credentials = headers;
       return this;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** Why a call has no success to return. Which of the three it is says what you may do next. */
+/** Why a call has no answer to return. Which of the four it is says what you may do next. */
 public abstract sealed class HoldfastException extends RuntimeException {
   private HoldfastException(String message, @Nullable Throwable cause) {
     super(message, cause);
@@ -72,6 +72,32 @@ public abstract sealed class HoldfastException extends RuntimeException {
     /** Returns the idempotency key that the call went out under. */
     public String key() {
       return key;
+    }
+  }
+
+  /**
+   * The call succeeded, so a change was made, but the answer does not fit the route's type. Do not
+   * send it anew. Read {@link #body}, or send it with its {@link Call#key} and the right type.
+   */
+  public static final class UnreadableAnswer extends HoldfastException {
+    private final String key;
+    private final String body;
+
+    UnreadableAnswer(Call<?, ?> call, String key, byte[] body, Throwable cause) {
+      super(
+          call + " succeeded, but its answer is not a " + call.route.answerType().getName(), cause);
+      this.key = key;
+      this.body = new String(body, UTF_8);
+    }
+
+    /** Returns the idempotency key that a change went out under. */
+    public String key() {
+      return key;
+    }
+
+    /** Returns the answer's JSON. */
+    public String body() {
+      return body;
     }
   }
 }

@@ -31,10 +31,15 @@ final class Wire {
     return Duration.ofMillis(ThreadLocalRandom.current().nextLong(millis / 2, millis));
   }
 
-  /** The time-out covers the body too, which {@link HttpRequest#timeout} does not. */
-  CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request, Duration timeout) {
+  /** This blocks for as long as the supplier of credentials does. */
+  HttpRequest withCredentials(HttpRequest.Builder request) {
     credentials.get().forEach(request::header);
-    var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    return request.build();
+  }
+
+  /** The time-out covers the body too, which {@link HttpRequest#timeout} does not. */
+  CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout) {
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     return response
         .copy()
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)

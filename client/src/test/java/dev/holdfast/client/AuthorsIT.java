@@ -98,6 +98,7 @@ class AuthorsIT {
             case HoldfastException.Refused refused -> "refused: " + refused.code();
             case HoldfastException.NotRun _ -> "not run, so it is safe to send anew";
             case HoldfastException.OutcomeUnknown unknown -> "ask again with " + unknown.key();
+            case HoldfastException.UnreadableAnswer made -> "accepted: " + made.body();
           };
     }
 

@@ -33,9 +33,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -126,13 +129,55 @@ class HoldfastTest {
         .isInstanceOf(OutcomeUnknown.class);
   }
 
-  @Test
-  void aMalformedRequestIsRefusedUnlessAnotherAttemptMayHaveRun() throws IOException {
-    client = node("413", "413", HANG_UP, "413", "429 {}").build();
+  @ParameterizedTest
+  @ValueSource(strings = {"400", "413", "414", "431"})
+  void aMalformedChangeIsInDoubtAsAProxyMayHaveAlteredOnlyItsDuplicate(String status)
+      throws IOException {
+    client = node(status).build();
 
-    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(Refused.class);
-    assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
-    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(OutcomeUnknown.class);
+    assertThatThrownBy(() -> client.send(CALL))
+        .isInstanceOf(OutcomeUnknown.class)
+        .hasMessageContaining("answered " + status);
+    assertThat(seen).hasSize(1);
+    assertThatThrownBy(() -> client.send(Route.get("/things/{id}", Void.class).at("a")))
+        .isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aSuccessThatDoesNotFitItsTypeSaysThatTheChangeWasMade() throws IOException {
+    client = node("201{\"version\":3}").build();
+
+    assertThatThrownBy(() -> client.send(CALL))
+        .isInstanceOf(HoldfastException.class)
+        .hasMessageContaining("succeeded")
+        .hasFieldOrPropertyWithValue("key", seen.getFirst().getFirst("Idempotency-Key"))
+        .hasFieldOrPropertyWithValue("body", "{\"version\":3}");
+  }
+
+  @Test
+  void nothingIsSentIfPatienceRanOutWhileTheCredentialsWereFetched() throws IOException {
+    client =
+        node("201 7")
+            .onlyTheseNodes()
+            .patience(Duration.ofMillis(500))
+            .credentials(() -> {
+              new CompletableFuture<>().completeOnTimeout("", 600, TimeUnit.MILLISECONDS).join();
+              return Map.of();
+            })
+            .build();
+
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(NotRun.class);
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void norIfTheKeyMayHaveExpiredMeanwhile() throws IOException {
+    client = node("201 7").build();
+    var hours = new AtomicInteger();
+    var wire = new Wire(HttpClient.newHttpClient(), () -> Map.of("Hour", "" + hours.addAndGet(2)));
+
+    assertThatThrownBy(delivery(wire, hours::get)::run).isInstanceOf(NotRun.class);
+    wire.close();
   }
 
   @Test
@@ -182,11 +227,8 @@ class HoldfastTest {
   void aChangeIsNotRepeatedOnceItsKeyMayHaveExpiredAsAfterALaptopsSleep() throws IOException {
     client = node(HANG_UP, "201 7").build();
     var wire = new Wire(HttpClient.newHttpClient(), Map::of);
-    var node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    InstantSource wallClock = () -> Instant.EPOCH.plus(Duration.ofHours(2L * seen.size()));
-    var guide = new Guide(wire, List.of(node), false);
 
-    assertThatThrownBy(new Delivery(CALL, wire, guide, Duration.ofSeconds(30), wallClock)::run)
+    assertThatThrownBy(delivery(wire, () -> 2 * seen.size())::run)
         .isInstanceOf(OutcomeUnknown.class);
     wire.close();
   }
@@ -340,6 +382,13 @@ class HoldfastTest {
 
   private Holdfast.Builder node(String... answers) throws IOException {
     return serve(HttpServer.create(ANY_PORT, 0), "http", answers);
+  }
+
+  private Delivery delivery(Wire wire, IntSupplier wallClockHours) {
+    var node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    InstantSource wallClock = () -> Instant.EPOCH.plus(Duration.ofHours(wallClockHours.getAsInt()));
+    var guide = new Guide(wire, List.of(node), false);
+    return new Delivery(CALL, wire, guide, Duration.ofSeconds(30), wallClock);
   }
 
   /** Ends a call before its second attempt. The exception comes through if nothing is in doubt. */

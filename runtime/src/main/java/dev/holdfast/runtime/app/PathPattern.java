@@ -53,15 +53,25 @@ public final class PathPattern {
 
   /** Returns the object that a matching target names with its first parameter. */
   ObjectAddress object(String type, Target target) {
-    int index = 0;
-    while (!segments.get(index).parameter) {
-      index++;
-    }
-    String id = target.segment(index);
+    String id = target.segment(idIndex());
     if (!ObjectAddress.isName(id)) {
       throw new BadRequest("An id must be " + ObjectAddress.NAME_RULE);
     }
     return new ObjectAddress(type, id);
+  }
+
+  /** Returns whether a matching target has that id. Only an id with escapes is decoded. */
+  boolean names(String id, Target target) {
+    int index = idIndex();
+    return target.segmentIs(index, id) || target.segment(index).equals(id);
+  }
+
+  private int idIndex() {
+    int index = 0;
+    while (!segments.get(index).parameter) {
+      index++;
+    }
+    return index;
   }
 
   String parameter(String name, Target target) {

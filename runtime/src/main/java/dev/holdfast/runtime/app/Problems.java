@@ -20,6 +20,10 @@ public final class Problems {
   public static final Response STOPPED =
       of(503, "unavailable", "The object is suspended or quarantined, and waits for an operator.");
 
+  /** The owner's jar routes the request elsewhere. Another attempt at it may have taken effect. */
+  public static final Response ROUTE_CHANGED =
+      of(503, "unavailable", "Two nodes route this path differently, as during an upgrade.");
+
   /** The key is taken, perhaps by an earlier form of this very request, which has then run. */
   public static final Response KEY_REUSED =
       of(

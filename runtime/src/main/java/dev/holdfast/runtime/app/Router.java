@@ -71,8 +71,9 @@ public final class Router {
     // In a rolling upgrade, the node that matched the request may know other routes than this one.
     if (binding == null
         || !(binding.endpoint instanceof Endpoint.Route route)
-        || !route.type().equals(request.object().type())) {
-      return Problems.NO_ROUTE;
+        || !route.type().equals(request.object().type())
+        || !binding.path.names(request.object().id(), target)) {
+      return Problems.ROUTE_CHANGED;
     }
     var parts = new RouteRequest(binding.path, target, request.body(), request.caller());
     return switch (route.handler().apply(instance, parts)) {

@@ -115,7 +115,10 @@ public record RequestEvent(
     String key = request.idempotencyKey();
     // While another attempt may be on its way, even a refusal or a failure is kept. Otherwise that
     // attempt could succeed after the client has been told that the request did not.
-    if (key != null && (turn.state().hasWrites() || request.mayHaveDuplicates())) {
+    // An answer that asks for another attempt settles nothing, and so is not kept.
+    if (key != null
+        && !response.retryable()
+        && (turn.state().hasWrites() || request.mayHaveDuplicates())) {
       keys.remember(turn, request, key, response);
     }
     turn.emit(new Answer(response, done));

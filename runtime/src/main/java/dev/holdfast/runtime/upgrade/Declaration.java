@@ -25,7 +25,8 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     MESSAGE("message", "value"),
     QUESTION("question", "question", "answer"),
     ASKER("asker", "question", "answer"),
-    FEED("feed", "view", "change");
+    FEED("feed", "view", "change"),
+    ROUTE("route");
 
     private final String noun;
     private final List<String> parts;

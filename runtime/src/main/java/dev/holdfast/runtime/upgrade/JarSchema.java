@@ -45,6 +45,7 @@ public final class JarSchema {
         .forEach(
             to -> jar.declarations.add(new Declaration(Kind.DESTINATION, to.name(), List.of())));
     application.types().forEach(type -> jar.record(application, type));
+    jar.declarations.addAll(ChangingRoute.declaredBy(application.router()));
     jar.declarations.sort(Comparator.comparing(Declaration::name).thenComparing(Declaration::kind));
     return jar;
   }
@@ -79,6 +80,7 @@ public final class JarSchema {
         conflicts.addAll(conflictsLosing(was, earlier));
       }
     }
+    conflicts.addAll(ChangingRoute.conflicts(earlier, declarations, retired));
     return List.copyOf(conflicts);
   }
 
@@ -98,12 +100,13 @@ public final class JarSchema {
     declarations.addAll(context.declared);
   }
 
-  /** What a lost type declared is not listed again, and a feed leaves nothing that matters. */
+  /** What a lost type declared is not listed again. A feed or a route leaves no work behind. */
   private boolean isUnexplained(Declaration lost) {
     boolean isPart = !lost.name().equals(lost.type());
     var type = new Declaration(Kind.TYPE, lost.type(), List.of());
     return !retired.contains(lost.name())
         && lost.kind() != Kind.FEED
+        && lost.kind() != Kind.ROUTE
         && (!isPart || (declarations.contains(type) && !unfinished.contains(lost.type())));
   }
 

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,19 @@ class RequestKeysTest {
   private final ObjectRequest claim =
       rig.post(
           "x", x -> x.label.get().isEmpty() ? Reply.problem(409, "no", "No.") : x.count.next());
+
+  @Test
+  void aRequestThatAnotherJarRoutedDifferentlyIsNeitherRefusedNorRemembered() {
+    ObjectRequest change = rig.post("x", thing -> thing.count.next()).withKey("k", true);
+    String ofAnotherObject = rig.post("y", thing -> thing.count.next()).target();
+
+    for (String target : List.of("/no/such/route/here/at/all", ofAnotherObject)) {
+      var stray = new ObjectRequest(change.object(), "POST", target, change.body(), "k", true);
+      assertThat(rig.outsider.send(stray).status).isEqualTo(503);
+    }
+
+    assertThat(rig.a.send(change).body).isEqualTo("1");
+  }
 
   @Test
   void aRepeatGetsTheFirstAnswerOnAnyNodeAfterATakeover() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -131,6 +132,37 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void aChangingRouteKeepsItsTypeUnlessItIsRetiredThere() {
+    start(routes("a /pay/{id}"));
+
+    assertRefused(routes("b /pay/{other}"), "POST /pay/{}", "app.retired(\"a/POST /pay/{}\")");
+    start(routes());
+    assertRefused(routes("b /pay/{id}"), "a/POST /pay/{}");
+    start(retiring("a/POST /pay/{}", routes("b /pay/{id}")));
+    assertRefused(retiring("a/POST /pay/{}", routes("c /pay/{id}")), "b/POST /pay/{}");
+  }
+
+  @Test
+  void anotherRouteMayNotTakeAChangeToAnotherObject() {
+    start(routes("a /x/{id}/{verb}", "b /x/{id}/pay", "a /{id}/y/z/{n}"));
+
+    start(routes("a /x/{id}/{verb}", "b /x/{id}/pay", "a /x/{id}/more", "c /new/{id}"));
+    assertRefused(routes("a /x/{id}/{verb}"), "b/POST /x/{}/pay");
+    assertRefused(routes("b /x/{id}/hold"), "a/POST /x/{}/{}");
+    assertRefused(routes("a /w/y/z/{id}"), "a/POST /{}/y/z/{}");
+  }
+
+  @Test
+  void aReadMayMove() {
+    for (String type : List.of("a", "b")) {
+      start(app -> {
+        app.retired("a");
+        app.type(type, self -> self).get("/x/{id}", (_, _) -> null);
+      });
+    }
+  }
+
+  @Test
   void aJarThatHasRunMayAlwaysRunAgain() {
     Application old = shop(self -> self.counter("count"));
     start(old);
@@ -185,6 +217,25 @@ class SchemaHistoryTest {
             constructor.accept(self);
             return self;
           });
+    };
+  }
+
+  /** Declares the types a, b and c, and a POST for each type and path, as in "a /pay/{id}". */
+  private static Application routes(String... routes) {
+    return app -> {
+      for (String name : List.of("a", "b", "c")) {
+        var type = app.type(name, self -> self);
+        Stream.of(routes)
+            .filter(route -> route.startsWith(name))
+            .forEach(route -> type.post(route.substring(2), (_, _) -> null));
+      }
+    };
+  }
+
+  private static Application retiring(String name, Application jar) {
+    return app -> {
+      app.retired(name);
+      jar.define(app);
     };
   }
 
