@@ -124,7 +124,6 @@ public final class AdminService implements Service {
         (at, it) -> at.inspector.expect(it.name(1), it.name(2), it.number(3), it.number(4)));
 
     route("GET", "/schemas", (at, _) -> at.schemas.export());
-    route("POST", "/schemas", (at, it) -> at.schemas.restore(it.text()));
 
     String backup = "/backups" + NAME;
     route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));

@@ -1,7 +1,6 @@
 package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.wire.MalformedException;
-import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.SchemaRecord;
@@ -19,11 +18,13 @@ import org.slf4j.LoggerFactory;
  * <p>The coordinator has the history, so that of two jars that start at once, one sees the other.
  * Every node follows it, and keeps a copy on its disk. So a jar is remembered even if the only node
  * that ran it is lost, and it gets into a backup or a rebuilt coordinator without the old one.
+ *
+ * <p>A cluster that is made for a backup begins with the backup's history, so it never admits a jar
+ * that could not have followed it.
  */
 public final class Schemas {
   private static final Logger log = LoggerFactory.getLogger(Schemas.class);
 
-  private final JarSchema jar;
   private final SchemaRecord shared;
   private final SchemaFile own;
   private volatile SchemaHistory known;
@@ -43,8 +44,7 @@ public final class Schemas {
     }
   }
 
-  private Schemas(JarSchema jar, SchemaRecord shared, SchemaFile own, SchemaHistory known) {
-    this.jar = jar;
+  private Schemas(SchemaRecord shared, SchemaFile own, SchemaHistory known) {
     this.shared = shared;
     this.own = own;
     this.known = known;
@@ -67,7 +67,7 @@ public final class Schemas {
                 .formatted(SchemaRecord.BYTES_MAX));
       }
       if (shared.compareAndSet(found, next)) {
-        return new Schemas(jar, shared, own, next);
+        return new Schemas(shared, own, next);
       }
     }
   }
@@ -81,17 +81,6 @@ public final class Schemas {
   /** Returns the history for a backup: the coordinator's if it answers, or else the node's copy. */
   CompletableFuture<Encoded> export() {
     return shared.merge(known).exceptionally(_ -> known).thenApply(Encoded::of);
-  }
-
-  /** Takes on the history of a backup, unless this node's jar may not follow it. */
-  CompletableFuture<?> restore(String backedUp) {
-    SchemaHistory history = new Encoded(backedUp).decode();
-    try {
-      return shared.merge(history.admit(jar)).thenAccept(this::keep);
-    } catch (IllegalArgumentException refusal) {
-      return CompletableFuture.completedFuture(
-          Problems.of(409, "unsafe_jar", "Nothing was restored, because " + refusal.getMessage()));
-    }
   }
 
   private synchronized void keep(SchemaHistory more) {

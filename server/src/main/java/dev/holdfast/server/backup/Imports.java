@@ -12,7 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
-/** A node's side of a restore. It answers once a step is durable. Any thread may use it. */
+/**
+ * A node's side of a restore. It answers once a step is durable. Any thread may use it.
+ *
+ * <p>Each step names the cluster that it is meant for, since another may have taken the address.
+ */
 public final class Imports {
   private final Loop loop;
   private final Shards shards;
@@ -22,11 +26,13 @@ public final class Imports {
   /**
    * How far a restore has got with the shards that one node owns.
    *
+   * @param cluster the id of the node's cluster
    * @param backup the one that the cluster was made for, or empty
    * @param emptied the open shards that have lost all of its data since they were restored
    * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
    */
   public record Standing(
+      String cluster,
       String backup,
       List<Integer> sealed,
       List<Integer> open,
@@ -43,6 +49,7 @@ public final class Imports {
   public CompletableFuture<Standing> standing() {
     return loop.ask(() ->
         new Standing(
+            cluster,
             backup,
             List.copyOf(shards.sealed().keySet()),
             shards.served(),
@@ -51,25 +58,28 @@ public final class Imports {
   }
 
   /** Adds one chunk of keys to a sealed shard. Chunks are numbered from 0. */
-  public CompletableFuture<Void> load(String id, int shard, int chunk, byte[] puts) {
+  public CompletableFuture<Void> load(String clusterId, int shard, int chunk, byte[] puts) {
     requirePuts(puts);
-    return write(id, shard, chunk, sealed -> sealed.load(chunk, puts));
+    return write(clusterId, shard, chunk, sealed -> sealed.load(chunk, puts));
   }
 
   /** Opens a sealed shard, which had been through {@code epochs} when it was backed up. */
-  public CompletableFuture<Void> open(String id, int shard, int chunks, long epochs) {
+  public CompletableFuture<Void> open(String clusterId, int shard, int chunks, long epochs) {
     var origin = new Origin(backup, cluster, epochs, 0);
-    return write(id, shard, chunks, sealed -> sealed.finish(chunks, origin));
+    return write(clusterId, shard, chunks, sealed -> sealed.finish(chunks, origin));
   }
 
   private CompletableFuture<Void> write(
-      String id, int shard, int chunksBefore, ToLongFunction<SealedShard> entry) {
+      String clusterId, int shard, int chunksBefore, ToLongFunction<SealedShard> entry) {
     return Polling.on(
         loop,
         () -> {
+          if (!clusterId.equals(cluster)) {
+            throw new NotNowException("This node belongs to another cluster.");
+          }
           SealedShard sealed = shards.sealed().get(shard);
-          if (sealed == null || !id.equals(backup)) {
-            throw new NotNowException("That shard is not waiting here for that backup.");
+          if (sealed == null) {
+            throw new NotNowException("That shard is not waiting here for a backup.");
           }
           if (!sealed.hasChunks(chunksBefore)) {
             throw new NotNowException(

@@ -1,5 +1,7 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.coordinator.ClusterSettings;
@@ -16,6 +18,13 @@ record Beginning(@Nullable Manifest manifest) {
   /** The backup's id, or empty. */
   String backup() {
     return manifest == null ? "" : manifest.id();
+  }
+
+  /** What jars have declared on the data that the cluster begins with. */
+  SchemaHistory schemas() {
+    return manifest == null
+        ? SchemaHistory.EMPTY
+        : new Schemas.Encoded(manifest.schemas()).decode();
   }
 
   int shards(@Nullable Integer asked, int nodes) {

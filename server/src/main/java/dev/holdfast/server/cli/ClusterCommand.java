@@ -82,7 +82,8 @@ final class ClusterCommand implements Callable<Integer> {
     Map<String, String> settings = application.settings();
     boolean demo = application.isLarkfield() && !settings.containsKey(LarkfieldDemo.PAYMENTS);
     try (var folder = new ClusterFolder(dir)) {
-      Shape shape = shape(folder.savedShape(), Beginning.of(restore));
+      var beginning = Beginning.of(restore);
+      Shape shape = shape(folder.savedShape(), beginning);
       shape.check();
       Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
       folder.save(shape);
@@ -95,7 +96,7 @@ final class ClusterCommand implements Callable<Integer> {
           new Recipes(folder, shape, credentials, jar, settings, heap, jvmOptions, nodeOptions);
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
-        ClusterFile running = cluster.start();
+        ClusterFile running = cluster.start(beginning);
         InetSocketAddress admin = Ports.onLoopback(shape.portOf(1) + 1);
         String invitation = "";
         if (restore != null) {

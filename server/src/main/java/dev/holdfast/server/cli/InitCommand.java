@@ -61,7 +61,8 @@ final class InitCommand implements Callable<Integer> {
         Founding.initialise(
             coordinator.text(),
             tls == null ? Security.OFF : Security.load(tls),
-            wanted.restoring(beginning.backup()));
+            wanted.restoring(beginning.backup()),
+            beginning.schemas());
     System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
     return 0;
   }

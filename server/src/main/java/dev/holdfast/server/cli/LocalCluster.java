@@ -47,7 +47,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns once every node is ready and every shard has an owner. */
-  ClusterFile start() throws IOException, InterruptedException {
+  ClusterFile start(Beginning beginning) throws IOException, InterruptedException {
     System.out.printf("Starting %d nodes in %s%n", shape.nodes(), folder.path());
     String servers = shape.ensemble().connectString();
     boolean hasData = hasData();
@@ -66,7 +66,16 @@ final class LocalCluster implements AutoCloseable {
               () -> Rebuilding.run(servers, security, all, Set.of(), REPORT_PATIENCE));
       System.out.println(RebuildCoordinatorCommand.describe(outcome));
     }
-    await("the coordinator", () -> Founding.initialise(servers, security, shape.newSettings()));
+    if (!beginning.backup().equals(shape.backup())
+        && !await("the coordinator", () -> Founding.isDone(servers, security))) {
+      // Only the backup has the schemas that the cluster must begin with.
+      throw new IOException(
+          "the cluster for backup %s has not been made yet: give --restore again"
+              .formatted(shape.backup()));
+    }
+    await(
+        "the coordinator",
+        () -> Founding.initialise(servers, security, shape.newSettings(), beginning.schemas()));
     for (ClusterFile.Node node : running.nodes()) {
       await(
           node.name(),

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,19 +24,30 @@ public final class Founding {
 
   private Founding() {}
 
+  /** Makes a cluster on whose data no jar has run. */
+  public static ClusterSettings initialise(
+      String servers, Security security, ClusterSettings wanted)
+      throws IOException, InterruptedException {
+    return initialise(servers, security, wanted, SchemaHistory.EMPTY);
+  }
+
   /**
    * Writes a new cluster's settings, waiting for the ensemble if need be.
    *
+   * @param schemas the history of the backup that the cluster is made for. It is written in one
+   *     transaction with the settings, so that no node's jar is admitted before it is there.
    * @return the settings in force, whose id is not {@code wanted}'s if the cluster was there
    * @throws IOException if the ensemble holds a cluster of another shape
    */
   public static ClusterSettings initialise(
-      String servers, Security security, ClusterSettings wanted)
+      String servers, Security security, ClusterSettings wanted, SchemaHistory schemas)
       throws IOException, InterruptedException {
     makeChroot(servers, security);
     var writes = new ArrayList<Op>();
     writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
-    new Layout(wanted).skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
+    var layout = new Layout(wanted);
+    layout.skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
+    writes.add(SchemaRecord.create(layout, schemas));
     try (var connection = new Connection(servers, security)) {
       ClusterSettings found =
           connection.retry(znodes -> {

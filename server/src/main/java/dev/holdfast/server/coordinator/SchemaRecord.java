@@ -66,7 +66,11 @@ public final class SchemaRecord {
   /** Writes a new generation's history, before any node can join it. It is safe to repeat. */
   static void carryOver(Znodes znodes, Layout layout, SchemaHistory history)
       throws KeeperException, InterruptedException {
-    znodes.commit(List.of(Znodes.create(layout.schemas(), out -> out.bytes(history.encode()))));
+    znodes.commit(List.of(create(layout, history)));
+  }
+
+  static Op create(Layout layout, SchemaHistory history) {
+    return Znodes.create(layout.schemas(), out -> out.bytes(history.encode()));
   }
 
   private static SchemaHistory decode(Decoder in) {
@@ -92,7 +96,7 @@ public final class SchemaRecord {
     }
     Op write =
         found.version == ABSENT
-            ? Znodes.create(layout.schemas(), out -> out.bytes(bytes))
+            ? create(layout, next)
             : Znodes.replace(layout.schemas(), found.version, out -> out.bytes(bytes));
     return znodes.commit(List.of(write));
   }

@@ -3,12 +3,14 @@ package dev.holdfast.server.node;
 import static dev.holdfast.server.node.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.holdfast.runtime.app.Json;
-import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.disk.Damage;
 import dev.holdfast.server.disk.Folders;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -80,7 +82,7 @@ class BackupIT {
       saveDisks(cluster, "sealed");
       await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
       assertThat(goBackTo(cluster, "sealed")).contains("holdfast restore").doesNotContain(GOES_ON);
-      refusesToOpenWithoutTheEarlierChunks(cluster, Path.of(backup));
+      refusesToOpenWithoutTheEarlierChunks(cluster);
 
       assertThat(cluster.command("restore", backup)).isEmpty();
       assertThat(goBackTo(cluster, "sealed")).contains("start empty").doesNotContain(GOES_ON);
@@ -91,10 +93,56 @@ class BackupIT {
     }
   }
 
+  @Test
+  void aRestoreStopsIfAnotherClusterTakesTheAddresses() throws Exception {
+    String backup = folder.resolve("backup").toString();
+    try (var cluster = new TestCluster(folder.resolve("a"), Ring.class, "--shards=1")) {
+      assertThat(cluster.command("backup", backup)).isEmpty();
+    }
+
+    PrintStream usual = System.out;
+    try (var cluster = new TestCluster(folder.resolve("b"), Ring.class, "--restore", backup)) {
+      String first = idOf(cluster);
+      // The command prints this line after its checks and before it loads anything.
+      System.setOut(
+          new PrintStream(usual, true, UTF_8) {
+            @Override
+            public void println(String line) {
+              if (line.startsWith("Loading")) {
+                assertThatCode(() -> makeAgain(cluster, backup)).doesNotThrowAnyException();
+              }
+            }
+          });
+      assertThat(cluster.command("restore", backup)).contains(first, "has been replaced");
+
+      await(() -> cluster.admin(0, "GET", "/cluster", "").body().contains("awaiting_restore"));
+      for (int node = 0; node < TestCluster.NODES; node++) {
+        String open = "/restore/" + first + "/shards/0/after/0/open/1";
+        assertThat(cluster.admin(node, "POST", open, "").body()).contains("another cluster");
+      }
+    } finally {
+      System.setOut(usual);
+    }
+  }
+
+  private void makeAgain(TestCluster cluster, String backup) throws Exception {
+    cluster.stopNodes();
+    cluster.loseCoordinator();
+    for (int node = 0; node < TestCluster.NODES; node++) {
+      Folders.deleteTree(folder.resolve("b/data" + node));
+    }
+    cluster.init("--restore", backup);
+    cluster.awaitStarts(cluster.startNodes());
+  }
+
+  private static String idOf(TestCluster cluster) {
+    return Json.read(cluster.admin(0, "GET", "/nodes", "").body().getBytes(UTF_8), Roll.class)
+        .cluster();
+  }
+
   /** These are the requests of a restore that was suspended while its chunks were lost. */
-  private static void refusesToOpenWithoutTheEarlierChunks(TestCluster cluster, Path backup)
-      throws IOException {
-    String next = "/restore/" + new BackupFolder(backup).manifest().id() + "/shards/0/after/1";
+  private static void refusesToOpenWithoutTheEarlierChunks(TestCluster cluster) {
+    String next = "/restore/" + idOf(cluster) + "/shards/0/after/1";
     for (String path : List.of(next, next + "/open/1")) {
       assertThat(
               IntStream.range(0, TestCluster.NODES)

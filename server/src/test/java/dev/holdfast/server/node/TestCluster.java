@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -59,14 +60,23 @@ final class TestCluster implements AutoCloseable {
     install(application);
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
     ensemble.start(1);
-    var init =
-        new ArrayList<>(
-            List.of("init", "--nodes=" + NODES, "--coordinator=" + ensemble.connectString()));
-    init.addAll(List.of(flags));
-    assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
+    init(flags);
     basePort = FreePorts.run(3 * NODES);
     configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
-    awaitStarts(startNodes());
+    try {
+      awaitStarts(startNodes());
+    } catch (ExecutionException refusal) {
+      close();
+      throw refusal;
+    }
+  }
+
+  /** Runs {@code holdfast init} with these further flags. */
+  void init(String... flags) {
+    var init =
+        new ArrayList<>(List.of("init", "--nodes=" + NODES, "--coordinator=" + coordinator()));
+    init.addAll(List.of(flags));
+    assertThat(Commands.commandLine().execute(init.toArray(String[]::new))).isZero();
   }
 
   /** Begins to start every node. Each is added to {@link #nodes} by {@link #awaitStarts}. */

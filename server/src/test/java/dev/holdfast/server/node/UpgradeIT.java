@@ -77,9 +77,15 @@ class UpgradeIT {
       cluster.nodes.getLast().close();
       assertThat(cluster.command("backup", backup)).isEmpty();
 
-      try (var restored =
-          new TestCluster(folder.resolve("b"), WithRenamedNote.class, "--restore", backup)) {
-        assertThat(restored.command("restore", backup)).contains("note", "memo");
+      assertThatThrownBy(() ->
+              new TestCluster(folder.resolve("b"), WithRenamedNote.class, "--restore", backup)
+                  .close())
+          .hasMessageContainingAll("note", "memo");
+
+      // The renaming jar may follow the one that the other nodes run, but not the backup's.
+      try (var mixed = new TestCluster(folder.resolve("c"), First.class, "--restore", backup)) {
+        assertThatThrownBy(() -> mixed.restartLast(WithRenamedNote.class))
+            .hasMessageContainingAll("note", "memo");
       }
 
       // With that node's disk gone too, only the other nodes can tell a rebuilt coordinator.
@@ -112,9 +118,9 @@ class UpgradeIT {
       assertThatThrownBy(() -> cluster.restartLast(Unsafe.class)).hasMessageContaining(RENAME);
     }
 
-    try (var cluster = new TestCluster(folder.resolve("b"), Unsafe.class, "--restore", backup)) {
-      assertThat(cluster.command("restore", backup)).contains(RENAME);
-    }
+    assertThatThrownBy(
+            () -> new TestCluster(folder.resolve("b"), Unsafe.class, "--restore", backup).close())
+        .hasMessageContaining(RENAME);
 
     try (var cluster = new TestCluster(folder.resolve("c"), Safe.class, "--restore", backup)) {
       assertThat(cluster.command("restore", backup)).isEmpty();

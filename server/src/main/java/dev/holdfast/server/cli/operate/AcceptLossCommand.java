@@ -67,7 +67,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
     while (admin.health().nodes().stream().anyMatch(this::isYetToBeBarred)) {
       Thread.sleep(POLL);
     }
-    boolean restored = !admin.get("/restore", Imports.Standing.class).backup().isEmpty();
+    var standing = admin.get("/restore", Imports.Standing.class);
+    boolean restored = !standing.backup().isEmpty();
     Orders.Accepted loss =
         Json.read(
             admin.ask("POST", "/accept-loss", Orders.WRITES_MAY_BE_LOST), Orders.Accepted.class);
@@ -76,7 +77,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
     }
     Outcome outcome =
         restored && !loss.shards().isEmpty()
-            ? awaitOutcome(loss.shards())
+            ? awaitOutcome(standing.cluster(), loss.shards())
             : new Outcome(names, loss.shards(), loss.empty(), List.of(), List.of());
     report.result(outcome, describe(outcome));
     return 0;
@@ -86,10 +87,11 @@ public final class AcceptLossCommand implements Callable<Integer> {
    * A copy from before the end of a shard's restore is of no use, however long its log. Only the
    * shard's next owner finds out whether the best copy is such a one.
    */
-  private Outcome awaitOutcome(List<Integer> shards) throws InterruptedException {
+  private Outcome awaitOutcome(String cluster, List<Integer> shards)
+      throws IOException, InterruptedException {
     long began = System.nanoTime();
     while (true) {
-      var survey = RestoreSurvey.take(admin, _ -> {});
+      var survey = RestoreSurvey.take(admin, cluster, _ -> {});
       List<Integer> unknown =
           shards.stream()
               .filter(it -> !survey.open.contains(it) && !survey.sealed.containsKey(it))

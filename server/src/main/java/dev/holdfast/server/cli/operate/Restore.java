@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
  * whose owner fails is sent again from its start: the puts are the same, and nothing else writes.
  * Each request says how many chunks came before it, and an owner that lacks any of them refuses.
+ * Requests and surveys are bound to the cluster that answered first, whoever has its addresses
+ * later.
  */
 final class Restore {
   private static final int AT_ONCE = 16;
@@ -45,13 +47,13 @@ final class Restore {
 
   /** Returns whether every shard has the backup's data, and none has lost it since. */
   boolean run() throws IOException, InterruptedException {
-    Roll nodes = admin.nodesUp();
     int shards = manifest.shards().size();
-    String awaited = admin.get("/restore", Imports.Standing.class).backup();
-    if (!awaited.equals(manifest.id()) || nodes.shards() != shards) {
+    var target = admin.get("/restore", Imports.Standing.class);
+    String cluster = target.cluster();
+    if (!target.backup().equals(manifest.id()) || admin.nodesUp().shards() != shards) {
       throw new IOException(
           "cluster %s was not made for this backup, and nothing was changed. Make a new one with holdfast init --restore %s"
-              .formatted(nodes.cluster(), folder.path()));
+              .formatted(cluster, folder.path()));
     }
     report.progress(
         "Checking the %s of backup %s."
@@ -61,29 +63,28 @@ final class Restore {
         Runtime.getRuntime().availableProcessors(),
         shard -> verified.put(shard.shard(), folder.verify(shard)));
 
-    admin.ask("POST", "/schemas", manifest.schemas());
     report.progress("Loading %d shards.".formatted(shards));
-    List<Integer> lost = List.copyOf(loadUntilAllAreOpen().emptied);
+    List<Integer> lost = List.copyOf(loadUntilAllAreOpen(cluster).emptied);
     report.result(
-        new Restored(
-            manifest.id(), nodes.cluster(), manifest.began(), shards, manifest.totalBytes(), lost),
+        new Restored(manifest.id(), cluster, manifest.began(), shards, manifest.totalBytes(), lost),
         lost.isEmpty()
             ? "Cluster %s is serving all %d shards, with every write that was saved before %s."
-                .formatted(nodes.cluster(), shards, manifest.began())
+                .formatted(cluster, shards, manifest.began())
             : """
             Cluster %s is serving all %d shards, but the backup's data is gone from %s
             They were restored, and then reopened empty after an accepted loss. A restore never
             overwrites a shard that has served. To get that data back, restore into a new cluster.\
             """
-                .formatted(nodes.cluster(), shards, StatusText.shards(lost)));
+                .formatted(cluster, shards, StatusText.shards(lost)));
     return lost.isEmpty();
   }
 
   /** Only a survey ends it, since a shard that was loaded earlier may have been lost since. */
-  private RestoreSurvey loadUntilAllAreOpen() throws IOException, InterruptedException {
+  private RestoreSurvey loadUntilAllAreOpen(String cluster)
+      throws IOException, InterruptedException {
     movedAtNanos = System.nanoTime();
     while (true) {
-      var survey = RestoreSurvey.take(admin, this::note);
+      var survey = RestoreSurvey.take(admin, cluster, this::note);
       survey.open.forEach(progress::finished);
       int left = manifest.shards().size() - survey.open.size();
       if (left == 0) {
@@ -95,15 +96,16 @@ final class Restore {
                 .formatted(left, lastFailure));
       }
       // In the order of shards, which mixes the nodes.
-      Together.each(survey.sealed.entrySet(), AT_ONCE, it -> load(it.getKey(), it.getValue()));
+      Together.each(
+          survey.sealed.entrySet(), AT_ONCE, it -> load(cluster, it.getKey(), it.getValue()));
       Thread.sleep(PAUSE);
     }
   }
 
-  private void load(int shard, Roll.Entry owner)
+  private void load(String cluster, int shard, Roll.Entry owner)
       throws DamagedBackupException, InterruptedException {
     BackupFolder.Verified file = Objects.requireNonNull(verified.get(shard));
-    String after = "/restore/" + manifest.id() + "/shards/" + shard + "/after/";
+    String after = "/restore/" + cluster + "/shards/" + shard + "/after/";
     var sent = new AtomicInteger();
     try {
       folder.read(

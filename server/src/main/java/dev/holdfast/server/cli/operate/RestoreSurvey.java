@@ -24,30 +24,50 @@ final class RestoreSurvey {
   final Set<Integer> emptied = new ConcurrentSkipListSet<>();
   final Set<Integer> emptiedByLastLoss = new ConcurrentSkipListSet<>();
 
-  private RestoreSurvey() {}
+  private final String cluster;
 
-  static RestoreSurvey take(AdminPort admin, Consumer<IOException> onFailure)
-      throws InterruptedException {
-    var survey = new RestoreSurvey();
+  private RestoreSurvey(String cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Asks every node that is up, and believes only those of {@code cluster}.
+   *
+   * @throws IOException if the admin port now belongs to another cluster
+   */
+  static RestoreSurvey take(AdminPort admin, String cluster, Consumer<IOException> onFailure)
+      throws IOException, InterruptedException {
+    var survey = new RestoreSurvey(cluster);
+    Roll roll;
     try {
-      Together.each(
-          admin.nodesUp().nodes(),
-          AT_ONCE,
-          node -> {
-            try {
-              survey.ask(admin, node);
-            } catch (IOException failure) {
-              onFailure.accept(failure);
-            }
-          });
+      roll = admin.nodesUp();
     } catch (IOException failure) {
       onFailure.accept(failure);
+      return survey;
     }
+    if (!roll.cluster().equals(cluster)) {
+      throw new IOException(
+          "cluster %s has been replaced by cluster %s since this command began. The new one was not changed."
+              .formatted(cluster, roll.cluster()));
+    }
+    Together.each(
+        roll.nodes(),
+        AT_ONCE,
+        node -> {
+          try {
+            survey.ask(admin, node);
+          } catch (IOException failure) {
+            onFailure.accept(failure);
+          }
+        });
     return survey;
   }
 
   private void ask(AdminPort admin, Roll.Entry node) throws IOException, InterruptedException {
     var standing = Json.read(admin.askAt(node, "GET", "/restore"), Imports.Standing.class);
+    if (!standing.cluster().equals(cluster)) {
+      throw new IOException(node.name() + ": a node of another cluster has its address.");
+    }
     standing.sealed().forEach(shard -> sealed.put(shard, node));
     open.addAll(standing.open());
     emptied.addAll(standing.emptied());
