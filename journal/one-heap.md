@@ -17,8 +17,10 @@ runtime objects for each, where we charged 2, and a 64-byte page that a show kee
 - **Refuse by the heap's real occupancy.** Under ZGC that is mostly garbage, and known only after a collection. The simulator could not replay it.
 - **Fixed shares of the heap.** Some memory lies idle, but each holder already had its own answer to being full.
 
-We took the last. `HeapBudget` lists the shares, 22 parts in 32, and a test adds up the bounds that come of them.
-The first version had 21, and left out connections and much that is in transit: see [what a stranger can make a node hold](what-a-stranger-can-hold.md).
+We took the last. `HeapBudget` lists the shares, 21 parts in 32, and a test adds up the bounds that come of them.
+The first version left out connections and much that is in transit: see [what a stranger can make a node hold](what-a-stranger-can-hold.md).
+The share for connections was taken from the entries kept for a replica that is away, which went from 6 parts to 5 (320 MiB of 2 GB).
+Running out of those costs only a snapshot.
 
 The windows got a bound for the node. When it is reached, a large window stops growing but keeps its rows, which may be calls under way,
 and small ones still grow, so every shard goes on. An equal share for each shard was simpler, but a hot show needs several

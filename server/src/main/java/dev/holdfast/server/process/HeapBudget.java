@@ -7,7 +7,7 @@ import dev.holdfast.runtime.port.Limits;
  * Divides the heap among all that clients, watchers, peers and outside services can make a node
  * hold. Any of them may be full at once, so the shares are in one place, where they can be added
  * up. The rest, about a third, is for the node itself and for the collector to work in. Four shares
- * may be overdrawn, as {@code docs/security.md} says, and at worst an eighth is left.
+ * may be overdrawn, as {@code docs/security.md} says, and at worst over an eighth is left.
  */
 public record HeapBudget(long heapBytes) {
   private static final int PARTS = 32;
@@ -25,8 +25,8 @@ public record HeapBudget(long heapBytes) {
 
   /** What the heap is for, in parts of it. */
   public enum Share {
-    /** Folded entries for a replica that is away: of 2 GB, over 20 s of a hot show. */
-    RETAINED_ENTRIES(6),
+    /** Folded entries for a replica that is away: of 2 GB, about 17 s of a hot show. */
+    RETAINED_ENTRIES(5),
     /** Entries that the store does not have yet. */
     UNFOLDED_ENTRIES(2),
     /** Folded changes that the store has yet to write out: a generation filling, one draining. */

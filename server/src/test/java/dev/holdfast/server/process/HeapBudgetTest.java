@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 2048, 32_768})
-  void theSharesLeaveNearlyAThirdOfTheHeapFreeAndTheirOverdraftsAnEighth(long mebibytes) {
+  void theSharesLeaveAThirdOfTheHeapFreeAndTheirOverdraftsAnEighth(long mebibytes) {
     var heap = new HeapBudget(mebibytes << 20);
     Settings settings = heap.fit(Settings.DEFAULTS);
     Limits limits = heap.fit(Limits.DEFAULTS);
@@ -27,7 +27,7 @@ class HeapBudgetTest {
             + heap.bytes(HeapBudget.Share.HTTP)
             + heap.bytes(HeapBudget.Share.CONNECTIONS);
 
-    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 7 / 10);
+    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);
 
     // What docs/security.md allows beyond the shares.
     long views = limits.nodeViewBytes();
