@@ -5,6 +5,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
+import dev.holdfast.server.turn.HelperThread.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,6 +24,12 @@ final class Authentication {
 
   private static final int BATCH_MAX = 256;
 
+  /**
+   * A request that has waited this long is refused unasked. It is less than the time limit, so that
+   * a burst of slow requests costs one stall and one thread, and not one for each request.
+   */
+  private static final long WAIT_NANOS_MAX = Duration.ofSeconds(1).toNanos();
+
   private final Loop loop;
   private final Doorkeeper doorkeeper;
   private final BiConsumer<Exchange, Routed> next;
@@ -32,7 +39,7 @@ final class Authentication {
 
   private boolean scheduled;
 
-  private record Caller(Exchange exchange, Routed routed) {}
+  private record Caller(Exchange exchange, Routed routed, long arrivedAtNanos) {}
 
   Authentication(Loop loop, Doorkeeper doorkeeper, BiConsumer<Exchange, Routed> next) {
     this.loop = loop;
@@ -41,7 +48,7 @@ final class Authentication {
   }
 
   void add(Exchange exchange, Routed routed) {
-    waiting.add(new Caller(exchange, routed));
+    waiting.add(new Caller(exchange, routed, System.nanoTime()));
     schedule();
   }
 
@@ -55,16 +62,32 @@ final class Authentication {
   private void runBatch() {
     // Such an exchange has lost its method and headers, and must not be judged by what is left.
     waiting.removeIf(caller -> caller.exchange.isAbandoned());
-    List<Caller> batch = waiting.stream().limit(BATCH_MAX).toList();
-    var verdicts = new ConcurrentLinkedQueue<Routed>();
-    boolean inTime = HelperThread.run(() -> judge(batch, verdicts));
-    List<Routed> reached = List.copyOf(verdicts);
-    reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
-    if (!inTime && reached.size() < batch.size()) {
-      waiting.remove().exchange.respond(Problems.NODE_FAILED);
+    refuseOverdue();
+    if (!waiting.isEmpty()) {
+      askAboutOldest();
     }
     scheduled = false;
     schedule();
+  }
+
+  private void refuseOverdue() {
+    long now = System.nanoTime();
+    while (!waiting.isEmpty() && now - waiting.element().arrivedAtNanos >= WAIT_NANOS_MAX) {
+      waiting.remove().exchange.respond(Problems.OVERLOADED);
+    }
+  }
+
+  private void askAboutOldest() {
+    List<Caller> batch = waiting.stream().limit(BATCH_MAX).toList();
+    var verdicts = new ConcurrentLinkedQueue<Routed>();
+    Outcome outcome = HelperThread.run(() -> judge(batch, verdicts));
+    List<Routed> reached = List.copyOf(verdicts);
+    reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
+    if (outcome == Outcome.REFUSED) {
+      batch.forEach(_ -> waiting.remove().exchange.respond(Problems.OVERLOADED));
+    } else if (outcome == Outcome.LATE && reached.size() < batch.size()) {
+      waiting.remove().exchange.respond(Problems.NODE_FAILED);
+    }
   }
 
   private void passOn(Exchange exchange, Routed verdict) {

@@ -35,10 +35,13 @@ public final class FeedTimeLimit implements TimeLimit {
     }
     if (!late.containsKey(feed)) {
       var call = new Call<>(code);
-      if (HelperThread.run(call)) {
-        return call.result();
+      switch (HelperThread.run(call)) {
+        case ENDED -> {
+          return call.result();
+        }
+        case LATE -> late.put(feed, call);
+        case REFUSED -> throw ApplicationException.of("Too many other feeds have not returned.");
       }
-      late.put(feed, call);
     }
     throw ApplicationException.of(
         "It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");

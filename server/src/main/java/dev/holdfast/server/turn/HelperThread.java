@@ -3,6 +3,8 @@ package dev.holdfast.server.turn;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.Precedence;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,8 +26,13 @@ public final class HelperThread {
   /** Waits are counted and not timed, so that a pause of the whole process uses up only one. */
   private static final int WAITS = 20;
 
+  /** For each waiting thread, how many helpers that it gave up may still be running. */
+  private static final int ABANDONED_MAX = 64;
+
   private static final long IDLE_SECONDS = 60;
   private static final ThreadLocal<HelperThread> OWN = ThreadLocal.withInitial(HelperThread::new);
+  private static final ThreadLocal<List<HelperThread>> ABANDONED =
+      ThreadLocal.withInitial(ArrayList::new);
 
   private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
@@ -34,13 +41,29 @@ public final class HelperThread {
   private volatile @Nullable Thread thread;
   private volatile int kernelId = Precedence.UNKNOWN;
 
+  /** What became of a task. */
+  public enum Outcome {
+    ENDED,
+    /** It was interrupted, and is left to run at a low priority. */
+    LATE,
+    /** It was not started, because too many late tasks are still running. */
+    REFUSED
+  }
+
   private HelperThread() {}
 
-  /**
-   * Runs a task, which must guard the application's code itself, and returns whether it ended in
-   * time. If not, it is interrupted, and left to run at a low priority.
-   */
-  public static boolean run(Runnable task) {
+  /** Runs a task, which must guard the application's code itself. */
+  public static Outcome run(Runnable task) {
+    List<HelperThread> abandoned = ABANDONED.get();
+    abandoned.removeIf(it -> it.executor.isTerminated());
+    if (abandoned.size() >= ABANDONED_MAX) {
+      log.error(
+          "{} calls of feeds or the authenticator have not returned, so the thread {} makes no"
+              + " more. If they never end, restart this node",
+          ABANDONED_MAX,
+          Thread.currentThread().getName());
+      return Outcome.REFUSED;
+    }
     HelperThread helper = OWN.get();
     var done = new CountDownLatch(1);
     helper.executor.execute(() -> {
@@ -52,11 +75,12 @@ public final class HelperThread {
       done.countDown();
     });
     if (await(done)) {
-      return true;
+      return Outcome.ENDED;
     }
     OWN.remove();
+    abandoned.add(helper);
     Thread.startVirtualThread(helper::abandon);
-    return false;
+    return Outcome.LATE;
   }
 
   private static boolean await(CountDownLatch done) {

@@ -1,15 +1,22 @@
 package dev.holdfast.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.SocketBudget;
+import dev.holdfast.server.security.Tls;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class AuthenticationTest {
@@ -31,6 +38,34 @@ class AuthenticationTest {
           .join();
 
       assertThat(loop.ask(() -> passedOn).join()).doesNotContain(new Routed.ToAtlas());
+    }
+  }
+
+  @Test
+  void requestsThatWaitedBehindAStuckOneAreRefusedWithoutBeingAsked() throws Exception {
+    var release = new CompletableFuture<Optional<String>>();
+    var keeper =
+        new Doorkeeper(knock -> knock.path().equals("/slow") ? release.join() : Optional.of("me"));
+    Function<Loop, Service> service =
+        loop -> {
+          var authentication =
+              new Authentication(loop, keeper, (it, _) -> it.respond(Problems.NO_ROUTE));
+          return exchange -> authentication.add(exchange, new Routed.ToAtlas());
+        };
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
+
+    try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
+        var client = new RawClient(server.address())) {
+      client.send("GET /slow HTTP/1.1\r\n\r\n".repeat(4));
+
+      assertThat(client.read().status()).isIn(500, 429);
+      for (int i = 0; i < 3; i++) {
+        assertThat(client.read().status()).isEqualTo(429);
+      }
+      await().until(() -> client.get("/fast").read().status() == 404);
+    } finally {
+      release.complete(Optional.empty());
     }
   }
 }
