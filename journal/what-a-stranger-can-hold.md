@@ -71,6 +71,17 @@ Its nodes replaced the authenticator with one that let anybody in, on loopback, 
 stand-in services now demand a random password. Checking who owns the other end of a socket would have covered applications with no
 authenticator too, but is not portable, and those applications' real ports are open anyway.
 
+With a limit of 1,024 files, idle connections to those ports still stopped a node: each stand-in service allowed 512 and each
+throw-away peer port 64, outside any budget. The services now share a sixth of the process's sockets, and those peer ports allow 8.
+We first had the services draw on the throw-away nodes' budget, but at that limit they then closed the rehearsal's own calls.
+
+## A slow authenticator
+
+500 connections that each sent one slow token and closed left a node unusable for over 70 s, because their requests were asked about one
+every two seconds, and each left a spinning thread. A request that has waited a second now gets 429 unasked. Each waiting thread may also
+leave at most 64 threads behind, and then refuses work until one ends. Stopping the node there would free them, but would
+let a stranger, or 64 objects with a bad feed, stop replicas too.
+
 ## What is left
 
 The processor has no budget. With 3,000 connections that each pipelined 3,000 requests, the honest client timed out twice in three tries

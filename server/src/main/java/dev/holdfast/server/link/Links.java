@@ -7,7 +7,6 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
-import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -63,7 +62,7 @@ public final class Links implements Network {
   /** Accepted, and yet to say who they are. The oldest first. */
   private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
 
-  private final int strangersMax = SocketBudget.privatePortMax();
+  private final int strangersMax;
   private final Queue<Connection> unflushed = new ArrayDeque<>();
   private final LongAdder framesDropped = new LongAdder();
   private final LongAdder connectionsRejected = new LongAdder();
@@ -72,6 +71,7 @@ public final class Links implements Network {
   /**
    * @param directory the address that a node advertises, if known. It must not block, and may leave
    *     the address unresolved.
+   * @param strangersMax how many accepted connections may have yet to say who they are
    */
   public Links(
       Loop loop,
@@ -80,7 +80,9 @@ public final class Links implements Network {
       Function<NodeId, @Nullable InetSocketAddress> directory,
       Receiver receiver,
       LinkTimings timings,
-      Security security) {
+      Security security,
+      int strangersMax) {
+    this.strangersMax = strangersMax;
     this.loop = loop;
     this.security = security;
     this.cluster = cluster;

@@ -74,6 +74,7 @@ final class Assembly {
   private final Metrics metrics;
   private final Instruments instruments;
   private final SocketBudget sockets;
+  private final int peerStrangersMax;
   private final Loop loop = new Loop("loop");
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
   private final Workers workers;
@@ -82,7 +83,13 @@ final class Assembly {
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  Assembly(NodeConfig config, Blueprint blueprint, Metrics metrics, SocketBudget sockets) {
+  Assembly(
+      NodeConfig config,
+      Blueprint blueprint,
+      Metrics metrics,
+      SocketBudget sockets,
+      int peerStrangersMax) {
+    this.peerStrangersMax = peerStrangersMax;
     this.sockets = sockets;
     this.config = config;
     this.blueprint = blueprint;
@@ -127,6 +134,7 @@ final class Assembly {
                 membership,
                 registration,
                 config.security(),
+                peerStrangersMax,
                 metrics,
                 network ->
                     new Node(

@@ -6,6 +6,7 @@ import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.process.Precedence;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.rehearsal.Crowd;
 import dev.holdfast.server.rehearsal.Password;
 import dev.holdfast.server.rehearsal.Understudy;
@@ -89,7 +90,9 @@ final class Director {
     long length = config.rehearsal().toNanos();
     long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
-    try (var understudy = new Understudy(script, password)) {
+    // The throw-away nodes take a third, and their clients' ends are in this process too.
+    var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
+    try (var understudy = new Understudy(script, password, sockets)) {
       Blueprint sealed = application.forRehearsal(understudy::replace, password);
       for (long act = 1; act <= acts && curtain.getCount() > 0; act++) {
         long end = start + length / acts * act;

@@ -40,6 +40,7 @@ final class Engine implements Links.Receiver {
       Membership membership,
       Registration registration,
       Security security,
+      int strangersMax,
       Metrics metrics,
       Function<Network, Node> nodeOn) {
     this.loop = loop;
@@ -53,7 +54,8 @@ final class Engine implements Links.Receiver {
             membership::peerAddress,
             this,
             LinkTimings.DEFAULTS,
-            security);
+            security,
+            strangersMax);
     node = nodeOn.apply(links);
     lookout = new Lookout(loop, links, node, membership::members, metrics);
     census =

@@ -75,7 +75,13 @@ public final class NodeServer implements AutoCloseable {
             ApplicationJar.load(config.application()),
             config.settings(),
             ApplicationJar.digest(config.application()));
-    assembly = new Assembly(config, blueprint, metrics, SocketBudget.ofThisProcess());
+    assembly =
+        new Assembly(
+            config,
+            blueprint,
+            metrics,
+            SocketBudget.ofThisProcess(),
+            SocketBudget.privatePortMax());
     loop = assembly.loop();
     director = new Director(config);
     if (blueprint.doorkeeper().isEmpty() && !config.http().getAddress().isLoopbackAddress()) {

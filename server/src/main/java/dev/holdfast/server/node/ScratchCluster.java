@@ -27,6 +27,10 @@ import java.util.concurrent.Executor;
  */
 final class ScratchCluster {
   private static final int NODES = 3;
+
+  /** Each other node dials two lanes, and may dial again before its first tries have closed. */
+  private static final int PEER_STRANGERS_MAX = 4 * (NODES - 1);
+
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
   private final NodeConfig real;
@@ -48,7 +52,7 @@ final class ScratchCluster {
     for (int i = 1; i <= NODES; i++) {
       var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
-      var node = new Assembly(configOf(name), blueprint, metrics, sockets);
+      var node = new Assembly(configOf(name), blueprint, metrics, sockets, PEER_STRANGERS_MAX);
       nodes.add(node);
       starts.add(CompletableFuture.supplyAsync(() -> start(name, node, metrics), THREAD_EACH));
     }
@@ -94,8 +98,8 @@ final class ScratchCluster {
 
   /** The other ends of the nodes' sockets are in this process too, and so is the real node. */
   private static SocketBudget sharedSockets() {
-    int spare = SocketBudget.ofThisProcess().max() / 3;
-    return new SocketBudget(Math.min(spare, HeapBudget.ofThisProcess().connectionsMax()));
+    int spare = SocketBudget.ofThisProcess().max() / 3 - NODES * PEER_STRANGERS_MAX;
+    return new SocketBudget(Math.clamp(spare, 1, HeapBudget.ofThisProcess().connectionsMax()));
   }
 
   private NodeConfig configOf(NodeId name) {

@@ -44,11 +44,15 @@ public final class Understudy implements AutoCloseable {
   /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
   private static final int HTTP1_CALLS_MAX = 128;
 
-  /** For each service: those of the throw-away nodes' calls, and some that are closing. */
-  private static final int CONNECTIONS_MAX = 4 * HTTP1_CALLS_MAX;
+  /** One connection for each throw-away node, and one that is closing. */
+  private static final int CONNECTIONS_PER_CALL = 4;
+
+  /** For each service. */
+  private static final int CONNECTIONS_MAX = CONNECTIONS_PER_CALL * HTTP1_CALLS_MAX;
 
   private final Rehearsal script;
   private final Password password;
+  private final SocketBudget allSockets;
   private final Loop loop = new Loop("understudy");
 
   /** Takes a call, and later hands the body of its answer to {@code reply}. */
@@ -56,7 +60,9 @@ public final class Understudy implements AutoCloseable {
     void play(String path, String body, Consumer<String> reply);
   }
 
-  public Understudy(Rehearsal script, Password password) {
+  /** The connections to all the services count against {@code allSockets}. */
+  public Understudy(Rehearsal script, Password password, SocketBudget allSockets) {
+    this.allSockets = allSockets;
     this.password = password;
     this.script = script;
   }
@@ -65,7 +71,8 @@ public final class Understudy implements AutoCloseable {
   public Destination replace(Destination real) {
     boolean http2 = !real.url().getScheme().equals("http");
     Role role = (path, body, reply) -> later(script.answer(real.name(), path, body), reply);
-    var sockets = new SocketBudget(CONNECTIONS_MAX);
+    SocketBudget sockets = allSockets.part(CONNECTIONS_MAX);
+    int http1CallsMax = Math.max(1, sockets.max() / CONNECTIONS_PER_CALL);
     var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try {
       var bound =
@@ -78,7 +85,7 @@ public final class Understudy implements AutoCloseable {
           new URI(
               http2 ? "h2c" : "http", null, host, bound.getPort(), password.basePath(), null, null),
           real.timeout(),
-          http2 ? real.concurrency() : Math.min(real.concurrency(), HTTP1_CALLS_MAX),
+          http2 ? real.concurrency() : Math.min(real.concurrency(), http1CallsMax),
           real.ratePerSecond(),
           real.backlog(),
           real.answers());

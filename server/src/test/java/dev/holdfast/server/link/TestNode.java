@@ -8,6 +8,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,7 +40,16 @@ final class TestNode implements Links.Receiver, AutoCloseable {
   TestNode(String cluster, String name, long run, LinkTimings timings, Security security)
       throws IOException {
     self = new Peer(new NodeId(name), 7, run);
-    links = new Links(loop, cluster, self, directory::get, this, timings, security);
+    links =
+        new Links(
+            loop,
+            cluster,
+            self,
+            directory::get,
+            this,
+            timings,
+            security,
+            SocketBudget.privatePortMax());
     loop.afterEachBurst(links::flush);
     address = links.listen(new InetSocketAddress("127.0.0.1", 0));
   }
