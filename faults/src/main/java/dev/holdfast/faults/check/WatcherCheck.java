@@ -19,6 +19,12 @@ final class WatcherCheck {
   /** A node that is cut off sends its watchers away within this long. */
   private static final long CUT_OFF_MICROS = 5_000_000;
 
+  /**
+   * A node needs two seconds without word from a peer. An idle peer is pinged only after half a
+   * second, and the node looks every quarter of a second, so a fault need supply only the rest.
+   */
+  private static final long SILENCE_MICROS_MIN = 1_250_000;
+
   private final Case show;
   private final List<Silence> silences;
   private final Map<Long, Integer> versions = new HashMap<>();
@@ -105,18 +111,32 @@ final class WatcherCheck {
     }
   }
 
-  /** The number of silent nodes rises only when a silence starts, so those instants suffice. */
+  /** The number of silent nodes rises only when a silence has lasted, so those instants suffice. */
   private boolean wasCutOff(Hangup hangup) {
     long earliest = Math.max(hangup.start(), hangup.end() - CUT_OFF_MICROS);
-    return LongStream.concat(LongStream.of(earliest), silences.stream().mapToLong(Silence::start))
+    return LongStream.concat(
+            LongStream.of(earliest),
+            silences.stream().mapToLong(it -> it.start() + SILENCE_MICROS_MIN))
         .filter(instant -> earliest <= instant && instant <= hangup.end())
         .anyMatch(instant -> hearsMinority(hangup.node(), instant));
   }
 
   /** In a cluster as small as the check's, every node is a peer of every other. */
   private boolean hearsMinority(String node, long instant) {
-    List<Silence> unheard = silences.stream().filter(it -> it.kept(node, instant)).toList();
+    List<Silence> unheard =
+        silences.stream()
+            .filter(it -> it.kept(node, instant) && hasLasted(it.node(), node, instant))
+            .toList();
     long silent = unheard.stream().map(Silence::node).distinct().count();
     return unheard.stream().anyMatch(it -> 2 * silent > it.nodes());
+  }
+
+  /** Silences may overlap, and a gap between them can open only where one ends. */
+  private boolean hasLasted(String peer, String node, long until) {
+    long from = until - SILENCE_MICROS_MIN;
+    List<Silence> ofPeer = silences.stream().filter(it -> it.node().equals(peer)).toList();
+    return LongStream.concat(LongStream.of(from), ofPeer.stream().mapToLong(it -> it.end() + 1))
+        .filter(instant -> from <= instant && instant <= until)
+        .allMatch(instant -> ofPeer.stream().anyMatch(it -> it.kept(node, instant)));
   }
 }

@@ -165,7 +165,7 @@ class EffectsTest {
   }
 
   @Test
-  void soMayTheSilenceOfMostOfItsPeersAtOneInstantShortlyBefore() {
+  void soMayALastingSilenceOfMostOfItsPeersShortlyBefore() {
     story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 20_000_000, "n1", "s", 30, true, false));
     story.note(new Silence(18_000_000, 21_000_000, "n2", "n1,n3,n4,n5", 5));
     story.note(new Silence(18_500_000, 21_000_000, "n2", "n1,n3,n4,n5", 5));
@@ -174,7 +174,11 @@ class EffectsTest {
     story.note(new Silence(18_000_000, 21_000_000, "n5", "n2,n3", 5));
     assertThat(story.broken()).containsExactly(WATCHERS);
 
-    assertThat(story.note(new Silence(18_900_000, 19_100_000, "n5", "n1", 5)).broken()).isEmpty();
+    story.note(new Silence(18_900_000, 19_100_000, "n5", "n1", 5));
+    assertThat(story.broken()).containsExactly(WATCHERS);
+
+    story.note(new Silence(17_000_000, 18_200_000, "n2", "n1", 5));
+    assertThat(story.note(new Silence(17_000_000, 18_950_000, "n5", "n1", 5)).broken()).isEmpty();
   }
 
   @ParameterizedTest

@@ -7,16 +7,24 @@ import java.io.OutputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.StringTokenizer;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.stream.Stream;
 
 /** Finds the one {@link Application} in a jar. */
@@ -46,23 +54,66 @@ final class ApplicationJar {
   }
 
   /**
-   * Returns a digest of the names and contents of the files in a jar or a folder. Their dates are
-   * left out, so that the same code has the same digest wherever it was packed.
+   * Returns a digest of the names and contents of the files in a jar or a folder, and in the
+   * libraries that manifests add to its class path. Dates and locations are left out, so that the
+   * same code has the same digest wherever it was packed or installed.
    */
   static String digest(Path jar) throws IOException {
+    var out = new DigestOutputStream(OutputStream.nullOutputStream(), sha256());
+    writeWithLibraries(jar.toAbsolutePath(), new HashSet<>(), out);
+    return HexFormat.of().formatHex(out.getMessageDigest().digest());
+  }
+
+  private static void writeWithLibraries(Path jar, Set<Path> seen, OutputStream out)
+      throws IOException {
+    if (!seen.add(jar.toRealPath())) {
+      return;
+    }
     if (Files.isDirectory(jar)) {
-      return digestOfFolder(jar);
+      writeFolder(jar, out);
+      return;
     }
     try (FileSystem contents = FileSystems.newFileSystem(jar)) {
-      return digestOfFolder(contents.getPath("/"));
+      writeFolder(contents.getPath("/"), out);
+    }
+    for (Path library : librariesOf(jar)) {
+      writeWithLibraries(library, seen, out);
     }
   }
 
-  private static String digestOfFolder(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root);
-        var out =
-            new DigestOutputStream(
-                OutputStream.nullOutputStream(), MessageDigest.getInstance("SHA-256"))) {
+  /** Like the class loader, this passes over an entry that names neither a jar nor a folder. */
+  private static List<Path> librariesOf(Path jar) throws IOException {
+    String classPath;
+    try (var file = new JarFile(jar.toFile())) {
+      Manifest manifest = file.getManifest();
+      classPath = manifest == null ? null : manifest.getMainAttributes().getValue("Class-Path");
+    }
+    var libraries = new ArrayList<Path>();
+    for (var entries = new StringTokenizer(Objects.toString(classPath, ""));
+        entries.hasMoreTokens(); ) {
+      String entry = entries.nextToken();
+      try {
+        Path library = Path.of(jar.toUri().resolve(entry));
+        if (entry.endsWith("/") ? Files.isDirectory(library) : isJar(library)) {
+          libraries.add(library);
+        }
+      } catch (IllegalArgumentException | FileSystemNotFoundException _) {
+        // It is not the address of a local file.
+      }
+    }
+    return libraries;
+  }
+
+  private static boolean isJar(Path file) {
+    try (var _ = new JarFile(file.toFile())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void writeFolder(Path root, OutputStream out) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
       for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
         out.write(
             new Encoder()
@@ -71,7 +122,12 @@ final class ApplicationJar {
                 .toBytes());
         Files.copy(file, out);
       }
-      return HexFormat.of().formatHex(out.getMessageDigest().digest());
+    }
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

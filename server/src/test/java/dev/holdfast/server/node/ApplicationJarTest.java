@@ -22,6 +22,27 @@ class ApplicationJarTest {
     assertThat(digestOf("edoc", 1_000_000_000_000L)).isNotEqualTo(digest);
   }
 
+  @Test
+  void aDigestCoversTheLibrariesThatManifestsName() throws IOException {
+    Path app = jarNaming("thin.jar", "missing.jar my%20lib.jar");
+    jarNaming("my lib.jar", "thin.jar app.jar");
+    digestOf("code", 0);
+    String digest = ApplicationJar.digest(app);
+
+    digestOf("edoc", 0);
+
+    assertThat(ApplicationJar.digest(app)).isNotEqualTo(digest);
+  }
+
+  private Path jarNaming(String name, String classPath) throws IOException {
+    Path jar = folder.resolve(name);
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new ZipEntry("META-INF/MANIFEST.MF"));
+      out.write(("Class-Path: " + classPath + "\n").getBytes(UTF_8));
+    }
+    return jar;
+  }
+
   private String digestOf(String code, long packedAtMillis) throws IOException {
     Path jar = folder.resolve("app.jar");
     try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {

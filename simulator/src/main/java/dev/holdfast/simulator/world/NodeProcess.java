@@ -26,13 +26,18 @@ import dev.holdfast.simulator.disk.FakeStore;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One run of the production {@link Node}, wired to fakes where the server has the real things. */
 public final class NodeProcess {
   private record Socket(NodeId peer, Network.Lane lane) {}
+
+  /** The eight checks after which a node counts a peer as silent span at least this long. */
+  private static final long SILENCE_NANOS = Time.millis(1_750);
 
   private final Cluster cluster;
   private final Machine machine;
@@ -46,6 +51,9 @@ public final class NodeProcess {
   private final Map<Socket, Loop.Source> sockets = new HashMap<>();
   private boolean ready;
   private long restNanos;
+  private final Map<NodeId, Long> heardAt = new HashMap<>();
+  private final long startedAt;
+  private boolean rightlyCutOff;
   private long ticksCutOff;
 
   NodeProcess(
@@ -59,6 +67,7 @@ public final class NodeProcess {
     this.machine = machine;
     this.loop = loop;
     this.dice = dice;
+    startedAt = cluster.scheduler.now();
     origin = dice.between(-Time.seconds(1_000_000), Time.seconds(1_000_000));
     workers = new Workers(cluster, machine, loop, dice.fork());
     ticks = loop.newSource();
@@ -105,7 +114,7 @@ public final class NodeProcess {
     return node.isCutOff();
   }
 
-  /** For how many ticks, in all, the node has taken itself to be cut off. */
+  /** For how many ticks, in all, the node has taken itself to be cut off after a real silence. */
   public long ticksCutOff() {
     return ticksCutOff;
   }
@@ -191,10 +200,26 @@ public final class NodeProcess {
     restNanos = Math.min(restNanos, node.nanosUntilTick()) - Settings.TICK_NANOS;
     if (restNanos <= 0) {
       node.tick();
-      ticksCutOff += node.isCutOff() ? 1 : 0;
+      rightlyCutOff = node.isCutOff() && (rightlyCutOff || hasSilentMajority());
+      ticksCutOff += rightlyCutOff ? 1 : 0;
       reporter.countEvictions(node.stats());
       restNanos = Long.MAX_VALUE;
     }
+  }
+
+  /** Whether the network has lately brought nothing from most voters of some shard. */
+  private boolean hasSilentMajority() {
+    var map = replicator().map();
+    return IntStream.range(0, map.shardCount())
+        .mapToObj(map::record)
+        .filter(Objects::nonNull)
+        .map(shard -> shard.electors().stream().filter(it -> !replicator().isBarred(it)).toList())
+        .anyMatch(voters -> 2 * voters.stream().filter(this::isSilent).count() > voters.size());
+  }
+
+  private boolean isSilent(NodeId peer) {
+    return !peer.equals(machine.id())
+        && cluster.scheduler.now() - heardAt.getOrDefault(peer, startedAt) >= SILENCE_NANOS;
   }
 
   private final class Inbound implements FakeNetwork.Listener, FakeCoordinator.Hints {
@@ -209,6 +234,7 @@ public final class NodeProcess {
             cluster.story.whisper(
                 machine, () -> "from " + frame.from().node() + ": " + Words.ofFrame(frame.bytes()));
             cluster.witness.received(frame);
+            heardAt.put(frame.from().node(), cluster.scheduler.now());
             node.onFrame(frame.from(), frame.bytes());
           });
     }
