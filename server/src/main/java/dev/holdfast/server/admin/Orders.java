@@ -89,7 +89,10 @@ public final class Orders {
         });
   }
 
-  /** Rule D4. It touches only shards whose every voter has answered or is barred. */
+  /**
+   * Rule D4. It touches only shards whose every voter has answered or is barred. Under a
+   * provisional record, that must hold for every node of the cluster (R6).
+   */
   CompletableFuture<Response> acceptLoss(String confirmation) {
     if (!confirmation.equals(WRITES_MAY_BE_LOST)) {
       return unconfirmed(WRITES_MAY_BE_LOST);

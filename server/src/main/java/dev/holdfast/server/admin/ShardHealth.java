@@ -69,9 +69,21 @@ record ShardHealth(
       return new Diagnosis(Condition.WAITING_FOR_NODES, silent);
     }
     if (!isMajority(Seat.TRUSTED, Seat.UNPROVEN) && !record.lossAccepted()) {
-      return new Diagnosis(Condition.MAJORITY_LOST, nodes(Seat.EMPTIED, Seat.BARRED));
+      List<NodeId> unheard = possibleHoldersUnheard();
+      return unheard.isEmpty()
+          ? new Diagnosis(Condition.MAJORITY_LOST, nodes(Seat.EMPTIED, Seat.BARRED))
+          : new Diagnosis(Condition.WAITING_FOR_NODES, unheard);
     }
     return new Diagnosis(Condition.CHANGING_OWNER, List.of());
+  }
+
+  /** R6: a provisional record may name the wrong voters, so any node may have the best copy. */
+  private List<NodeId> possibleHoldersUnheard() {
+    return record.provisional()
+        ? roster.members().keySet().stream()
+            .filter(node -> !up.contains(node) && !roster.isBarred(node))
+            .toList()
+        : List.of();
   }
 
   private Diagnosis whyShort() {

@@ -168,6 +168,30 @@ class ClusterHealthTest {
     assertThat(survivors()).contains(seats("d", "a", "b"));
   }
 
+  @Test
+  void aMajorityIsNotLostAfterARebuildWhileAnyNodeThatMayHoldACopyIsSilent() {
+    ShardRecord rebuilt =
+        new ShardRecord(0, 0, 9, null, RECORD.voters(), List.of(), List.of(), false, 0, true);
+    var empty = new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, false);
+    Stream.of("a", "b", "c").forEach(name -> reports(name, empty));
+    Stream.of("d", "e").forEach(this::join);
+    Stream.of("d", "e").forEach(this::silence);
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [d, e]");
+
+    join("d");
+    bar("e");
+    assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
+  @Test
+  void anOrdinaryLossDoesNotWaitForNodesThatAreNotVoters() {
+    Stream.of("a", "b", "c").forEach(name -> follows(name, LOST));
+    join("d");
+    silence("d");
+
+    assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
   private static List<ReplicaId> seats(String... names) {
     return Stream.of(names).map(name -> new ReplicaId(new NodeId(name), 1)).toList();
   }
