@@ -24,6 +24,12 @@ final class Draft {
   private final Set<NodeId> onProbation;
   private final Set<Integer> moving = new HashSet<>();
 
+  /**
+   * R6: while a rebuild has left a shard shut, a node may be running without its volume. Whatever
+   * it is given would vanish when the operator mounts that, so every replica stays where it is.
+   */
+  private boolean mayBeRebuiltAgain;
+
   /** One available node. */
   static final class Station {
     final Member member;
@@ -63,6 +69,7 @@ final class Draft {
     available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
     for (int shard = 0; shard < map.shardCount(); shard++) {
       ShardRecord record = map.record(shard);
+      mayBeRebuiltAgain |= record == null || record.provisional();
       if (record != null) {
         add(record);
       }
@@ -95,7 +102,8 @@ final class Draft {
 
   /** Whether {@code to} may have {@code from}'s seat, with the spread over zones no worse. */
   boolean maySwap(ShardRecord record, Station from, Station to) {
-    return takesMore(to)
+    return !mayBeRebuiltAgain
+        && takesMore(to)
         && staying(record, from).noneMatch(to::equals)
         && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
   }

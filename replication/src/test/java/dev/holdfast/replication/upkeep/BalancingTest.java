@@ -116,6 +116,23 @@ class BalancingTest {
     assertThat(new OwnerMoves(draft).propose()).isEmpty();
   }
 
+  @Test
+  void noReplicaMovesUntilEveryRebuiltRecordIsConfirmed() {
+    found(members(3));
+    ShardRecord old = map.record(0);
+    var shut =
+        new ShardRecord(
+            0, old.version() + 1, 9, null, old.voters(), List.of(), List.of(), false, 0, true);
+    map.learn(shut);
+    List<Member> grown = withLarge(members(6).reversed(), 1);
+
+    Draft waiting = settle(grown, Map.of(7, OwnerMoves.weightOf(40_000)));
+    assertThat(waiting.stations()).filteredOn(station -> station.seats > 0).hasSize(3);
+
+    map.learn(ownedBy(shut, shut.members().getFirst()).recovered());
+    assertThat(settle(grown, Map.of()).stations()).allMatch(station -> station.seats > 0);
+  }
+
   private void found(List<Member> members) {
     Copysets.place(members, SHARDS, 3)
         .forEach(record -> map.learn(ownedBy(record, record.voters().getFirst().node())));
