@@ -97,8 +97,11 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
     }
     if (!outcome.shut().isEmpty()) {
       lines.add(
-          "%d shards stay shut, since too few of their disks reported. If a node or a volume was missing, empty no disk and accept no loss: rebuild again with it."
+          "%d shards stay shut, since too few of their disks reported. If a node or a volume was missing, empty no disk and accept no loss."
               .formatted(outcome.shut().size()));
+      lines.add(
+          "Before you start a node on a volume that you have found, follow"
+              + " docs/runbook.md#rebuilding-again-with-a-volume-that-was-missing");
     }
     lines.add("The nodes are joining. holdfast status shows any shard that stays shut, and why.");
     return String.join("\n", lines);
