@@ -44,7 +44,9 @@ what ranking by epoch did: with one claim, a model that ranks by version alone n
 - **`accept-loss` waited only for voters.** Two nodes with copies that the rebuild had left out were restarting, so the shard opened empty, and they deleted
   their copies when they returned. Under a provisional record it now waits for every node that is not barred.
 - **The balancer filled nodes that ran without their volumes.** They came to hold majorities of healthy shards, and 34 of 150 objects lost a write when the volumes were
-  mounted for a second rebuild. The balancer now moves no replica while any record is provisional, or unknown to it. Repairs still go on, because
+  mounted for a second rebuild. The balancer now moves no replica while any record is provisional, or unknown to it. That was not enough: 28 objects
+  still lost a write, because moves that were planned before the loss were finished afterwards, onto the empty folders. So a rebuild also calls off a plan
+  that counts on a disk which did not report. Repairs still go on, because
   after a real loss an operator may take days to accept it, and the healthy shards should not stay short of a copy for that long.
 - **The run on the empty folder overwrites the node's mark,** so the real volume is then judged lost, and a second rebuild leaves its shards shut. We did not keep one mark for each
   disk, because the overwritten mark is also what exposes a replaced disk that is put back, in the limit below. Only the operator knows which of the two

@@ -107,7 +107,9 @@ public record ShardRecord(
   /**
    * R4 and R5: this record as the first of a new generation. A seat whose disk has not reported is
    * emptied, since that disk may hold a newer record than this one. An operator's waiver ends,
-   * since the shard may have recovered, and served, without any disk's having heard of it.
+   * since the shard may have recovered, and served, without any disk's having heard of it. A plan
+   * that counts on such a seat is called off, since it could give a majority to nodes that run
+   * without their volumes (R6).
    */
   public ShardRecord rebuilt(Generation generation, Predicate<ReplicaId> hasReported) {
     UnaryOperator<List<ReplicaId>> checked =
@@ -121,7 +123,7 @@ public record ShardRecord(
         generation.floor(),
         null,
         checked.apply(voters),
-        checked.apply(planned),
+        planned.stream().allMatch(hasReported) ? planned : List.of(),
         checked.apply(next),
         false,
         lossEpoch,

@@ -59,6 +59,18 @@ class RebuildTest {
   }
 
   @Test
+  void aPlannedMoveIsCalledOffIfADiskThatItCountsOnDidNotReport() {
+    ShardRecord moving = FIRST.planning(seats(A, B, D));
+
+    var whole = rebuild(report(A, moving), report(B), report(C), report(D));
+    var unmounted = rebuild(report(A, moving), report(B), report(C), report(member("d", 9)));
+
+    assertThat(whole.records(NEW).getFirst().planned()).isEqualTo(seats(A, B, D));
+    assertThat(unmounted.records(NEW).getFirst().planned()).isEmpty();
+    assertThat(unmounted.records(NEW).getFirst().voters()).isEqualTo(seats(A, B, C));
+  }
+
+  @Test
   void everyNodeThatAnyDiskKnowsMustReportOrBeDeclaredLost() {
     var knowsD = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(D)));
     var reports = List.of(knowsD, report(B));
