@@ -133,6 +133,7 @@ export class Holdfast {
       const node = this.#node;
       const sentBefore = sent;
       let restMillis = 0;
+      let refusal: Refused | undefined;
       try {
         const headers = new Headers(await Promise.race([this.#options.credentials?.(), ended]));
         if (!hasTime()) break;
@@ -148,7 +149,7 @@ export class Holdfast {
         const [status, text] = [response.status, await response.text()];
         if (response.ok) return text ? JSON.parse(text) : (undefined as A);
 
-        const refusal = new Refused(status, problemIn(text));
+        refusal = new Refused(status, problemIn(text));
         cause = refusal;
         // What ran under the key may be this change, with other bytes or another name for its caller.
         if (writes && status === 422 && refusal.code === "key_reused") break;
@@ -162,7 +163,8 @@ export class Holdfast {
           break;
         }
       } catch (error) {
-        if (error instanceof Refused) throw error;
+        // A `Refused` from the credentials is about another call, and settles nothing.
+        if (refusal && error === refusal) throw error;
         cause = error;
         // Even a refused connection leaves `sent` as it is: it may be the second that `fetch` made, as after a 421.
         if ((Object(error) as { name?: string }).name === "TimeoutError") timeoutMillis *= 2;

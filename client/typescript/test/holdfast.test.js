@@ -76,6 +76,28 @@ test("a malformed change is in doubt, as a proxy may have altered only its dupli
   }
 });
 
+test("a malformed repeat says nothing of the attempt before it", async (t) => {
+  for (const status of [400, 413, 414, 431]) {
+    await assert.rejects(clientOf(await node(t, [status])).post("/a", {}, { key: "mine" }), OutcomeUnknown);
+
+    const [one, stop] = [await node(t, HANG_UP, [status]), new AbortController()];
+    const credentials = () => (one.seen.length === 2 && stop.abort(), {});
+    await assert.rejects(clientOf(one, { credentials }).post("/a", {}, { signal: stop.signal }), OutcomeUnknown);
+    assert.equal(one.seen.length, 2);
+  }
+});
+
+test("the refusal of a call for credentials is not taken for the change's", async (t) => {
+  const [one, stop] = [await node(t, HANG_UP), new AbortController()];
+  const credentials = () => {
+    if (one.seen.length === 0) return {};
+    setImmediate(() => stop.abort());
+    throw new Refused(403, {});
+  };
+
+  await assert.rejects(clientOf(one, { credentials }).post("/a", {}, { signal: stop.signal }), OutcomeUnknown);
+});
+
 test("at a dead port a change is in doubt, and a read was not run", async (t) => {
   const dead = await node(t);
   await once(dead.server.close(), "close");

@@ -33,7 +33,12 @@ final class Wire {
 
   /** This blocks for as long as the supplier of credentials does. */
   HttpRequest withCredentials(HttpRequest.Builder request) {
-    credentials.get().forEach(request::header);
+    try {
+      credentials.get().forEach(request::header);
+    } catch (HoldfastException e) {
+      // It is the outcome of the supplier's own call, and must not pass for this request's.
+      throw new IllegalStateException("the supplier of credentials failed", e);
+    }
     return request.build();
   }
 

@@ -143,6 +143,42 @@ class HoldfastTest {
         .isInstanceOf(Refused.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"400", "413", "414", "431"})
+  void aMalformedRepeatSaysNothingOfTheAttemptBeforeIt(String status) throws IOException {
+    client = node(status).build();
+    assertThatThrownBy(() -> client.send(CALL.key("mine"))).isInstanceOf(OutcomeUnknown.class);
+    client.close();
+
+    seen.clear();
+    Supplier<Map<String, String>> twoAttempts =
+        () -> {
+          if (seen.size() == 2) {
+            throw new IllegalStateException("that is enough");
+          }
+          return Map.of();
+        };
+    client = node(HANG_UP, status).onlyTheseNodes().credentials(twoAttempts).build();
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(OutcomeUnknown.class);
+    assertThat(seen).hasSize(2);
+  }
+
+  @Test
+  void theOutcomeOfACallForCredentialsIsNotTakenForTheChanges() throws IOException {
+    Supplier<Map<String, String>> failsLater =
+        () -> {
+          if (!seen.isEmpty()) {
+            throw new NotRun(CALL, new IOException("no token"));
+          }
+          return Map.of();
+        };
+    client = node(HANG_UP).onlyTheseNodes().credentials(failsLater).build();
+
+    assertThatThrownBy(() -> client.send(CALL))
+        .isInstanceOf(OutcomeUnknown.class)
+        .hasFieldOrPropertyWithValue("key", seen.getFirst().getFirst("Idempotency-Key"));
+  }
+
   @Test
   void aSuccessThatDoesNotFitItsTypeSaysThatTheChangeWasMade() throws IOException {
     client = node("201{\"version\":3}").build();

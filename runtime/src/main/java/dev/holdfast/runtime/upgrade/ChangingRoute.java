@@ -29,12 +29,14 @@ record ChangingRoute(String type, String shape) {
   /** Returns a reason for each pair of routes that would take one request to different objects. */
   static List<String> conflicts(
       Collection<Declaration> earlier, Collection<Declaration> present, Set<String> retired) {
-    List<ChangingRoute> before = among(earlier);
+    // Later jars may have run without a retired route, so it cannot be said to hide another.
+    List<ChangingRoute> before =
+        among(earlier).stream().filter(it -> !retired.contains(it.name())).toList();
     List<ChangingRoute> now = among(present);
     var conflicts = new ArrayList<String>();
     for (ChangingRoute was : before) {
       for (ChangingRoute is : now) {
-        if (!retired.contains(was.name()) && !is.hasSameObjectAs(was)) {
+        if (!is.hasSameObjectAs(was)) {
           List<String> request = was.narrowedBy(is);
           if (was.winsAmong(before, request) && is.winsAmong(now, request)) {
             conflicts.add(is.conflictFollowing(was));

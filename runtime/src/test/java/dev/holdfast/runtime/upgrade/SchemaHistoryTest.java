@@ -153,6 +153,16 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void aRetiredRouteDoesNotHideTheOneThatTookItsRequests() {
+    start(routes("a /buy/{id}/now"));
+    start(retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}")));
+
+    assertRefused(
+        retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}", "c /buy/{id}/now")),
+        "b/POST /buy/{}/{}");
+  }
+
+  @Test
   void aReadMayMove() {
     for (String type : List.of("a", "b")) {
       start(app -> {
