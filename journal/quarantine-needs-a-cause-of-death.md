@@ -53,3 +53,9 @@ and the suspension ends after ten seconds. A turn that sticks again then leaves 
 
 [promises.md](../docs/promises.md#the-api-for-authors) lists what is not contained. A fold and an authenticator run outside any log, so there is nothing
 to hold an accusation. A share of the backlog of messages for each sender would need a stored count, written with every message.
+
+## A wait for the log looked like overload
+
+After two quick takeovers, an object's first turns wait until their accusations are durable. With both followers paused that never happens, the mailbox stood still, and
+later requests got 429 where they should have waited. `TakeoverIT` showed it in two runs of two. We first took it for the bug above and expected that mend to cure it, which it did not.
+An object that waits only for the log now forecasts no queue (`Supervisor.awaitsLog`), and the bounds on bytes still hold.

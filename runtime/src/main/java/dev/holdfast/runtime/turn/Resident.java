@@ -95,7 +95,10 @@ final class Resident {
     if (arrival.isUrgent()) {
       return true;
     }
-    boolean keepsUp = backlog.admits(mailbox.forecastNanos(nowNanos, node.limits()), nowNanos);
+    // Turning requests away would not bring a majority back, so a wait for the log is no overload.
+    long forecastNanos =
+        supervisor.awaitsLog() ? 0 : mailbox.forecastNanos(nowNanos, node.limits());
+    boolean keepsUp = backlog.admits(forecastNanos, nowNanos);
     if (!keepsUp) {
       node.shed(nowNanos);
     }

@@ -94,6 +94,11 @@ final class Supervisor {
     }
   }
 
+  /** Whether the object stands still only until an accusation is durable. */
+  boolean awaitsLog() {
+    return held != null && held.isSame(accused);
+  }
+
   boolean mustRunAlone() {
     return host.quarantine().mustRunAlone(resident.address());
   }

@@ -109,6 +109,26 @@ class QuarantineTest {
   }
 
   @Test
+  void requestsBehindAnAccusationThatWaitsForAMajorityAreNotTakenForOverload() {
+    for (int i = 0; i < 3; i++) {
+      rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      rig.passMillis(100);
+    }
+    rig.log.syncs = false;
+
+    var answers = new ArrayList<Answer>();
+    for (int i = 0; i < 3; i++) {
+      answers.add(rig.outsider.send(rig.get("x", _ -> "read")));
+      rig.passMillis(1500);
+    }
+    assertThat(answers).allMatch(answer -> answer.status == 0);
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+    assertThat(answers).allMatch(answer -> answer.status == 200);
+  }
+
+  @Test
   void aRequestThatIsRepeatedKillsTwoOwners() {
     Answer answer = rig.outsider.send(rig.post("x", _ -> kill()));
     rig.passMillis(1000);
