@@ -90,3 +90,11 @@ store it, as WTF-8. That is plain UTF-8 for all other text, and keeps the order 
   is long or has an escape, and refuses what fails.
 
 The last two no longer apply: [a request is no longer read from its JSON](call-requests.md).
+
+## Three more silent losses are now refused
+
+A later search lost data in three ways with no error, and each now ends in a refusal. A generic record or a plain class in a call's
+answer was opaque to the check between jars, so a rename gave the handler null. Such classes are refused at start, which is simpler
+than describing all that Jackson can read. A record that was read with unknown components reached a service without them, so that post
+fails. A changed element of a list went unnoticed if its old state stayed elsewhere in the value, because `MergeCheck` counted records
+over the whole value. It now also counts them by path. The price is that moving one record and adding another takes two writes.

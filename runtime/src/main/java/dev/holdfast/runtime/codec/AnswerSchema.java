@@ -8,13 +8,17 @@ import dev.holdfast.runtime.codec.ValueType.OptionalOf;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Applies the rule for change to a call's answer. That is the service's JSON and not a stored
- * value, so it may be of any class. Any thread may use it.
+ * value, so it may also hold sets, arrays, the JDK's classes and untyped JSON. Any thread may use
+ * it.
  */
 public final class AnswerSchema {
   private static final ClassValue<AnswerSchema> BY_CLASS =
@@ -36,7 +40,11 @@ public final class AnswerSchema {
     schema = Schema.of(type);
   }
 
-  /** Returns the schema of the answers of one class. */
+  /**
+   * Returns the schema of the answers of one class.
+   *
+   * @throws IllegalArgumentException if it holds a class in which a rename would go unnoticed
+   */
   public static AnswerSchema of(Class<?> type) {
     return BY_CLASS.get(type);
   }
@@ -66,11 +74,26 @@ public final class AnswerSchema {
     return switch (other) {
       case Class<?> array when array.isArray() ->
           new ListOf(derivation.derive(array.getComponentType()));
-      case ParameterizedType set when set.getRawType() == Set.class ->
-          new ListOf(derivation.derive(set.getActualTypeArguments()[0]));
+      case ParameterizedType of
+          when of.getRawType() == Set.class || of.getRawType() == Collection.class ->
+          new ListOf(derivation.derive(of.getActualTypeArguments()[0]));
       case Class<?> plain when isJdkValue(plain) -> new JsonOnly(plain.getName());
-      default -> new JsonOnly("another class");
+      case Class<?> plain when isUntyped(plain) -> new JsonOnly("another class");
+      case WildcardType any when any.getLowerBounds().length == 0 ->
+          derivation.derive(any.getUpperBounds()[0]);
+      default ->
+          throw new IllegalArgumentException(
+              """
+              %s in %s cannot be part of a call's answer, because a rename inside it would go \
+              unnoticed. Use a record that has no type parameters, a List, a Set, a Map or a JsonNode\
+              """
+                  .formatted(other.getTypeName(), name));
     };
+  }
+
+  /** Returns whether a class, such as {@code Object} or a raw map, has no names of the author's. */
+  private static boolean isUntyped(Class<?> type) {
+    return type.getName().startsWith("java.") || JsonNode.class.isAssignableFrom(type);
   }
 
   private static boolean isJdkValue(Class<?> type) {

@@ -111,6 +111,34 @@ public final class Codec<V> {
     return out.toBytes();
   }
 
+  /**
+   * Checks a value that is about to leave in a form that cannot carry unknown components.
+   *
+   * @throws SchemaConflictException if a record in it was read with any that are not retired
+   */
+  public void requireWhollyKnown(V value) {
+    if (!anyWasReadFromAnotherVersion()) {
+      return;
+    }
+    Object tree = Trees.fromJava(type, Objects.requireNonNull(value), 0);
+    Merge.keepUnknown(type, tree, null, name);
+    Trees.forEachRecord(
+        type,
+        tree,
+        (of, record) -> {
+          List<String> unknown = record.source == null ? List.of() : record.source.unknownTo(of);
+          if (!unknown.isEmpty()) {
+            throw new SchemaConflictException(
+                """
+                a record in %s has the components %s, which this jar's %s lacks and cannot send, so \
+                nothing was sent. Run a jar that has the components. To send it without them, build a \
+                new record or, if they were removed for good, name them in @Retired\
+                """
+                    .formatted(name, unknown, of.javaClass().name()));
+          }
+        });
+  }
+
   /** Reads what {@link #encode(Object)} wrote. */
   public V decode(byte[] bytes) {
     var in = new Decoder(bytes);

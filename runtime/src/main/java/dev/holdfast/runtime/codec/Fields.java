@@ -50,6 +50,16 @@ final class Fields {
         && source.values.keySet().stream().anyMatch(name -> type.component(name) == null);
   }
 
+  /**
+   * Returns the components that are present and that {@code reader} lacks. The author has given up
+   * those that are retired, so they are left out and never cause a refusal.
+   */
+  List<String> unknownTo(RecordType reader) {
+    return values.keySet().stream()
+        .filter(name -> reader.component(name) == null && !reader.retired().contains(name))
+        .toList();
+  }
+
   /** Returns the components, kept ones too, in the order of {@code writer}. */
   @Nullable Object[] valuesOf(RecordType writer) {
     List<RecordType.Component> components = writer.components();

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.codec;
 
+import dev.holdfast.runtime.codec.Trees.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,25 +9,32 @@ import java.util.Set;
 
 /**
  * Refuses a write after which it is not certain where a stored record's unknown components belong.
- * There are two such cases.
+ * There are three such cases.
  *
  * <ul>
  *   <li>The record is gone, and one of its class was built that continues nothing. That may be the
  *       same thing changed, or another thing.
  *   <li>The record is now somewhere else, and one that was built is in its place. That may be its
  *       next state, or its successor.
+ *   <li>The record is now somewhere else, and one of its class was built that continues nothing, as
+ *       when an element of a list is changed and its old state is kept beside the list.
  * </ul>
  */
 final class MergeCheck {
   /** A stored record, compared by all that it holds, since each read makes another tree of it. */
   private record Stored(RecordType type, List<String> unknown, Object content) {
     static Stored of(RecordType type, Fields fields) {
-      return new Stored(type, unknownIn(type, fields), Trees.visible(fields.type, fields));
+      return new Stored(type, fields.unknownTo(type), Trees.visible(fields.type, fields));
     }
   }
 
+  private record Located(Path path, Stored stored) {}
+
   /** How many more of each record the old value has than the new value continues. */
   private final Map<Stored, Integer> surplus = new HashMap<>();
+
+  /** Like {@link #surplus}, but counted for each path, so that it shows a move. */
+  private final Map<Located, Integer> departures = new HashMap<>();
 
   private final Set<Stored> overwritten = new HashSet<>();
   private final Set<RecordType> builtAfresh = new HashSet<>();
@@ -36,8 +44,8 @@ final class MergeCheck {
   /** Both values are trees, and {@link Merge} has given the records of {@code next} sources. */
   static void requireCertain(ValueType type, Object next, Object previous, String place) {
     var check = new MergeCheck();
-    Trees.forEachRecord(type, previous, check::countPrevious);
-    Trees.forEachRecord(type, next, check::countNext);
+    Trees.forEachRecordAt(type, previous, Path.ROOT, check::countPrevious);
+    Trees.forEachRecordAt(type, next, Path.ROOT, check::countNext);
     check.surplus.forEach((stored, count) -> {
       if (count > 0 && check.builtAfresh.contains(stored.type)) {
         throw refusal(
@@ -55,31 +63,37 @@ final class MergeCheck {
                 + " not, move it in one write and fill its place in the next");
       }
     });
+    check.departures.forEach((from, count) -> {
+      if (count > 0 && check.builtAfresh.contains(from.stored.type)) {
+        throw refusal(
+            place,
+            from.stored,
+            "moves it and adds one that was built, which may or may not be its next state",
+            "If it is, keep such records in a Map, each under a key that does not change. If it is"
+                + " not, move the one and add the other in two writes");
+      }
+    });
   }
 
-  private void countPrevious(RecordType type, Fields record) {
-    if (!unknownIn(type, record).isEmpty()) {
-      surplus.merge(Stored.of(type, record), 1, Integer::sum);
+  private void countPrevious(Path path, RecordType type, Fields record) {
+    if (!record.unknownTo(type).isEmpty()) {
+      var stored = Stored.of(type, record);
+      surplus.merge(stored, 1, Integer::sum);
+      departures.merge(new Located(path, stored), 1, Integer::sum);
     }
   }
 
-  private void countNext(RecordType type, Fields record) {
+  private void countNext(Path path, RecordType type, Fields record) {
     if (record.source == null) {
       builtAfresh.add(type);
-    } else if (!unknownIn(type, record.source).isEmpty()) {
+    } else if (!record.source.unknownTo(type).isEmpty()) {
       var stored = Stored.of(type, record.source);
       surplus.merge(stored, -1, Integer::sum);
+      departures.merge(new Located(path, stored), -1, Integer::sum);
       if (!record.wasRead) {
         overwritten.add(stored);
       }
     }
-  }
-
-  /** The author has given up the components that are retired, so those never cause a refusal. */
-  private static List<String> unknownIn(RecordType type, Fields record) {
-    return record.values.keySet().stream()
-        .filter(name -> type.component(name) == null && !type.retired().contains(name))
-        .toList();
   }
 
   private static SchemaConflictException refusal(

@@ -20,6 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between trees and Java values. Every type given here was derived from a class. */
 final class Trees {
+  /**
+   * The components and map keys that lead to a part of a tree. A list's elements share one path.
+   */
+  record Path(@Nullable Path parent, Object step) {
+    static final Path ROOT = new Path(null, "");
+
+    Path then(Object next) {
+      return new Path(this, next);
+    }
+  }
+
+  interface RecordVisitor {
+    void visit(Path path, RecordType type, Fields record);
+  }
+
   private Trees() {}
 
   /** Returns a tree as a Java value, whose records are noted in their {@link Sources} if asked. */
@@ -70,22 +85,30 @@ final class Trees {
    * Visits each record that code of {@code type} can see in a tree, with that code's type of it.
    */
   static void forEachRecord(ValueType type, Object tree, BiConsumer<RecordType, Fields> visitor) {
+    forEachRecordAt(type, tree, Path.ROOT, (_, of, record) -> visitor.accept(of, record));
+  }
+
+  /** Like {@link #forEachRecord}, for a tree at {@code path}. It also says where each record is. */
+  static void forEachRecordAt(ValueType type, Object tree, Path path, RecordVisitor visitor) {
     switch (type) {
       case RecordType record -> {
-        visitor.accept(record, (Fields) tree);
+        visitor.visit(path, record, (Fields) tree);
         forEachKnown(
-            record, (Fields) tree, (inner, value) -> forEachRecord(inner.type(), value, visitor));
+            record,
+            (Fields) tree,
+            (inner, value) ->
+                forEachRecordAt(inner.type(), value, path.then(inner.name()), visitor));
       }
       case ListOf list ->
-          ((List<?>) tree).forEach(value -> forEachRecord(list.element(), value, visitor));
+          ((List<?>) tree).forEach(value -> forEachRecordAt(list.element(), value, path, visitor));
       case OptionalOf optional ->
           ((Optional<?>) tree)
-              .ifPresent(value -> forEachRecord(optional.element(), value, visitor));
+              .ifPresent(value -> forEachRecordAt(optional.element(), value, path, visitor));
       case MapOf map ->
           ((Map<?, ?>) tree)
               .forEach((key, value) -> {
-                forEachRecord(map.key(), key, visitor);
-                forEachRecord(map.value(), value, visitor);
+                forEachRecordAt(map.key(), key, path, visitor);
+                forEachRecordAt(map.value(), value, path.then(visible(map.key(), key)), visitor);
               });
       default -> {}
     }

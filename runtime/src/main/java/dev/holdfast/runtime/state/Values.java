@@ -32,6 +32,11 @@ public final class Values<V> implements Header {
     return codec.encode(value, this, null);
   }
 
+  /** Throws if a value has components that this version lacks, and so cannot put in JSON. */
+  public void requireWhollyKnown(V value) {
+    codec.requireWhollyKnown(value);
+  }
+
   /** Reads a value that any version of the declaration has encoded. */
   public V decode(byte[] stored) {
     var in = new Decoder(stored);

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
+import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
@@ -52,6 +54,8 @@ class CallValuesTest {
   private record Explicit(@JsonProperty("ref") @StoredAs("orderId") String purchaseId) {}
 
   private record Swapped(@StoredAs("from") long to, @StoredAs("to") long from) {}
+
+  private record Money(long cents, String currency) {}
 
   private record Line(String sku) {}
 
@@ -127,6 +131,31 @@ class CallValuesTest {
     var none = Optional.<String>empty();
     var lines = List.of(new GradedLine("a", '\0', 0, none), new GradedLine("b", '\0', 2.5f, none));
     assertThat(handled).containsExactly(1L, new GradedLines(lines));
+  }
+
+  @Test
+  void aRecordIsNotSentWithoutTheComponentsThatThisJarLacks() {
+    record Charge(long cents) {}
+    record Charges(List<Charge> all) {}
+    var charges = new Charges(List.of(readAs(Charge.class, new Money(700, "JPY"))));
+    AtomicReference<Calls<Charges>> calls = upgrade(Charges.class, Long.class);
+
+    assertThat(rig.turn("x", _ -> calls.get().post("/", charges)).status).isEqualTo(500);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void aRecordIsSentIfWhatThisJarLacksIsAbsentOrRetired() {
+    record Charge(long cents) {}
+    @Retired("currency")
+    record Bare(long cents) {}
+
+    assertSentAndEchoed(readAs(Charge.class, new Money(5, null)), "{\"cents\":5}");
+    assertSentAndEchoed(readAs(Bare.class, new Money(700, "JPY")), "{\"cents\":700}");
+  }
+
+  private static <V> V readAs(Class<V> type, Money stored) {
+    return Codec.of(type).decode(Codec.of(Money.class).encode(stored));
   }
 
   private void assertSentAndEchoed(Object request, String json) {

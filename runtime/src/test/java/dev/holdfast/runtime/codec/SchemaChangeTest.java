@@ -277,6 +277,37 @@ class SchemaChangeTest {
   }
 
   @Test
+  void aChangedElementIsRefusedEvenIfTheOldOneIsKeptInAnotherComponent() {
+    byte[] value = stored(new NotedHistory(null, List.of(noted("a", 1))));
+
+    assertRefused(() ->
+        rewrite(
+            value,
+            History.class,
+            old -> new History(old.items.getFirst(), List.of(oneMore(old.items.getFirst())))));
+  }
+
+  @Test
+  void aChangedElementIsRefusedEvenIfTheOldOneIsKeptUnderAnotherKey() {
+    record Lists(Map<String, List<Item>> lists) {}
+    record NotedLists(Map<String, List<NotedItem>> lists) {}
+    byte[] value = stored(new NotedLists(Map.of("live", List.of(noted("a", 1)))));
+    Item was = read(value, Lists.class).lists.get("live").getFirst();
+    var next = new Lists(Map.of("live", List.of(oneMore(was)), "past", List.of(was)));
+
+    assertRefused(() -> rewrite(value, Lists.class, _ -> next));
+  }
+
+  @Test
+  void anElementMayMoveToAnotherComponentUnchanged() {
+    byte[] value = stored(new NotedHistory(null, List.of(noted("a", 1))));
+
+    value = rewrite(value, History.class, old -> new History(old.items.getFirst(), List.of()));
+
+    assertThat(read(value, NotedHistory.class).first).isEqualTo(noted("a", 1));
+  }
+
+  @Test
   void aRecordWhoseConstructorRebuildsItsPartsKeepsTheirs() {
     var twin = new NotedItem(null, "b", "twin", 1);
     var history = new NotedHistory(noted("a", 1), List.of(noted("b", 1), twin));
