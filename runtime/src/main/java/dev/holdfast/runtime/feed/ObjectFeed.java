@@ -57,8 +57,8 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private @Nullable Stamp stamp; // the last one made, which most turns can share
   private boolean publishedInTurn;
   private long existedAt = NEVER;
-  private boolean watched;
-  private long probedAtNanos;
+  private boolean withdrawn; // when the view was last looked for
+  private long watchedUntilNanos;
 
   /** {@code gate} takes an output of the present turn. */
   public ObjectFeed(
@@ -83,6 +83,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     this.subscribers = subscribers;
     this.clock = clock;
     budget = new ViewBudget(clock.nanos());
+    watchedUntilNanos = clock.nanos();
   }
 
   @Override
@@ -130,11 +131,11 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
       changes = null; // One reply may not have room for both.
     }
     recent.watched(version(), whole == null ? 0 : whole.length);
-    watched = true;
-    probedAtNanos = clock.nanos();
+    long now = clock.nanos();
+    watchedUntilNanos = now + Subscribers.LEASE_NANOS;
     // A relay that asked for the view has none to show, and will not ask again.
     boolean isPaced = probe.wanted() == Extra.NOTHING;
-    long pauseNanos = whole != null && isPaced ? budget.bookFetch(whole.length, probedAtNanos) : 0;
+    long pauseNanos = whole != null && isPaced ? budget.bookFetch(whole.length, now) : 0;
     // The gate keeps the order of turns, so the relay will be pushed all the later changes.
     gate.accept(() -> subscribers.probed(topic, probe));
     return new Probe.Answer(stamp(), version(), existedAt, pauseNanos, changes, whole).toResponse();
@@ -150,23 +151,23 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
 
   /**
    * A turn may publish and also withdraw the view, and the changes after that must not reach the
-   * watchers. If the view is too dear to look for now, a later turn or a probe will.
+   * watchers. If the view is too dear to look for now, a later turn or a probe will. Each turn
+   * that leaves it withdrawn has a revision of its own, so that no relay shows its changes later.
    */
   private boolean isFoundWithdrawn() {
-    if (!watched) {
+    long now = clock.nanos();
+    // A probe may still be behind the gate, or may have been answered by an earlier instance.
+    if (now - watchedUntilNanos >= 0 && !subscribers.has(topic)) {
       return false;
     }
-    long now = clock.nanos();
-    watched = now - probedAtNanos <= Subscribers.LEASE_NANOS;
-    if (!watched || !budget.takeCheckByTurn(now)) {
-      return false;
+    if (!budget.takeCheckByTurn(now)) {
+      return withdrawn;
     }
     try {
-      watched = lookForView().isPresent();
+      return lookForView().isEmpty();
     } catch (RuntimeException | StackOverflowError _) {
-      watched = false; // The turn is not at fault. The next probe fails, and reports it.
+      return true; // The turn is not at fault. The next probe fails, and reports it.
     }
-    return !watched;
   }
 
   private @Nullable Push changesAfter(long have) {
@@ -182,8 +183,10 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private Optional<V> lookForView() {
     long startNanos = clock.nanos();
     existedAt = NEVER; // It stays so if the view is missing or throws, so the next probe looks too.
+    withdrawn = true;
     Optional<V> found = view.get();
     if (found.isPresent()) {
+      withdrawn = false;
       existedAt = version();
       budget.onViewMade(startNanos, clock.nanos());
     }

@@ -5,7 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectRequest;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class Subscribers {
   private final int fanOut;
   private final Clock clock;
   private final BiConsumer<NodeId, Hop> sender;
-  private final Map<Topic, Outlet> outlets = new LinkedHashMap<>();
+  private final Map<Topic, Outlet> outlets = new ConcurrentHashMap<>();
   private final Set<Outlet> unsent = new LinkedHashSet<>();
 
   Subscribers(NodeId self, int fanOut, Clock clock, BiConsumer<NodeId, Hop> sender) {
@@ -55,6 +55,7 @@ public final class Subscribers {
     }
   }
 
+  /** This alone may be called off the loop. */
   boolean has(Topic topic) {
     return outlets.containsKey(topic);
   }

@@ -28,6 +28,7 @@ final class ViewBudget {
   private static final int FETCH_SPACING = 4;
 
   private long viewNanos; // how long the view last took to make
+  private long turnCheckNanos; // the lesser of the last two, since cold code is slow once
   private long probeCheckAtNanos;
   private long turnChecksPaidUntilNanos;
   private long fetchesBookedUntilNanos;
@@ -39,6 +40,7 @@ final class ViewBudget {
   }
 
   void onViewMade(long startNanos, long nowNanos) {
+    turnCheckNanos = Math.min(viewNanos, nowNanos - startNanos);
     viewNanos = nowNanos - startNanos;
     probeCheckAtNanos =
         nowNanos + Math.min(viewNanos * PROBE_CHECK_SPACING, PROBE_CHECK_SPACING_NANOS_MAX);
@@ -51,7 +53,7 @@ final class ViewBudget {
   /** Returns whether a turn may look for the view now, and if so charges for that. */
   boolean takeCheckByTurn(long nowNanos) {
     long savedNanos = Math.min(nowNanos - turnChecksPaidUntilNanos, TURN_CHECK_SAVING_NANOS);
-    long leftNanos = savedNanos - viewNanos * TURN_CHECK_SPACING;
+    long leftNanos = savedNanos - turnCheckNanos * TURN_CHECK_SPACING;
     if (leftNanos >= 0) {
       turnChecksPaidUntilNanos = nowNanos - leftNanos;
     }

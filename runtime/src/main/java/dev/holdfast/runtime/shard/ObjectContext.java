@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
@@ -40,12 +41,15 @@ final class ObjectContext implements Context {
   private final Instance instance;
   private final Correspondence messages;
   private final SchemaTable schemas;
+  private final LastWriter lastWriter;
 
   ObjectContext(ShardTenant shard, Turn turn, Instance instance) {
     this.shard = shard;
     this.turn = turn;
     this.instance = instance;
     schemas = new SchemaTable(turn.state(), turn.address());
+    lastWriter = shard.lastWriter(ownCell("#build"), ownCell("#epoch"));
+    instance.recordsIn(lastWriter);
     messages =
         new Correspondence(
             turn, instance, shard.messages(), shard.askedQuestions(), schemas.unknown());
@@ -147,7 +151,7 @@ final class ObjectContext implements Context {
             turn.address(),
             feed,
             view,
-            shard.lineageOf(turn.life(), changes),
+            shard.lineageOf(turn.life(), lastWriter.declareFeed(), changes),
             new ObjectFeed.Stored(
                 version, revision, recent, schemas.numbering(feed.name() + "[change]", changes)),
             turn::emit,
@@ -155,6 +159,12 @@ final class ObjectContext implements Context {
             shard.objects().ports().clock());
     instance.publishes(publisher);
     return instance.register(ObjectFeed.class, feed.name(), publisher);
+  }
+
+  /** Returns a cell of the runtime's, whose name no author may use. */
+  private Cell<Long> ownCell(String name) {
+    Key key = turn.life().prefixOf(Part.CELL).name(name);
+    return new StoredCell<>(turn.state(), schemas, name, key, Long.class);
   }
 
   private Key declareState(Part part, String name) {

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.api.Cell;
+import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
@@ -37,6 +39,7 @@ import java.util.function.Consumer;
 public final class ShardTenant {
   private final Blueprint application;
   private final Subscribers subscribers;
+  private final long epoch;
   private final long lossEpoch;
   private final Origin origin;
   private final ObjectHost objects;
@@ -51,6 +54,7 @@ public final class ShardTenant {
   ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
+    epoch = tenure.epoch();
     lossEpoch = node.lossEpochOf(tenure.shard());
     origin = Origin.of(head);
     objects =
@@ -147,8 +151,12 @@ public final class ShardTenant {
     return subscribers;
   }
 
-  Lineage lineageOf(Life life, Schema changes) {
-    return new Lineage(application.build(), lossEpoch, life.number(), changes);
+  LastWriter lastWriter(Cell<Long> storedBuild, Cell<Long> storedEpoch) {
+    return new LastWriter(storedBuild, storedEpoch, application.build(), epoch);
+  }
+
+  Lineage lineageOf(Life life, long buildEpoch, Schema changes) {
+    return new Lineage(application.build(), buildEpoch, lossEpoch, life.number(), changes);
   }
 
   String timeline() {

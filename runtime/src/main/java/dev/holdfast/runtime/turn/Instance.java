@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ public final class Instance {
   private final Map<Name, Object> declared = new HashMap<>();
   private final List<BooleanSupplier> backlogs = new ArrayList<>();
   private final List<ObjectFeed<?, ?>> feeds = new ArrayList<>();
+  private @Nullable LastWriter lastWriter;
   private @Nullable Object object;
 
   private record Name(Class<?> kind, String name) {}
@@ -38,10 +40,18 @@ public final class Instance {
     feeds.add(feed);
   }
 
+  /** Records where the object notes which build has changed it. */
+  public void recordsIn(LastWriter lastWriter) {
+    this.lastWriter = lastWriter;
+  }
+
   /** Tells the feeds that a turn which wrote is ending. */
   void endTurn(BooleanSupplier changedState) {
     for (ObjectFeed<?, ?> feed : feeds) {
       feed.endTurn(changedState);
+    }
+    if (lastWriter != null) {
+      lastWriter.endTurn(changedState);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.api.Cell;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
 import dev.holdfast.replication.cluster.NodeId;
@@ -30,7 +31,7 @@ final class Newsroom implements Clock, Network {
   static final int FAN_OUT = 3;
   static final long FIRST_BUILD = 1;
   static final Lineage FIRST_LINEAGE =
-      new Lineage(FIRST_BUILD, 0, 0, Codec.of(String.class).schema());
+      new Lineage(FIRST_BUILD, 1, 0, 0, Codec.of(String.class).schema());
 
   /** The view is all the words so far. */
   static final Feed<String, String> WORDS =
@@ -56,7 +57,12 @@ final class Newsroom implements Clock, Network {
   private ObjectFeed<String, String> feed;
   private String words = "";
   private UnaryOperator<String> layout = words -> words;
-  private Lineage lineage = FIRST_LINEAGE;
+  private long build = FIRST_BUILD;
+  private long epoch;
+  private long lossEpoch;
+  private final Cell<Long> storedBuild = new Slot();
+  private final Cell<Long> storedEpoch = new Slot();
+  private LastWriter lastWriter;
   private ObjectFeed.Stored stored = nothingStored();
   private long nanos;
 
@@ -78,7 +84,15 @@ final class Newsroom implements Clock, Network {
   /** The new owner has every write, and no memory of the relay or of what was behind the gate. */
   void takeOver() {
     gate.clear();
+    epoch++;
     owner = node("owner", ownersNetwork);
+    discardInstance();
+  }
+
+  /** As after a handler has thrown, the object is constructed anew at the same owner. */
+  void discardInstance() {
+    lastWriter = new LastWriter(storedBuild, storedEpoch, build, epoch);
+    var lineage = new Lineage(build, lastWriter.declareFeed(), lossEpoch, 0, FIRST_LINEAGE.changes());
     feed =
         new ObjectFeed<>(
             OBJECT, WORDS, this::view, lineage, stored, gate::add, owner.subscribers(), this);
@@ -87,14 +101,15 @@ final class Newsroom implements Clock, Network {
   void loseEverything() {
     words = "";
     stored = nothingStored();
-    lineage = new Lineage(lineage.build(), lineage.lossEpoch() + 1, 0, lineage.changes());
+    storedBuild.clear();
+    lossEpoch++;
     takeOver();
   }
 
   /** The owner's node restarts with other code, which lays the words out in its own way. */
-  void upgrade(long build, UnaryOperator<String> newLayout) {
+  void upgrade(long newBuild, UnaryOperator<String> newLayout) {
     layout = newLayout;
-    lineage = new Lineage(build, lineage.lossEpoch(), 0, lineage.changes());
+    build = newBuild;
     takeOver();
   }
 
@@ -109,13 +124,23 @@ final class Newsroom implements Clock, Network {
 
   void writeUnpublished(String word) {
     words += word;
-    feed.endTurn(() -> true);
+    endTurn();
+  }
+
+  /** A turn of a jar that does not declare the feed. */
+  void writeWithoutFeed(String word) {
+    words += word;
+    new LastWriter(storedBuild, storedEpoch, build, epoch).endTurn(() -> true);
   }
 
   void write(String word) {
+    write(word, word);
+  }
+
+  void write(String word, String change) {
     words += word;
-    feed.publish(word);
-    feed.endTurn(() -> true);
+    feed.publish(change);
+    endTurn();
   }
 
   Reader join() {
@@ -204,6 +229,11 @@ final class Newsroom implements Clock, Network {
         TimeLimit.NONE);
   }
 
+  private void endTurn() {
+    feed.endTurn(() -> true);
+    lastWriter.endTurn(() -> true);
+  }
+
   private Optional<String> view() {
     viewsRead++;
     nanos += viewNanos;
@@ -222,6 +252,30 @@ final class Newsroom implements Clock, Network {
 
   private static ObjectFeed.Stored nothingStored() {
     return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
+  }
+
+  private static final class Slot implements Cell<Long> {
+    private Long value;
+
+    @Override
+    public Optional<Long> get() {
+      return Optional.ofNullable(value);
+    }
+
+    @Override
+    public void set(Long next) {
+      value = next;
+    }
+
+    @Override
+    public void replace(Long next) {
+      set(next);
+    }
+
+    @Override
+    public void clear() {
+      value = null;
+    }
   }
 
   private static final class Tally implements Counter {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay's copy has the owner's version, and yet may not be the object's view. */
@@ -245,6 +246,87 @@ class StaleCopiesTest {
     room.run(300);
 
     assertThat(late.refusal).isEqualTo(ObjectFeed.NOTHING_TO_WATCH);
+  }
+
+  @Test
+  void aRelayThatMissedACanaryDoesNotFoldItsChanges() {
+    room.write(LARGE);
+    Reader reader = watching();
+    room.upgrade(2, words -> words);
+    room.watchElsewhere();
+    room.write("a", "the canary's way to say a");
+    room.upgrade(Newsroom.FIRST_BUILD, words -> words);
+
+    assertThat(firstMessage()).endsWith("xa'}");
+    assertThat(reader.read()).endsWith("xa'}");
+  }
+
+  @ParameterizedTest(name = "written before: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRelayThatMissedACanaryWithoutTheFeedGetsWhatItWrote(boolean writtenBefore) {
+    if (writtenBefore) {
+      room.write("");
+    }
+    watching();
+    room.upgrade(2, words -> words);
+    room.writeWithoutFeed("a");
+    room.upgrade(Newsroom.FIRST_BUILD, words -> words);
+
+    assertThat(firstMessage()).endsWith("'view':'a'}");
+  }
+
+  @Test
+  void aTakeoverBetweenEqualJarsCostsNoView() {
+    room.write(LARGE);
+    Reader reader = watching();
+    room.write("a");
+    room.takeOver();
+    room.run(1_100);
+
+    assertThat(reader.read()).isEqualTo("{'from':1,'version':2,'changes':['a']}");
+    assertThat(room.viewsSent).isEqualTo(1);
+  }
+
+  @Test
+  void aNewInstanceStillNoticesAPublishedWithdrawal() {
+    Reader reader = watching();
+    room.discardInstance();
+    withdraw(true);
+    write("secret");
+
+    assertThat(String.valueOf(reader.read())).doesNotContain("secret");
+  }
+
+  @Test
+  void soDoesAnOwnerWhoseViewWasSlowOnlyTheFirstTime() {
+    room.viewNanos = 20_000_000;
+    Reader reader = watching();
+    room.viewNanos = 10_000;
+    withdraw(true);
+    write("secret");
+
+    assertThat(String.valueOf(reader.read())).doesNotContain("secret");
+  }
+
+  @ParameterizedTest(name = "withdrawal published: {0}, reopening published: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void changesMadeWhileWithdrawnAreNotShownOnceTheViewIsBack(boolean closing, boolean opening) {
+    room.write("x".repeat(1_000_000));
+    Reader reader = watching();
+    room.writeUnpublished("");
+    room.run(1_100); // The relay fetches the view, and must then wait a second for the next.
+    withdraw(closing);
+    reader.read();
+    room.write("secret");
+    room.exists = true;
+    if (opening) {
+      room.write("");
+    } else {
+      room.writeUnpublished("");
+    }
+    room.run(2_200);
+
+    assertThat(reader.read()).contains("'view'").doesNotContain("changes");
   }
 
   private void withdraw(boolean published) {

@@ -210,7 +210,7 @@ class WatchersTest {
             OBJECT,
             SIGN,
             () -> Optional.ofNullable(shown),
-            new Lineage(0, 0, 0, Codec.of(String.class).schema()),
+            new Lineage(0, 0, 0, 0, Codec.of(String.class).schema()),
             new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful(), new FixedNumber(0)),
             Output::release,
             feeds.subscribers(),

@@ -1,0 +1,50 @@
+package dev.holdfast.runtime.feed;
+
+import dev.holdfast.api.Cell;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Which build last changed an object that has a feed, and since when. After a rollback the owner
+ * runs the same code as before, and only this tells a relay that other code wrote in between. So a
+ * jar keeps it up even if that jar declares no feed.
+ *
+ * <p>It belongs to one instance, which is discarded when its turn is rolled back.
+ */
+public final class LastWriter {
+  private final Cell<Long> storedBuild;
+  private final Cell<Long> storedEpoch;
+  private final long build;
+  private final long epoch;
+  private boolean hasFeed;
+  private boolean upToDate;
+
+  /** {@code build} and {@code epoch} are those of the present owner. */
+  public LastWriter(Cell<Long> storedBuild, Cell<Long> storedEpoch, long build, long epoch) {
+    this.storedBuild = storedBuild;
+    this.storedEpoch = storedEpoch;
+    this.build = build;
+    this.epoch = epoch;
+  }
+
+  /**
+   * Notes that the object has a feed, and returns the epoch since which no other build has changed
+   * the object. Until this build has changed it, that is the present epoch.
+   */
+  public long declareFeed() {
+    hasFeed = true;
+    return storedBuild.get().equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : epoch;
+  }
+
+  /** Ends a turn that wrote. An object that has never had a feed stores nothing. */
+  public void endTurn(BooleanSupplier changedState) {
+    if (upToDate || !changedState.getAsBoolean()) {
+      return;
+    }
+    if (storedBuild.get().map(last -> last != build).orElse(hasFeed)) {
+      storedBuild.set(build);
+      storedEpoch.set(epoch);
+    }
+    upToDate = true;
+  }
+}
