@@ -44,6 +44,7 @@ were only weighed, or tried and thrown away.
 - [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
 - [A version does not identify a view](stale-views.md): the stamp on a relay's copy, for upgrades, losses and withdrawn views.
 - [Folding a change only onto its own view](folding-changes.md): stamps on pushes, relays with other code, and probes that pass a crowd.
+- [A rollback does not restore a stamp](stamps-after-a-rollback.md): the build that last wrote an object, and changes made while a view was withdrawn.
 - [Bounding scans, pages and the write-back's age](bounded-scans.md): large values, and listing after many deletions.
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.

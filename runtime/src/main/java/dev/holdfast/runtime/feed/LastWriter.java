@@ -15,7 +15,7 @@ public final class LastWriter {
   private final Cell<Long> storedBuild;
   private final Cell<Long> storedEpoch;
   private final long build;
-  private final long epoch;
+  private long epoch;
   private boolean hasFeed;
   private boolean upToDate;
 
@@ -29,11 +29,16 @@ public final class LastWriter {
 
   /**
    * Notes that the object has a feed, and returns the epoch since which no other build has changed
-   * the object. Until this build has changed it, that is the present epoch.
+   * the object. Until this build has changed it, that is the present epoch, or 0 if the object
+   * holds nothing that any build could have written.
    */
-  public long declareFeed() {
+  public long declareFeed(BooleanSupplier isEmpty) {
     hasFeed = true;
-    return storedBuild.get().equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : epoch;
+    Optional<Long> last = storedBuild.get();
+    if (last.isEmpty() && isEmpty.getAsBoolean()) {
+      epoch = 0;
+    }
+    return last.equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : epoch;
   }
 
   /** Ends a turn that wrote. An object that has never had a feed stores nothing. */

@@ -151,8 +151,8 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
 
   /**
    * A turn may publish and also withdraw the view, and the changes after that must not reach the
-   * watchers. If the view is too dear to look for now, a later turn or a probe will. Each turn
-   * that leaves it withdrawn has a revision of its own, so that no relay shows its changes later.
+   * watchers. If the view is too dear to look for now, a later turn or a probe will. Each turn that
+   * leaves it withdrawn has a revision of its own, so that no relay shows its changes later.
    */
   private boolean isFoundWithdrawn() {
     long now = clock.nanos();

@@ -5,13 +5,13 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectRequest;
 import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

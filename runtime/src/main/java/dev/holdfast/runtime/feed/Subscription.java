@@ -199,7 +199,8 @@ final class Subscription {
   private List<Push> changesLeadingTo(Probe.Answer answer, long copysRevision) {
     long answersRevision = answer.stamp().revision();
     var changes = new ArrayList<>(early);
-    changes.removeIf(push -> push.stamp().revision() != copysRevision && push.stamp().revision() != answersRevision);
+    changes.removeIf(push ->
+        push.stamp().revision() != copysRevision && push.stamp().revision() != answersRevision);
     if (answer.changes() != null && answersRevision == copysRevision) {
       changes.add(answer.changes());
     }

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
@@ -15,6 +14,7 @@ import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.call.CallKind;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Schema;
+import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges;
 import dev.holdfast.runtime.message.Correspondence;
@@ -151,7 +151,7 @@ final class ObjectContext implements Context {
             turn.address(),
             feed,
             view,
-            shard.lineageOf(turn.life(), lastWriter.declareFeed(), changes),
+            shard.lineageOf(turn.life(), lastWriter.declareFeed(() -> turn.life().isEmptyIn(turn.state())), changes),
             new ObjectFeed.Stored(
                 version, revision, recent, schemas.numbering(feed.name() + "[change]", changes)),
             turn::emit,

@@ -1,13 +1,13 @@
 package dev.holdfast.runtime.shard;
 
 import dev.holdfast.api.Cell;
-import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.CallOutbox;
 import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.call.ParkedAnswers;
 import dev.holdfast.runtime.codec.Schema;
+import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Errand;

@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An object from one deletion to the next. Each life keeps its state under a prefix of its own, so
@@ -46,6 +47,13 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
    */
   public boolean hasSigned(String signed) {
     return number == 0 ? signed.indexOf('#') < 0 : signed.endsWith("#" + number);
+  }
+
+  /** Returns whether this life has nothing in its cells and maps. */
+  public boolean isEmptyIn(ObjectState state) {
+    return Stream.of(Part.CELL, Part.MAP)
+        .map(this::prefixOf)
+        .allMatch(prefix -> state.scan(prefix, prefix.end(), 1).list().isEmpty());
   }
 
   /** Returns whether the present turn has written to this life's cells or maps. */

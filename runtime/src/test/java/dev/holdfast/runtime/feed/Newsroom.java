@@ -92,7 +92,8 @@ final class Newsroom implements Clock, Network {
   /** As after a handler has thrown, the object is constructed anew at the same owner. */
   void discardInstance() {
     lastWriter = new LastWriter(storedBuild, storedEpoch, build, epoch);
-    var lineage = new Lineage(build, lastWriter.declareFeed(), lossEpoch, 0, FIRST_LINEAGE.changes());
+    var lineage =
+        new Lineage(build, lastWriter.declareFeed(words::isEmpty), lossEpoch, 0, FIRST_LINEAGE.changes());
     feed =
         new ObjectFeed<>(
             OBJECT, WORDS, this::view, lineage, stored, gate::add, owner.subscribers(), this);

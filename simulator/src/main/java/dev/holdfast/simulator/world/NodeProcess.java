@@ -24,8 +24,6 @@ import dev.holdfast.simulator.core.Time;
 import dev.holdfast.simulator.disk.FakeLog;
 import dev.holdfast.simulator.disk.FakeStore;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
