@@ -151,7 +151,10 @@ final class ObjectContext implements Context {
             turn.address(),
             feed,
             view,
-            shard.lineageOf(turn.life(), lastWriter.declareFeed(() -> turn.life().isEmptyIn(turn.state())), changes),
+            shard.lineageOf(
+                turn.life(),
+                lastWriter.declareFeed(() -> turn.life().isEmptyIn(turn.state())),
+                changes),
             new ObjectFeed.Stored(
                 version, revision, recent, schemas.numbering(feed.name() + "[change]", changes)),
             turn::emit,

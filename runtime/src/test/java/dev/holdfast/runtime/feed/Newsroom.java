@@ -93,7 +93,8 @@ final class Newsroom implements Clock, Network {
   void discardInstance() {
     lastWriter = new LastWriter(storedBuild, storedEpoch, build, epoch);
     var lineage =
-        new Lineage(build, lastWriter.declareFeed(words::isEmpty), lossEpoch, 0, FIRST_LINEAGE.changes());
+        new Lineage(
+            build, lastWriter.declareFeed(words::isEmpty), lossEpoch, 0, FIRST_LINEAGE.changes());
     feed =
         new ObjectFeed<>(
             OBJECT, WORDS, this::view, lineage, stored, gate::add, owner.subscribers(), this);
