@@ -40,6 +40,7 @@ were only weighed, or tried and thrown away.
 - [Detours](detours.md): reaching an owner through one of its voters.
 - [Outboxes and timers](outboxes-and-timers.md): one paged index for calls, messages and timers.
 - [Message numbers that survive a loss](message-numbers-after-a-loss.md): numbering by tenure, and ids that never repeat.
+- [New calls and retries take turns](new-calls-and-retries.md): refunds that waited behind thousands of failing charges.
 - [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
 - [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
 - [A version does not identify a view](stale-views.md): the stamp on a relay's copy, for upgrades, losses and withdrawn views.

@@ -14,6 +14,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends all of a node's calls to one destination, within its limits. Its queues hold only what the
  * shards' outboxes have in memory. For the loop only.
+ *
+ * <p>New calls and retries take turns. In one queue, thousands of calls that keep failing would
+ * hold up for minutes a new call that the service would answer, and whose answer would lift the
+ * limit.
  */
 public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
@@ -31,9 +35,11 @@ public final class Dispatcher {
 
   private final Destination destination;
   private final RuntimePorts ports;
-  private final ArrayDeque<PendingCall> ready = new ArrayDeque<>();
+  private final ArrayDeque<PendingCall> newCalls = new ArrayDeque<>();
+  private final ArrayDeque<PendingCall> dueRetries = new ArrayDeque<>();
   private final PriorityQueue<Retry> retries =
       new PriorityQueue<>((a, b) -> Long.signum(a.atNanos - b.atNanos));
+  private boolean retryIsNext;
   private int inFlight;
   private long failuresInARow;
   private double permits = Double.MAX_VALUE;
@@ -51,20 +57,22 @@ public final class Dispatcher {
 
   /** Starts as many attempts as the limits allow, and returns whether there were any. */
   boolean flush() {
-    if (ready.isEmpty() && retries.isEmpty()) {
+    if (!hasQueue() && retries.isEmpty()) {
       return false;
     }
     int inFlightBefore = inFlight;
     long now = ports.clock().nanos();
     while (!retries.isEmpty() && now - retries.peek().atNanos >= 0) {
-      ready.add(retries.remove().call);
+      dueRetries.add(retries.remove().call);
     }
     refill(now);
-    while (!ready.isEmpty()) {
-      if (!ready.peek().isWanted()) {
-        ready.remove();
+    while (hasQueue()) {
+      ArrayDeque<PendingCall> queue = nextQueue();
+      if (!queue.element().isWanted()) {
+        queue.remove();
       } else if (inFlight < destination.concurrency() && permits >= 1) {
-        start(ready.remove());
+        retryIsNext = !retryIsNext;
+        start(queue.remove());
       } else {
         break;
       }
@@ -74,7 +82,7 @@ public final class Dispatcher {
 
   /** Returns whether calls are waiting for the limits to let them start. */
   boolean hasQueue() {
-    return !ready.isEmpty();
+    return !newCalls.isEmpty() || !dueRetries.isEmpty();
   }
 
   /** Returns the number of attempts under way. */
@@ -108,11 +116,15 @@ public final class Dispatcher {
   }
 
   void add(PendingCall call) {
-    ready.add(call);
+    newCalls.add(call);
   }
 
   void addAfterBackoff(PendingCall call, int failures) {
     retries.add(new Retry(ports.clock().nanos() + Backoff.nanos(failures, ports.random()), call));
+  }
+
+  private ArrayDeque<PendingCall> nextQueue() {
+    return newCalls.isEmpty() || (retryIsNext && !dueRetries.isEmpty()) ? dueRetries : newCalls;
   }
 
   private void refill(long nowNanos) {

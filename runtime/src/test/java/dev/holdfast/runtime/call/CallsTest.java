@@ -89,6 +89,33 @@ class CallsTest {
   }
 
   @Test
+  void aNewCallDoesNotWaitBehindThousandsOfRetries() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(5000));
+    call("x", 3000);
+    rig.service = call -> call.answer(call.request().equals("good") ? 200 : 503, "ok");
+    List.copyOf(rig.calls).forEach(rig.service);
+    rig.passMillis(1000);
+
+    rig.turn("y", thing -> thing.calls.post("/", "good"));
+    rig.passMillis(100);
+
+    assertThat(rig.diary("y")).containsExactly("good=ok");
+  }
+
+  @Test
+  void aRetryDoesNotWaitBehindThousandsOfNewCalls() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(100));
+    rig.turn("y", thing -> thing.calls.post("/", "again"));
+    rig.calls.removeFirst().answer(503, "busy");
+    rig.service = call -> call.answer(200, "ok");
+
+    call("x", 3000);
+    rig.passMillis(200);
+
+    assertThat(rig.diary("y")).containsExactly("again=ok");
+  }
+
+  @Test
   void pastItsBacklogAnObjectRefusesWritesServesReadsAndDropsNothing() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withBacklog(1000));
     rig.service = call -> call.answer(500, "down");
