@@ -46,6 +46,11 @@ No cluster can yet carry five times the rate, so that was tried against stand-in
 0.35 ms. At five times it was 0.25 to 1.4 ms, but for one second of 5.3 ms in a run with much steal. **The first second had 32 ms in one run, and 76 ms in another.** We guessed at each thread's first network buffer, which clears
 4 MB of untouched memory, and now take it beforehand. In the next three runs, at 8,000 holds a second, the first second had 0.4 to 0.6 ms, but we have not repeated the runs that showed it.
 
+## A search that forgot wrong answers
+
+A trial of `--find-capacity` is stopped once its p99 cannot meet the goal. The first searches of `baseline` printed wrong double clicks in such trials, and still ended with "no wrong answer" and
+status 0, because only finished trials were counted. A stopped trial now reports them too.
+
 ## What it found at once
 
 The first run failed its check of double clicks: both halves of a refused hold got a 409, with different versions. That was the bug of a refusal that was not kept under its key, which no earlier benchmark could see.

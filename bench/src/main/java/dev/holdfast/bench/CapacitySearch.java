@@ -39,6 +39,8 @@ final class CapacitySearch {
   private final List<String> lines = new ArrayList<>();
   private final Map<Double, Trial> finished = new HashMap<>();
 
+  private int trialsWithWrongAnswers;
+
   CapacitySearch(List<String> flags, int rate, Path out) {
     this.flags = flags;
     this.rate = rate;
@@ -70,7 +72,7 @@ final class CapacitySearch {
     Files.write(out.resolve("capacity.txt"), lines);
     System.out.println("\nEach trial's figures: " + out);
     lines.forEach(System.out::println);
-    return wrong() > 0 ? 1 : 0;
+    return trialsWithWrongAnswers > 0 ? 1 : 0;
   }
 
   private boolean passes(double multiple) throws IOException, InterruptedException {
@@ -81,11 +83,14 @@ final class CapacitySearch {
     System.out.printf(Locale.ROOT, "%nTrying %.2f times %,d%n", multiple, rate);
     int exitCode = sell(List.of(TRIAL, "--rate=" + tried, "--out=" + folder));
     Optional<String> failure;
-    if (exitCode == Conductor.GoalMissedException.EXIT_CODE) {
+    boolean stoppedAndWrong = exitCode == Conductor.GoalMissedException.EXIT_CODE_WRONG;
+    if (stoppedAndWrong || exitCode == Conductor.GoalMissedException.EXIT_CODE) {
+      if (stoppedAndWrong) trialsWithWrongAnswers++;
       failure = Optional.of("over 1% of requests took more than 10 ms, so it was stopped");
     } else if (Files.exists(result)) {
       var trial = new Trial(JsonMapper.shared().readTree(result));
       finished.put(multiple, trial);
+      if (trial.wrong() > 0) trialsWithWrongAnswers++;
       failure = trial.failure();
     } else {
       throw new IOException("the trial at " + tried + " a second could not be run");
@@ -135,13 +140,9 @@ final class CapacitySearch {
     }
     parts.add(Machine.processor());
     parts.add(
-        wrong() > 0
-            ? wrong() + " WRONG"
+        trialsWithWrongAnswers > 0
+            ? "WRONG ANSWERS in " + trialsWithWrongAnswers + " trials"
             : "no wrong answer in the " + finished.size() + " trials that were audited");
     return String.join(", ", parts);
-  }
-
-  private long wrong() {
-    return finished.values().stream().mapToLong(Trial::wrong).sum();
   }
 }

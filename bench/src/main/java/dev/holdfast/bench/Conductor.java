@@ -21,11 +21,17 @@ record Conductor(
   static final class GoalMissedException extends RuntimeException {
     static final int EXIT_CODE = 4;
 
-    GoalMissedException(int seconds) {
+    /** The same, if some answer had been found wrong by then. */
+    static final int EXIT_CODE_WRONG = 5;
+
+    final int exitCode;
+
+    GoalMissedException(int seconds, long wrongAnswers) {
       super(
           "Stopped after "
               + seconds
               + " s: too many requests took over 10 ms for the p99 to stay within that.");
+      exitCode = wrongAnswers > 0 ? EXIT_CODE_WRONG : EXIT_CODE;
     }
   }
 
@@ -57,7 +63,8 @@ record Conductor(
       monitor.sample(second);
       clock.sleepUntil(end + REPORTS_IN_MICROS);
       progress.print(second, monitor.seconds().get(second));
-      if (stopsOnMiss && progress.hasMissedGoal()) throw new GoalMissedException(second + 1);
+      if (stopsOnMiss && progress.hasMissedGoal())
+        throw new GoalMissedException(second + 1, progress.total().wrongCount());
     }
     events.finish();
   }

@@ -51,7 +51,7 @@ final class Worker {
       results = conduct(target, workload.checkedPlan(target.nodes().size()));
     } catch (Conductor.GoalMissedException e) {
       System.out.println(e.getMessage());
-      return Conductor.GoalMissedException.EXIT_CODE;
+      return e.exitCode;
     }
     return Report.publish(results.toJson(), out);
   }
