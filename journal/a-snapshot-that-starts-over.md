@@ -1,6 +1,6 @@
 # A snapshot that starts over
 
-**The entries that a catching-up replica needs are pinned while it keeps up, and for a second after its snapshot's last part.**
+**The entries that a catching-up replica needs are pinned while it keeps up, for a second after its snapshot's last part, and for another once that is installed.**
 If the node has no memory left for them, the shard's writes wait. In `simulate --losses`, with clients writing throughout, 12 of 300 seeds
 never healed before, and none fails now. On real processes it is only part of the cure.
 
@@ -22,7 +22,7 @@ Only the last was built.
 - **Pin whatever any live replica needs.** A follower with a slow disk would then set the pace of the hot show, which a majority is meant to prevent.
 - **Pin only for a replica that has shown that it can keep up.** A snapshot's keys are sent only when the receiver has taken all entries so far. So a receiver
   that is within one pipeline of the owner, or that has been sent the last part, is no slow one. The pin ends when it falls further behind, or five
-  retry periods after the last part. Pinned entries count against the shard's room for writes only when the node's retention is full, so memory stays bounded and the usual case pays nothing.
+  retry periods after the last part, and those begin again when the install is confirmed. Pinned entries count against the shard's room for writes only when the node's retention is full, so memory stays bounded and the usual case pays nothing.
 
 ## What is left
 
