@@ -3,7 +3,7 @@
 Why Holdfast is as it is. Each file tells of one decision or one search for bugs: the problem, the options, what was
 measured, and what we got wrong. [The architecture](../docs/architecture.md) says what is true now, and defines the rules
 (G3, T2, D1) that these files cite. Start with [the main job](the-main-job.md), [takeover](takeover.md) and
-[the hot turn](the-hot-turn.md).
+[batches](batches.md).
 
 A file tells what was known when it was written. Most of its figures are single runs, good for choosing between designs
 and no more, and were often taken just before their commit was rebased. The figures that count are in
@@ -33,6 +33,7 @@ were only weighed, or tried and thrown away.
 - [A call's request is a stored value](call-requests.md): why its JSON is never read back, and the 31 bytes that this costs.
 - [Unknown components without guessing](unknown-components-without-guessing.md): why old code refuses to change an element of a list, and what is still lost.
 - [Carrying components by place](carrying-components-by-place.md): parts that a constructor rebuilds, one class that becomes two, and feed versions that survive a deletion by an older jar.
+- [Values that were guessed at](values-that-were-guessed-at.md): Jackson's coercions, timers' names, recursive records and routes that come back.
 - [Turns and their gates](turns-and-gates.md): a gate for each object, and admission by forecast.
 - [Threads for turns](turn-threads.md): a small pool that outgrows its stuck threads.
 - [Forwarding and keys](forwarding-and-keys.md): resending only on evidence, and three ways to charge a refused buyer.
@@ -46,6 +47,7 @@ were only weighed, or tried and thrown away.
 - [A version does not identify a view](stale-views.md): the stamp on a relay's copy, for upgrades, losses and withdrawn views.
 - [Folding a change only onto its own view](folding-changes.md): stamps on pushes, relays with other code, and probes that pass a crowd.
 - [A rollback does not restore a stamp](stamps-after-a-rollback.md): the build that last wrote an object, and changes made while a view was withdrawn.
+- [Changes are never shown across stamps](no-changes-across-stamps.md): a whole view in place of a fold that merely ends well, and no change leaves a turn that took its feed for unwatched.
 - [Bounding scans, pages and the write-back's age](bounded-scans.md): large values, and listing after many deletions.
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
@@ -62,6 +64,9 @@ were only weighed, or tried and thrown away.
 - [The write-ahead log](write-ahead-log.md): recycled segments, direct I/O, and telling a tear from damage.
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
+- [Sorted runs in the write-back](sorted-runs-in-the-write-back.md): what replaced the sieve, and draining by ingesting tables.
+- [Bounds on answers and snapshots](bounds-on-answers-and-snapshots.md): calls' large answers, slow listings, and false alarms of a leak.
+- [Long listings off the turn](long-listings-off-the-turn.md): snapshots of a map, and `Reply.later`.
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.
 - [A restore is bound to one cluster](restore-is-bound-to-one-cluster.md): a cluster that was replaced during a restore, and jars that were admitted before the backup's schemas arrived.
@@ -72,6 +77,7 @@ were only weighed, or tried and thrown away.
 - [Choosing a coordinator](choosing-a-coordinator.md): ZooKeeper, and what it did with 1,000 clients.
 - [What is kept in ZooKeeper](coordinator.md): unknown outcomes, and a map that a thousand nodes can read.
 - [The coordinator's own disks](coordinator-disks.md): a member that comes back old must not vote (D6).
+- [A coordinator that goes back in time](a-rolled-back-coordinator.md): how a restored copy lost saved writes, why one node now stops all the others, and what nobody can detect (D6, D7).
 - [Rebuilding the coordinator](rebuilding-the-coordinator.md): from the records that nodes keep, when all its disks are lost (R1 to R6).
 - [A rebuilt record is provisional](provisional-records.md): why a rebuild that missed disks deletes nothing and can be repeated, and the one case that no disk can detect.
 - [Placement](placement.md): copysets, built in rounds.
@@ -85,11 +91,20 @@ were only weighed, or tried and thrown away.
 
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
+- [Measuring headroom](measuring-headroom.md): a hold's CPU and log from outside, and a generator for 400,000 a second.
 - [The baseline](baseline.md): the first version that was right, and how slow it was.
+- [The batch is the unit](batches.md): shared entries, the log as the outbox, alarms, and rows under their objects' hashes.
 - [The hot turn](the-hot-turn.md): profiles of the one thread that limits a show, and the choice of collector.
 - [Beside the hot turn](beside-the-hot-turn.md): cores that run at half speed, buyers before answers, who gets a core, and the collector.
+- [Compiled codecs, and a fast path for plain JSON](compiled-codecs-and-plain-json.md): against Blackbird, and against parsing where a request comes in.
+- [Fewer log bytes for pages of seats and for a feed's recent changes](fewer-log-bytes-for-seats-and-feeds.md): rewriting one row as the cheap way to append.
 - [Starting warm](cold-start.md): a rehearsal, against the AOT cache and compiler flags.
+- [A fuller rehearsal](a-fuller-rehearsal.md): what a sale still made the JVM compile, and why speculation stays on.
 - [Beats](beats.md): fewer wake-ups, and what they cost in waiting.
+- [A slow core is not a stall](slow-cores.md): keeping off the interrupts' core, and moving a thread that is behind.
+- [A thread for a hot object, and the hand-offs around it](dedicated-workers.md): dedicated workers, spinning, a loop that syncs, and what the disk does to the tail.
+- [The collector in a sale](the-collector-in-a-sale.md): no allocation stalls, but too many cycles, each with three safepoints.
+- [Cheaper forwarding, and HTTP and call threads that wake less often](forwarding-calls-and-http-threads.md): encoding on the HTTP thread, a nap that answers end, and why `Crew` stays.
 - [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.
 - [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer, and telling a crowd from a stall.
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
@@ -105,6 +120,7 @@ were only weighed, or tried and thrown away.
 - [Security](security.md): one switch for every port; configuration and the release.
 - [Containing an author's mistakes](containing-an-authors-mistakes.md): one guard, quarantine, parking, suspension and the bulkhead.
 - [Quarantine needs a cause of death](quarantine-needs-a-cause-of-death.md): why innocent objects were stopped, and how a node says that its heap ran out.
+- [Leaks, endless loops and `System.exit`](leaks-and-checkpoints.md): a detector of leaks, checkpoints in the application's classes, and the room that blocked bodies and silent watchers held.
 - [Blaming the right object](blaming-the-right-object.md): overlapping trials, runaway messages, large blocked requests, and a resume that outlasts its owner.
 
 ## Checking, and what it found
@@ -117,3 +133,4 @@ were only weighed, or tried and thrown away.
 - [Notebooks](notebooks.md): checking deletion, listing, questions, upgrades and both clients under faults.
 - [Separate machines](separate-machines.md): clocks, cold memory and power cuts.
 - [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
+- [A review of batches](review-of-batches.md): a lost message, a stack that overflows within a write, and what the simulator had never reached.

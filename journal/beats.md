@@ -62,7 +62,7 @@ dearer they are. Eight nodes that each believed they had two cores, at 1,333 wri
 - A busy node answers later by the difference in the medians above.
 - A handler that blocks can hold up another object's turn, or its finished result, until the loop's next burst after
   0.75 ms. If the load stops at that very moment, that is the next tick, 10 ms on.
-- A few clients that each wait for their answer can be quick enough to start a beat, and are then held to it.
+- A few clients that each wait for their answer can be quick enough to start a beat, and are then held to it. (One client no longer is: see [dedicated-workers.md](dedicated-workers.md).)
 
 ## Wrong guesses
 
@@ -71,7 +71,7 @@ dearer they are. Eight nodes that each believed they had two cores, at 1,333 wri
 - We had judged direct I/O by the time that a sync takes ([write-ahead-log.md](write-ahead-log.md)), and not by its CPU.
 - We meant to write an HTTP parser. Netty's is a tenth of an HTTP thread's time, and the kernel is over half.
 - Two HTTP threads looked enough for 100,000 holds a second. On a node that had not rehearsed they fell behind,
-  and never caught up: 45,000 were answered. The most is still four.
+  and never caught up: 45,000 were answered. The most was then four. It is [now eight, and their nap has changed again](forwarding-calls-and-http-threads.md).
 
 ## At high rates
 

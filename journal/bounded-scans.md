@@ -2,6 +2,7 @@
 
 **The decision.** A scan of an object's state stops at about a megabyte (`Rows`). A page of a listing reads rows in batches, and ends after
 a fixed number of scans however few ids it has. The write-back is drained once it is ten seconds old, or has 256 deleted ranges for one shard.
+(That last bound and the unsorted tail below went with [the sieve](sorted-runs-in-the-write-back.md): ranges are now found by binary search.)
 
 The figures below are from one run before and one after, on three nodes with 512 MB heaps, on a machine that was busy with other work.
 

@@ -96,7 +96,7 @@ tests ([the verdicts](history-check.md)), and no bug. It leaves these doubts, no
 
 - A direct write repeats the log's last partial page. As before, that is safe only if a torn sector is wholly old or wholly new.
   Killing a process cannot show this, and only a real loss of power can.
-- A read that misses a sieve looks through every range deleted in it, and those ranges are not counted in its size. Deleting
+- (Gone with [the sieve](sorted-runs-in-the-write-back.md).) A read that misses a sieve looks through every range deleted in it, and those ranges are not counted in its size. Deleting
   thousands of large objects in one shard within seconds would slow that shard's reads until the next drain.
 - A node sends the coordinator one batch at a time, so a change that could never be written would hold up all its claims.
   Only a damaged index of shards by node could cause that.

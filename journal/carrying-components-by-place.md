@@ -27,7 +27,7 @@ component is marked in the layout, by listing it as retired too, and the rule ab
 
 **Not solved:** a moved component whose name the newer jar uses in the new place for another type. Old code may never have seen that
 place's newer layout, so it cannot refuse, and a reader that skipped the component would drop it silently. The read fails, and the
-guide says so.
+guide says so. (It now fails only if the moved component has a value: see [values that were guessed at](values-that-were-guessed-at.md).)
 
 ## Smaller faults
 

@@ -98,4 +98,5 @@ each, on a busy machine).
 
 ## Not rehearsed
 
-Snapshots, changes of replicas, and the first connection to a real service. TLS [is rehearsed](security.md) where it is on.
+Snapshots, changes of replicas, and the first connection to a real service. TLS [is rehearsed](security.md) where it is on. Queues, checkpoints, eviction, repeats and
+failing calls [were added later](a-fuller-rehearsal.md).

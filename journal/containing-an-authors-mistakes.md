@@ -75,6 +75,8 @@ A burst's requests share one trip. An empty trip took 6 µs once warm; we have n
 
 ## What is not contained
 
+*[Leaks, loops and `System.exit` are now contained](leaks-and-checkpoints.md), within limits.*
+
 - A fold or an authenticator that exhausts the heap kills the node that runs it, each time. Suspending the object ends it for a feed.
 - A fold that is slow, but under two seconds, delays the other watchers of its thread.
 - Each further object with a lethal event costs at least one more death.

@@ -27,7 +27,7 @@ All figures here are from single runs on a shared machine.
 never pushed, and the contract wants every touched seat, so a diff of two maps will not do. We killed
 the owner, and all 10,000 watchers got a whole map. At full size that is 50 GB in the worst minute. Now
 the object stores its last 131,072 changes, but only while a view of 64 KiB or more is watched. That
-adds one small key to each entry. In the same test with 50,000 watchers, the only whole maps were the
+adds one small key to each entry ([now shared by 16 changes](fewer-log-bytes-for-seats-and-feeds.md)). In the same test with 50,000 watchers, the only whole maps were the
 10,000 for the dead node's own watchers.
 
 **Wrong guess: sharing by version is enough.** The first relay cached a message for each starting version,

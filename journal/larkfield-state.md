@@ -17,6 +17,7 @@ free?" reads nothing, the whole map is one array copy, and the free, held and so
 so they are never logged. A field like that is safe because a turn that throws takes the instance with
 it. Loading pages on first touch would start a little sooner, but with scattered seats it trades one
 scan for 15,625 point reads in the first second, and the first watcher would force the scan anyway.
+(A page is now [stored in about half as many bytes](fewer-log-bytes-for-seats-and-feeds.md).)
 
 **Who has a seat.** Only `GET …/seats/{seat}` asks. It is a second map, written when a seat is held and
 left stale when it is freed, since the state says "free" first. That saves a write for every decline.

@@ -33,7 +33,7 @@ A pair's messages leave in order, which makes the predecessor simply the last lo
 
 The exception is a message that was set aside to make room in memory. It is open, and not in flight. With dense numbers the receiver
 noticed the gap. Now the sender has to, or the later message would overtake it and make it look like a repeat. A set of such pairs
-could be as large as the backlog, so `PairsSetAside` is a Bloom filter, and a pair that is in it sends nothing until the rows
+could be as large as the backlog, so `StuckRows` has a Bloom filter, and a pair that is in it sends nothing until the rows
 return. With that check taken out, 12 of 40 seeds lost a message.
 
 ## What else counts upward

@@ -1,5 +1,7 @@
 # Outboxes and timers
 
+`PagedIndex` has since been replaced: see [batches.md](batches.md).
+
 **Problem.** Calls, messages and timers are all rows that a turn adds and that the shard must work
 through later, under any owner, for objects that may not be loaded. There may be millions: two
 minutes of unpaid holds at 20,000 a second is 2.4 million timers.

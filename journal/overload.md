@@ -79,7 +79,7 @@ These are single short runs, with 1,000 empty shows a node. Each line keeps the 
 | sized for 4, with four collector threads; the water mark (below); HTTP threads and the crowd's generator nap; it reuses its latest connection; 26 cores and 6 | 150,000 | 45,100 | 9.5 |
 | without the HTTP threads' nap (its first six seconds; then it was profiled) | 150,000 | 51,400 | 11 to 25 a second |
 
-So the nap that [we had removed](beats.md) is back, but at the loop's beat, which is short unless cores are few. Two cores for each node made
+So the nap that [we had removed](beats.md) is back, but at the loop's beat, which is short unless cores are few ([since replaced](forwarding-calls-and-http-threads.md)). Two cores for each node made
 things worse. Short time slices for the loops, with compilers and compactions in the idle class, changed nothing.
 
 **The show's rate swung between 0 and 65,000**, and we blamed the collector, and then the outbox's window. Charges stopped for a second or two, and

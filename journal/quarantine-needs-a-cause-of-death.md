@@ -2,7 +2,7 @@
 
 **Decision.** An owner that is lost during a turn counts against that turn's event only if the node's next run says that its heap ran out.
 Two such deaths quarantine the object. Any other loss leaves a suspect, which runs again at once. The price is that a handler
-which calls `Runtime.halt` is no longer contained.
+which calls `Runtime.halt` is no longer contained. *(It [now throws](leaks-and-checkpoints.md).)*
 
 ## The problem
 

@@ -15,7 +15,7 @@ change. After the upgrade, the same key and bytes ran a second time, on the othe
 |---|---|
 | Keep keys apart from objects. | Every change would need a write on a second shard. |
 | Compare routes of the same shape. | Two routes of one shape always take the id from the same segment. This misses `/x/{id}/pay` taking requests from `/x/{id}/{verb}`. |
-| **Compare every pair of routes that overlap.** | Chosen. `ChangingRoute` builds the most general request that both match, and asks whether each wins it. |
+| **Compare every pair of routes that overlap.** | Chosen. `ChangingRoute` builds the most general request that both match, and asks whether each wins it, [in each earlier jar by itself](values-that-were-guessed-at.md#routes). |
 
 The name to retire includes the old type, so that it does not excuse a second move later. A jar that has run before is still always
 admitted, so rolling back a deliberate move is not checked.

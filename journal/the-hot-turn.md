@@ -1,5 +1,7 @@
 # The hot turn, the heap and the watchers
 
+The design described here was replaced by [batches](batches.md).
+
 ## The problem
 
 At `baseline`, the buyers' p99 in `onsale` was seconds. The owner's turn thread was 78% busy at 21,000
@@ -73,6 +75,7 @@ machine was busy, so its times are good only for their proportions.
   body of 40 bytes. Each thread now keeps one parser and one generator, and feeds them documents as one long stream
   (`JsonStreams`). The danger is one client's leftovers becoming the next one's request, so a test holds it to a fresh
   parser on 50,000 damaged bodies. A parser of our own would be faster still, and we would rather not own one.
+  (We now have one [for plain records](compiled-codecs-and-plain-json.md).)
 - **An entry is sized and then written once**, and the overlay remembers unfolded writes as those very arrays.
 - **The hash took a byte at a time, and had no seed**, though clients choose idempotency keys. Both are mended (`KeyHash`).
 

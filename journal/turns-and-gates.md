@@ -1,5 +1,7 @@
 # Turns and their gates
 
+Turns now share entries, and pass the gate together: see [batches.md](batches.md).
+
 **Problem.** One object must take tens of thousands of turns a second, while the loop that appends
 and gates for it must never run a handler or wait for the store.
 

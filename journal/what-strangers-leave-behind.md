@@ -36,7 +36,7 @@ and counts shared data again for each object. Evicting on the heap's occupancy a
 has already happened, and under ZGC most of the occupancy is garbage.
 
 **What is left:** fields that grow in later turns are not charged until the object is loaded again. A busy object allocates without
-end, so its allocations say nothing about its size.
+end, so its allocations say nothing about its size. *(Such fields are [now dropped when the heap is short](leaks-and-checkpoints.md).)*
 
 ## Log lines
 

@@ -1,9 +1,5 @@
 package dev.holdfast.api;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-
 /**
  * A map of {@linkplain Context stored values}, in the order of its keys. Only the entries that a
  * turn touches are read or logged, so it may be larger than memory. A turn sees its own changes,
@@ -14,10 +10,7 @@ import java.util.Optional;
  * @param <K> the keys' type
  * @param <V> the values' type
  */
-public interface OrderedMap<K, V> {
-  /** Returns the value of {@code key}, if it has one. */
-  Optional<V> get(K key);
-
+public interface OrderedMap<K, V> extends ReadOnlyMap<K, V> {
   /**
    * Sets the value of {@code key}, and keeps any components that another version of the code has
    * stored there. It reads the old value only if such a version has written to this map.
@@ -34,17 +27,11 @@ public interface OrderedMap<K, V> {
   void remove(K key);
 
   /**
-   * Returns the first {@code limit} entries, or all if there are fewer. They are all in memory at
-   * once, so go through large values with {@link #entries}.
+   * Returns the map as it is now, for the body of a {@link Reply#later} to read while other turns
+   * go on. It copies no entries, and can be read only until the request has been answered. A
+   * request may read 16 MiB from its snapshots in all, and further reads throw.
+   *
+   * @throws IllegalStateException in a turn that may write, which is any but a GET's
    */
-  List<Map.Entry<K, V>> first(int limit);
-
-  /** Returns the first {@code limit} entries with keys above {@code key}, or all if fewer. */
-  List<Map.Entry<K, V>> after(K key, int limit);
-
-  /**
-   * Returns every entry, reading about a megabyte at a time. The iteration must end within the
-   * turn, and need not show changes that are made during it.
-   */
-  Iterable<Map.Entry<K, V>> entries();
+  ReadOnlyMap<K, V> snapshot();
 }

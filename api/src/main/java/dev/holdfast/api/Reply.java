@@ -3,6 +3,7 @@ package dev.holdfast.api;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,20 @@ public sealed interface Reply {
   /** Returns 200 with {@code body} as JSON. */
   static Reply ok(Object body) {
     return new Success(200, body);
+  }
+
+  /**
+   * Returns 200 with a body that is made on another thread, so that a long listing does not hold up
+   * the object's other turns. The client gets what it would have got from {@link #ok}.
+   *
+   * <p>{@code body} may read {@linkplain OrderedMap#snapshot snapshots} and local variables of the
+   * handler, and nothing else of the object. It is called within the turn after all if the request
+   * is not a GET, or if many others are waiting. If it cannot be begun within half a second, or
+   * fails elsewhere, or takes more than two seconds there, the handler is run again and the body is
+   * called within that turn. But a body that was stopped for filling the heap gets 500.
+   */
+  static Reply later(Supplier<?> body) {
+    return new Later(body);
   }
 
   /** Returns 201 with {@code body} as JSON. */
@@ -54,6 +69,14 @@ public sealed interface Reply {
       if (body != null && (status == 204 || status == 205)) {
         throw new IllegalArgumentException("HTTP allows no body with status " + status);
       }
+    }
+  }
+
+  /** Status 200, with a body that is yet to be made. See {@link #later}. */
+  record Later(Supplier<?> body) implements Reply {
+    @Override
+    public int status() {
+      return 200;
     }
   }
 

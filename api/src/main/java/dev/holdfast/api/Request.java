@@ -29,9 +29,10 @@ public interface Request {
    * Reads the JSON body, usually into a record.
    *
    * <p>Unknown fields are ignored. A missing field is null, or a bad request if it is a primitive.
-   * Values are not coerced: {@code "7"} and {@code 7.5} are not integers. To validate further,
-   * throw {@link IllegalArgumentException} from the record's constructor; the client sees its
-   * message.
+   * Values are not coerced: {@code "7"} and {@code 7.5} are not integers, a number is not an enum
+   * constant, an {@code Instant} or a {@code Duration}, and a {@code double} must be finite. To
+   * validate further, throw {@link IllegalArgumentException} from the record's constructor; the
+   * client sees its message.
    */
   <B> B body(Class<B> type);
 }

@@ -10,6 +10,9 @@ package dev.holdfast.api;
  * has it tried again. It is never dropped. Later messages from the same sender wait behind it, to
  * keep their order; nothing else does.
  *
+ * <p>A message, a question and an answer may each take 1 MiB as a stored value. {@link #send}
+ * throws for more, and a question whose answer is larger is parked.
+ *
  * @param <M> what is sent
  */
 public interface Sender<M> {

@@ -15,7 +15,7 @@ import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Searches for the highest rate that the cluster carries. Each trial is a whole sale from an idle
+ * Searches for the highest rate that the cluster carries. Each trial is a whole run from an idle
  * start, in a process and on a cluster of its own, so that none inherits anything from another.
  */
 final class CapacitySearch {
@@ -25,8 +25,12 @@ final class CapacitySearch {
   /** The search ends when a rate that failed is within this ratio of one that passed. */
   private static final double PRECISION = 1.1;
 
+  /** The first step from a guess. It is within the precision, so a good guess takes two trials. */
+  private static final double SMALL_STEP = 1.09;
+
+  private static final double LARGE_STEP = 2;
   private static final double MULTIPLE_MIN = 1 / 8.0;
-  private static final double MULTIPLE_MAX = 32;
+  private static final double MULTIPLE_MAX = 64;
 
   /** Tries one multiple of the rate, and says whether the cluster carried it. */
   interface Attempt {
@@ -35,13 +39,15 @@ final class CapacitySearch {
 
   private final List<String> flags;
   private final int rate;
+  private final SearchOptions options;
   private final Path out;
   private final List<String> lines = new ArrayList<>();
   private final Map<Double, Trial> finished = new HashMap<>();
 
   private int trialsWithWrongAnswers;
 
-  CapacitySearch(List<String> flags, int rate, Path out) {
+  CapacitySearch(List<String> flags, int rate, SearchOptions options, Path out) {
+    this.options = options;
     this.flags = flags;
     this.rate = rate;
     this.out = out;
@@ -51,25 +57,37 @@ final class CapacitySearch {
    * Doubles or halves until the answer lies between two trials, and then bisects. 0 if all fail.
    */
   static double search(Attempt attempt) throws IOException, InterruptedException {
+    return search(attempt, 1, LARGE_STEP);
+  }
+
+  /** The same from a guess, with steps that begin small and grow. */
+  static double searchFrom(double guess, Attempt attempt) throws IOException, InterruptedException {
+    return search(attempt, Math.clamp(guess, MULTIPLE_MIN, MULTIPLE_MAX), SMALL_STEP);
+  }
+
+  private static double search(Attempt attempt, double next, double step)
+      throws IOException, InterruptedException {
     double passed = 0;
     double failed = Double.POSITIVE_INFINITY;
-    for (double next = 1;
-        next >= MULTIPLE_MIN && next <= MULTIPLE_MAX && failed > passed * PRECISION; ) {
+    while (next >= MULTIPLE_MIN && next <= MULTIPLE_MAX && failed > passed * PRECISION) {
       if (attempt.passes(next)) passed = next;
       else failed = next;
-      next =
-          passed == 0
-              ? failed / 2
-              : Double.isInfinite(failed) ? passed * 2 : Math.sqrt(passed * failed);
+      if (passed == 0) next = failed / step;
+      else if (Double.isInfinite(failed)) next = passed * step;
+      else next = Math.sqrt(passed * failed);
+      step = Math.min(step * step, LARGE_STEP);
     }
     return passed;
   }
 
   /** Returns the exit code. */
   int run() throws IOException, InterruptedException {
-    double capacity = search(this::passes);
+    double capacity =
+        options.firstGuess == null
+            ? search(this::passes)
+            : searchFrom((double) options.firstGuess / rate, this::passes);
     lines.add(summary(capacity));
-    Files.write(out.resolve("capacity.txt"), lines);
+    Files.write(Files.createDirectories(out).resolve("capacity.txt"), lines);
     System.out.println("\nEach trial's figures: " + out);
     lines.forEach(System.out::println);
     return trialsWithWrongAnswers > 0 ? 1 : 0;
@@ -81,7 +99,7 @@ final class CapacitySearch {
     var result = folder.resolve("result.json");
     Files.deleteIfExists(result);
     System.out.printf(Locale.ROOT, "%nTrying %.2f times %,d%n", multiple, rate);
-    int exitCode = sell(List.of(TRIAL, "--rate=" + tried, "--out=" + folder));
+    int exitCode = runTrial(List.of(TRIAL, "--rate=" + tried, "--out=" + folder));
     Optional<String> failure;
     boolean stoppedAndWrong = exitCode == Conductor.GoalMissedException.EXIT_CODE_WRONG;
     if (stoppedAndWrong || exitCode == Conductor.GoalMissedException.EXIT_CODE) {
@@ -99,8 +117,8 @@ final class CapacitySearch {
     return failure.isEmpty();
   }
 
-  private int sell(List<String> overrides) throws IOException, InterruptedException {
-    var command = new ArrayList<String>();
+  private int runTrial(List<String> overrides) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of(options.launcher));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(
@@ -127,14 +145,11 @@ final class CapacitySearch {
     if (best == null) {
       parts.add(String.format(Locale.ROOT, "capacity: under %.3f times %d", MULTIPLE_MIN, rate));
     } else {
-      parts.add(
-          String.format(
-              Locale.ROOT,
-              "capacity: %.2f times %d, p99 %.2f ms, steal %.1f s",
-              capacity,
-              rate,
-              best.p99Millis(),
-              best.stealSeconds()));
+      parts.add(String.format(Locale.ROOT, "capacity: %.2f times %d", capacity, rate));
+      parts.add("rate " + Math.round(capacity * rate) + "/s");
+      parts.addAll(best.figures());
+      for (var event : best.run().path("events"))
+        parts.add("after " + event.path("event").asString());
       best.run().path("remarks").forEach(remark -> parts.add(remark.asString()));
       if (best.measuredItself()) parts.add("THE GENERATOR LAGGED");
     }

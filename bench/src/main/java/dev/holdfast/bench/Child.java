@@ -5,6 +5,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.holdfast.bench.load.Rehearsal;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.provider.Provider;
 import dev.holdfast.bench.provider.ProviderRehearsal;
 import dev.holdfast.bench.provider.Referral;
@@ -103,7 +104,7 @@ public final class Child {
 
   private static Part part(Role role, int index, Workload workload, Setup setup, Team team)
       throws IOException, InterruptedException {
-    boolean rehearse = setup.plan().warmupSeconds() == 0;
+    boolean rehearse = setup.plan().warmupSeconds() == 0 || setup.plan().isHeavy(Traffic.HOT);
     return switch (role) {
       case BUYERS -> {
         if (rehearse) Rehearsal.run(setup);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads the values of flags. */
@@ -14,6 +15,14 @@ final class Flags {
   private static final Pattern ADDRESS = Pattern.compile("(.+):(\\d{1,5})");
   private static final Pattern EVENT =
       Pattern.compile("(\\w+):([a-z-]+)(?:=([1-9]\\d{0,2}(?:\\.\\d+)?)x?)?(?::(\\w+))?");
+
+  /** Reads an event that is given its time later. */
+  static final class Fault implements ITypeConverter<Event> {
+    @Override
+    public Event convert(String text) {
+      return event("0s:" + text);
+    }
+  }
 
   private Flags() {}
 

@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.load.ClientSettings;
+import dev.holdfast.bench.load.Refusals;
 import dev.holdfast.bench.plan.Traffic;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,12 +16,6 @@ import picocli.CommandLine.Option;
 
 /** The flags for how the load is sent, which every workload has. */
 final class RunOptions {
-  /** What a buyer does with a 429. */
-  enum Refusals {
-    RETRY,
-    COUNT
-  }
-
   /** Where a buyer sends a request. */
   enum Route {
     ANY,
@@ -37,9 +32,10 @@ final class RunOptions {
 
   @Option(
       names = "--refusals",
-      paramLabel = "retry|count",
+      paramLabel = "retry|count|leave",
       description =
-          "Whether a 429 is tried again within the wait, or counted and timed as an answer.")
+          "Whether a 429 is tried again within the wait, or counted and timed as an answer. With"
+              + " leave, a 503 is counted too, and so is a 429 to a repeat.")
   Refusals refusals = Refusals.RETRY;
 
   @Option(
@@ -125,7 +121,7 @@ final class RunOptions {
         connections,
         timeout.toNanos() / 1000,
         patience.toNanos() / 1000,
-        refusals == Refusals.RETRY,
+        refusals,
         switch (route) {
           case ANY, SPARE -> List.of();
           case OWNER -> List.of(Traffic.HOT, Traffic.OTHERS, Traffic.OFFICE);

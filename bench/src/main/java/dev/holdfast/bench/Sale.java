@@ -4,7 +4,6 @@ import dev.holdfast.bench.load.ClientSettings;
 import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.provider.ProviderSettings;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "sale",
     description =
         "One on-sale from an idle start, with all the traffic that the contract describes.")
-final class Sale extends Workload {
+final class Sale extends ScalableWorkload {
   /** Calls come by chance, and a pool keeps idle connections, so the mean must leave some room. */
   private static final double CONNECTIONS_USED_MAX = 0.85;
 
@@ -46,15 +45,6 @@ final class Sale extends Workload {
       paramLabel = "SEED",
       description = "Draw the whole mix from wide ranges. Flags that you give still count.")
   @Nullable Long vary;
-
-  @Option(
-      order = Workloads.FIRST,
-      names = "--find-capacity",
-      description = "Search for the highest rate with a p99 within 10 ms and no growing backlog.")
-  boolean findCapacity;
-
-  @Option(names = CapacitySearch.TRIAL, hidden = true)
-  boolean trial;
 
   @Option(
       order = Workloads.FIRST,
@@ -136,12 +126,8 @@ final class Sale extends Workload {
   }
 
   @Override
-  int execute(List<String> flags) throws IOException, InterruptedException {
-    if (!findCapacity || trial) return super.execute(flags);
-    require(
-        target.isOwn() && run.workers == 1,
-        "--find-capacity needs a cluster of its own, and one worker");
-    return new CapacitySearch(flags, rate, run.outFolder("capacity")).run();
+  int rate() {
+    return rate;
   }
 
   @Override
@@ -189,10 +175,5 @@ final class Sale extends Workload {
     if (target.isOwn() && protocol(plan) == TargetOptions.Protocol.H2C)
       remarks.add("provider over HTTP/2");
     return remarks;
-  }
-
-  @Override
-  boolean stopsOnMiss() {
-    return trial;
   }
 }

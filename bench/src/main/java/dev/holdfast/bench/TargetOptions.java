@@ -10,9 +10,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Parameters;
 
 /** The flags for what is put under load, which every workload has. */
 final class TargetOptions {
+  private static final Duration FAULT_GAP = Duration.ofSeconds(10);
+
   /** How a cluster of the benchmark's own calls the provider. */
   enum Protocol {
     H2C,
@@ -97,10 +101,22 @@ final class TargetOptions {
       paramLabel = "TIME:EVENT[:LENGTH]",
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
-              + " kill-follower, pause-follower, wipe-follower, lose-node, rolling-restart,"
+              + " kill-follower, pause-follower, wipe-follower, kill-majority, pause-majority,"
+              + " lose-node, rolling-restart,"
               + " add-nodes=N, provider-down or surge=3x. May be repeated. With a running cluster,"
               + " you do it after that time, and the benchmark watches.")
   @Nullable List<Event> events;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "EVENT[:LENGTH]",
+      split = ",",
+      converter = Flags.Fault.class,
+      description = "Do these one after another, with 10 s before each.")
+  @Nullable List<Event> faults;
+
+  @Option(names = "--shuffle", paramLabel = "SEED", description = "Draw the order of those faults.")
+  @Nullable Long shuffle;
 
   @Option(
       names = "--outage",
@@ -126,10 +142,26 @@ final class TargetOptions {
   }
 
   List<Event> events() {
-    return orNone(events).stream()
+    return Stream.concat(orNone(events).stream(), scheduledFaults().stream())
         .map(event -> event.lastingByDefault(outage))
         .sorted(Comparator.comparing(Event::at))
         .toList();
+  }
+
+  /**
+   * The times are fixed beforehand, since the buyers and the provider follow a plan of their own.
+   */
+  private List<Event> scheduledFaults() {
+    var order = new ArrayList<>(orNone(faults));
+    if (shuffle != null) Collections.shuffle(order, new SplittableRandom(shuffle));
+    var scheduled = new ArrayList<Event>();
+    var at = FAULT_GAP;
+    for (var fault : order) {
+      var event = fault.lastingByDefault(outage).startingAt(at);
+      scheduled.add(event);
+      at = at.plus(event.outage()).plus(FAULT_GAP);
+    }
+    return scheduled;
   }
 
   Stream<Event> events(Event.Kind kind) {

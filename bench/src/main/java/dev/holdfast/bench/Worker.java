@@ -64,16 +64,17 @@ final class Worker {
     var admins = new HashMap<URI, URI>();
     for (var node : target.nodes()) if (node.admin() != null) admins.put(node.http(), node.admin());
     var briefing = new Briefing(names.prefix(), urls, admins, workload.describe(plan));
-    var progress = new Progress(plan);
+    var progress = new Progress(plan, workload.target.events());
     int processes = plan.workers() * (1 + Role.allFor(plan).size());
     try (var busyHost = options.busyHost ? BusyHost.start() : null;
         var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);
         var team = new Team(hub.address(), -1, Thread.currentThread()::interrupt)) {
       var children = startChildren(plan, hub.address());
-      var monitor =
-          new Monitor(target, children.stream().map(Process::pid).toList(), plan.totalSeconds());
       var dates = new Dates(plan);
       Supplier<String> onSale = () -> names.of(dates.showAt(team.clock().micros()));
+      var pids = children.stream().map(Process::pid).toList();
+      var monitor =
+          new Monitor(target, pids, plan.hot().rate() > 0 ? onSale : null, plan.totalSeconds());
       var events = new Events(target, workload.target.events(), workload.target.overlap, onSale);
       var conductor =
           new Conductor(plan, team.clock(), progress, monitor, events, workload.stopsOnMiss());

@@ -1,7 +1,9 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Seating;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -84,7 +86,7 @@ final class Workloads {
       name = "rush",
       description =
           "A stadium goes from idle to full rate at once, and buyers fight over its best seats.")
-  static final class Rush extends Workload {
+  static final class Rush extends ScalableWorkload {
     @Option(order = FIRST, names = "--rate", paramLabel = "N", description = "Requests a second.")
     int rate = 20_000;
 
@@ -101,6 +103,11 @@ final class Workloads {
         defaultValue = "30s",
         description = "How long it lasts, all of it measured.")
     Duration duration;
+
+    @Override
+    int rate() {
+      return rate;
+    }
 
     @Override
     Plan plan(int nodes) {
@@ -192,7 +199,7 @@ final class Workloads {
       description =
           "Holds and nothing else, with payments off: the work that other systems can be compared"
               + " on.")
-  static final class Holds extends Workload {
+  static final class Holds extends ScalableWorkload {
     @Option(
         order = FIRST,
         names = "--rate",
@@ -239,8 +246,37 @@ final class Workloads {
     }
 
     @Override
+    int rate() {
+      return rate;
+    }
+
+    /**
+     * Nothing frees a seat, so both parts of a run that would sell a show out are shortened. That
+     * follows from the flags alone, and so is the same for every system in a comparison.
+     */
+    @Override
     Plan plan(int nodes) {
       require(!peer || !target.isOwn(), "--peer needs --url");
+      var whole = planFor(warmup, duration);
+      var plan = whole;
+      int busiest = shows == 1 ? Plan.HOT_SHOW : 1;
+      while (plan.totalSeconds() > 1 && !new Seating(plan).lastsWithoutDeclines(busiest)) {
+        long total = plan.totalSeconds() - 1L;
+        long warm = total * whole.warmupSeconds() / whole.totalSeconds();
+        plan = planFor(Duration.ofSeconds(warm), Duration.ofSeconds(total - warm));
+      }
+      return plan;
+    }
+
+    @Override
+    List<String> remarks(Plan plan) {
+      return plan.totalSeconds() == warmup.plus(duration).toSeconds()
+          ? List.of()
+          : List.of(
+              "shortened to %d s and %d s".formatted(plan.warmupSeconds(), plan.measuredSeconds()));
+    }
+
+    private Plan planFor(Duration warmup, Duration duration) {
       var backend = peer ? Plan.Backend.PEER : Plan.Backend.NO_PAYMENTS;
       return shows == 1
           ? plan(

@@ -46,6 +46,7 @@ class BenchIT {
     assertThat(result.at("/counts/holds declined").asInt()).isPositive();
     assertThat(result.at("/measured/hot/holdToWatcherMs/count").asLong())
         .isEqualTo(30 * result.at("/measured/hot/granted").asLong());
+    assertThat(result.at("/measured/takeovers").asInt()).isPositive();
     assertThat(result.at("/events/0/fullStrengthAfterSeconds").asDouble()).isGreaterThan(1);
   }
 
@@ -100,6 +101,7 @@ class BenchIT {
     var result = run("holds --rate 300 --warmup 1s --duration 2s");
     assertThat(result.at("/counts/holds held").asInt()).isGreaterThan(600);
     assertThat(result.at("/measured/gateWaitMs").has("p99")).isTrue();
+    assertThat(result.at("/measured/perHold/logBytes").asDouble()).isPositive();
     assertThat(result.at("/measured/writesPerSync").asDouble()).isPositive();
   }
 

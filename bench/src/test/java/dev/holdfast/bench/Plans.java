@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.load.ClientSettings;
+import dev.holdfast.bench.load.Refusals;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.ShowNames;
@@ -23,7 +24,7 @@ public final class Plans {
   }
 
   public static Setup setup(Plan plan) {
-    var client = new ClientSettings(0, 0, 0, true, List.of(), false, false);
+    var client = new ClientSettings(0, 0, 0, Refusals.RETRY, List.of(), false, false);
     return new Setup(plan, client, new ShowNames("s"), List.of(), Map.of(), 0, new RunClock(0));
   }
 

@@ -16,6 +16,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -367,14 +368,53 @@ class HoldfastTest {
       holdfast.watch("/things/a/watch", heard::add);
 
       try (Socket silent = node.accept()) {
-        sendOneMessage(silent, 1);
+        sendOneMessage(silent, (byte) 1);
         try (Socket next = node.accept()) {
-          sendOneMessage(next, 2);
+          sendOneMessage(next, (byte) 2);
 
           assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
         }
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aWatchKeepsEveryDigitOfADecimal() throws Exception {
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("http://127.0.0.1:" + node.getLocalPort()).onlyTheseNodes().build()) {
+      var heard = new LinkedBlockingQueue<String>();
+      var listener =
+          new Watch.Listener<BigDecimal, BigDecimal>() {
+            @Override
+            public void view(long version, BigDecimal view) {
+              heard.add(version + " is " + view);
+            }
+
+            @Override
+            public void change(long version, BigDecimal change) {
+              heard.add(version + " adds " + change);
+            }
+          };
+      holdfast.watch("/things/a/watch", BigDecimal.class, BigDecimal.class, listener);
+
+      try (Socket socket = node.accept()) {
+        sendOneMessage(socket, "{\"version\":1,\"view\":1.000000000000000001}".getBytes(UTF_8));
+        send(socket, "{\"from\":1,\"version\":3,\"changes\":[10.50,1E-400]}".getBytes(UTF_8));
+
+        assertThat(List.of(heard.take(), heard.take(), heard.take()))
+            .containsExactly("1 is 1.000000000000000001", "2 adds 10.50", "3 adds 1E-400");
+      }
+    }
+  }
+
+  @Test
+  void soDoesARefusal() {
+    record Shortfall(BigDecimal missing) {}
+    var refused = new Refused(409, "{\"missing\":12345678901234567.80}".getBytes(UTF_8));
+
+    assertThat(refused.as(Shortfall.class).missing()).hasToString("12345678901234567.80");
   }
 
   @Test
@@ -456,7 +496,7 @@ class HoldfastTest {
   }
 
   /** Completes a WebSocket's handshake, and sends a message of one byte. */
-  private static void sendOneMessage(Socket socket, int message) throws Exception {
+  private static void sendOneMessage(Socket socket, byte... message) throws Exception {
     var head = new Scanner(socket.getInputStream(), UTF_8);
     head.findWithinHorizon("Sec-WebSocket-Key: ", 0);
     byte[] proof =
@@ -466,7 +506,12 @@ class HoldfastTest {
         "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
             + (Base64.getEncoder().encodeToString(proof) + "\r\n\r\n");
     socket.getOutputStream().write(accepted.getBytes(UTF_8));
-    socket.getOutputStream().write(new byte[] {(byte) 0x82, 1, (byte) message});
+    send(socket, message);
+  }
+
+  private static void send(Socket socket, byte[] message) throws IOException {
+    socket.getOutputStream().write(new byte[] {(byte) 0x82, (byte) message.length});
+    socket.getOutputStream().write(message);
   }
 
   /**

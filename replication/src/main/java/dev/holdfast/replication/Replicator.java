@@ -8,6 +8,8 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.health.Delays;
+import dev.holdfast.replication.health.Resource;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
@@ -27,6 +29,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -202,7 +205,17 @@ public final class Replicator {
     return host.liveness().isUp(node);
   }
 
-  /** For how much longer this node is given no more work, because it has stalled. */
+  /** Returns what makes this node much slower than its peers, if anything does. */
+  public Optional<Resource> slowResource() {
+    return Optional.ofNullable(host.detector().slowResource());
+  }
+
+  /** Returns this node's recent delays. */
+  public Delays delays() {
+    return host.meter().recent().delays();
+  }
+
+  /** For how much longer this node is given no more work, because it has stalled or is slow. */
   public long probationNanosLeft() {
     return host.probation().nanosLeft(self.node());
   }
@@ -247,6 +260,7 @@ public final class Replicator {
 
   private void onHeartbeat(Peer from, Message.Heartbeat heartbeat) {
     host.liveness().onHeartbeat(from, heartbeat.outOfMemoryRun());
+    host.meter().onReport(from.node(), heartbeat.health());
     for (Message.Serving serving : heartbeat.serving()) {
       Replica replica = replicas.get(serving.shard());
       if (replica != null) {

@@ -36,6 +36,9 @@ public interface Tenure {
    */
   long appendAtLeisure(byte[] changes);
 
+  /** Reports work done, for balancing. Entries say little of it, since each holds a whole batch. */
+  void countTurns(int turns);
+
   /** False while so much awaits a majority or the store that new turns should be refused. */
   boolean hasRoom();
 

@@ -19,6 +19,7 @@ import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Reachability;
 import dev.holdfast.runtime.listing.Lister;
 import dev.holdfast.runtime.port.Limits;
@@ -27,6 +28,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.request.Submission;
 import dev.holdfast.runtime.shard.Shards;
 import java.util.function.Consumer;
 
@@ -34,8 +36,8 @@ import java.util.function.Consumer;
  * A whole node but for its I/O: replication, and the runtime on top of it. The server and the
  * simulator drive the same class through different ports.
  *
- * <p>Call every method on the loop, where every callback runs too. If one throws, other than as
- * {@link #onFrame} says, the node must stop.
+ * <p>Call every method on the loop, unless it says otherwise. Every callback runs there too. If one
+ * throws, other than as {@link #onFrame} says, the node must stop.
  */
 public final class Node {
   private final Replicator replicator;
@@ -92,11 +94,26 @@ public final class Node {
 
   /** Answers a client's request exactly once, perhaps inline, wherever its object is. */
   public void submit(ObjectRequest request, Consumer<Response> done) {
+    prepare(request, done).start();
+  }
+
+  /** Does as much of {@link #submit} as any thread may, and returns the rest. */
+  public Submission prepare(ObjectRequest request, Consumer<Response> done) {
     if (request.isListing()) {
-      new Lister(replicator.map(), desk::submit, done).fill(PageQuery.read(request));
-    } else {
-      desk.submit(request, done);
+      return () -> new Lister(replicator.map(), desk::submit, done).fill(PageQuery.read(request));
     }
+    Invocation invocation = desk.prepare(request, done);
+    return new Submission() {
+      @Override
+      public void start() {
+        shards.forwarder().carry(invocation);
+      }
+
+      @Override
+      public void cancel() {
+        shards.forwarder().cancel(invocation);
+      }
+    };
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */

@@ -15,6 +15,8 @@ public final class Main {
       ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
     }
     HeapBudget.ofThisProcess().limitDirectMemory();
+    // It records a stack for one buffer in 128, and its wrappers slow the code for all the others.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     int status = Commands.commandLine().execute(args);
     Logs.finish();
     System.exit(status);

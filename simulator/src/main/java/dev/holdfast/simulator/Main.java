@@ -46,6 +46,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--losses", description = "Lose majorities, accept that, and check messages.")
   private boolean losses;
 
+  @Option(names = "--load", description = "Charge for work, and check that each backlog drains.")
+  private boolean load;
+
   @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -70,9 +73,11 @@ public final class Main implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     require(seeds > 0 && threads > 0 && failuresMax > 0, "Counts must be at least 1.");
     require(seed != null || !(trace || frames), "--trace and --frames need --seed.");
+    require(!(losses && load), "--losses and --load are different kinds of seed.");
     PrintWriter out = spec.commandLine().getOut();
     var options = new Options(!outsideOnly, trace || frames ? out::println : null, frames);
-    Sweep.Scenario scenario = losses ? LossSimulation::run : Simulation::run;
+    Sweep.Scenario scenario =
+        losses ? LossSimulation::run : load ? LoadSimulation::run : Simulation::run;
     var sweep =
         seed == null
             ? new Sweep(scenario, from, seeds, options, failuresMax)
@@ -85,7 +90,7 @@ public final class Main implements Callable<Integer> {
     if (seed == null && !sweep.failures().isEmpty()) {
       out.printf(
           "To see why: ./holdfast simulate %s--trace --seed %s%n",
-          losses ? "--losses " : "", sweep.failures().firstKey());
+          losses ? "--losses " : load ? "--load " : "", sweep.failures().firstKey());
     }
     out.println(sweep.summary((System.nanoTime() - began) / 1e9));
     return sweep.failures().isEmpty() ? 0 : 1;

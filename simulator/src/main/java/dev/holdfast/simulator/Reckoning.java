@@ -14,6 +14,7 @@ import dev.holdfast.simulator.users.Account;
 import dev.holdfast.simulator.users.Answer;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
+import dev.holdfast.simulator.users.Customer;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.users.Watcher;
@@ -56,6 +57,13 @@ final class Reckoning {
         PROGRESS,
         () -> crowd.waiting().isEmpty(),
         () -> "buyers are still waiting: " + crowd.waiting().stream().limit(3).toList());
+  }
+
+  void awaitServed(Customer customer) {
+    await(
+        Promise.EACH_EVENT_ONCE,
+        () -> customer.isServed(this::answer),
+        () -> "some timers, calls or messages were never handled: " + customer.awaited());
   }
 
   /** A copy that never hears of it holds its tail in memory, at the cost of the node's shards. */

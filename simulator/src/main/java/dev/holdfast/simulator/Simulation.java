@@ -11,6 +11,7 @@ import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
+import dev.holdfast.simulator.users.Customer;
 import dev.holdfast.simulator.users.Guest;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
@@ -47,7 +48,7 @@ final class Simulation {
   private Simulation(long seed, Options options) {
     dice = new Dice(seed);
     Layout layout = Layout.draw(dice.fork());
-    world = new World(layout, dice.fork(), options, seed % 4 == 0);
+    world = new World(layout, dice.fork(), options, neighbourOf(seed, layout));
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
   }
@@ -55,6 +56,15 @@ final class Simulation {
   static Outcome run(long seed, Options options) {
     var simulation = new Simulation(seed, options);
     return Outcome.of(seed, simulation.world.story, simulation.world.scheduler, simulation::play);
+  }
+
+  /** The couriers would reach nothing new if a window had room for them all. */
+  private static World.Neighbour neighbourOf(long seed, Layout layout) {
+    if (seed % 4 == 0) {
+      return World.Neighbour.CLOAKROOM;
+    }
+    boolean isTight = layout.limits().windowBytes() <= 16 << 10;
+    return seed % 2 == 1 && isTight ? World.Neighbour.PARCELS : World.Neighbour.NONE;
   }
 
   private void play() {
@@ -77,6 +87,7 @@ final class Simulation {
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
     crowd.arrive();
     world.guest.ifPresent(Guest::arrive);
+    world.customer.ifPresent(Customer::arrive);
 
     // Now and then the storm catches the cluster while it is still forming.
     world.scheduler.runFor(dice.chance(0.1) ? dice.between(0, millis(100)) : seconds(1));
@@ -90,6 +101,7 @@ final class Simulation {
     world.scheduler.runFor(dice.between(0, seconds(1)));
     crowd.leave();
     world.guest.ifPresent(Guest::leave);
+    world.customer.ifPresent(Customer::leave);
     world.scheduler.runFor(STRAGGLERS);
     reckoning.awaitFullStrength();
     reckoning.awaitServed(crowd);
@@ -99,6 +111,7 @@ final class Simulation {
         Promise.DELETED_MEANS_GONE,
         () -> world.guest.map(Guest::isDone).orElse(true),
         () -> "the porter, the desk or a watcher never heard of all the guest's deposits");
+    world.customer.ifPresent(reckoning::awaitServed);
     new Trials(world, dice.fork()).run(crowd);
     // A new connection would hide an old one that has stopped following.
     world.watchers.forEach(watcher -> watcher.setRestlessness(0));

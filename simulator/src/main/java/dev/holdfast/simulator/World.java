@@ -11,8 +11,10 @@ import dev.holdfast.simulator.cloakroom.Cloakroom;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.parcels.Parcels;
 import dev.holdfast.simulator.users.Account;
 import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Customer;
 import dev.holdfast.simulator.users.Guest;
 import dev.holdfast.simulator.users.Internet;
 import dev.holdfast.simulator.users.Provider;
@@ -38,6 +40,20 @@ final class World {
             Cloakroom.define(app);
           },
           SETTINGS);
+  private static final Blueprint WITH_PARCELS =
+      Blueprint.of(
+          app -> {
+            new Larkfield().define(app);
+            Parcels.define(app);
+          },
+          SETTINGS);
+
+  /** What runs beside Larkfield. */
+  enum Neighbour {
+    NONE,
+    CLOAKROOM,
+    PARCELS
+  }
 
   final Scheduler scheduler = new Scheduler();
   final Story story;
@@ -46,6 +62,7 @@ final class World {
   final Internet internet;
   final Clocks clocks;
   final Optional<Guest> guest;
+  final Optional<Customer> customer;
   final List<BoxOffice> offices = new ArrayList<>();
   final List<Account> accounts = new ArrayList<>();
   final List<Watcher> watchers = new ArrayList<>();
@@ -55,11 +72,16 @@ final class World {
   private final Insight insight;
 
   World(Layout layout, Dice dice, Options options) {
-    this(layout, dice, options, false);
+    this(layout, dice, options, Neighbour.NONE);
   }
 
-  World(Layout layout, Dice dice, Options options, boolean hasCloakroom) {
-    Blueprint application = hasCloakroom ? WITH_CLOAKROOM : LARKFIELD;
+  World(Layout layout, Dice dice, Options options, Neighbour neighbour) {
+    Blueprint application =
+        switch (neighbour) {
+          case NONE -> LARKFIELD;
+          case CLOAKROOM -> WITH_CLOAKROOM;
+          case PARCELS -> WITH_PARCELS;
+        };
     this.dice = dice;
     story = new Story(scheduler, options.trace(), options.frames());
     provider = new Provider(scheduler, dice.fork(), story, shows);
@@ -68,12 +90,24 @@ final class World {
     cluster.admit(insight);
     internet = new Internet(cluster, application.router(), dice.fork());
     clocks = new Clocks(cluster);
-    guest = hasCloakroom ? Optional.of(new Guest(internet, story, dice.fork())) : Optional.empty();
+    guest =
+        neighbour == Neighbour.CLOAKROOM
+            ? Optional.of(new Guest(internet, story, dice.fork()))
+            : Optional.empty();
+    customer =
+        neighbour == Neighbour.PARCELS
+            ? Optional.of(new Customer(internet, dice.fork()))
+            : Optional.empty();
   }
 
   private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
-    boolean toDesk = attempt.destination().name().equals(Cloakroom.DESK);
-    (toDesk ? guest.orElseThrow() : provider).send(attempt, done);
+    CallTransport service =
+        switch (attempt.destination().name()) {
+          case Cloakroom.DESK -> guest.orElseThrow();
+          case Parcels.CUSTOMS -> customer.orElseThrow();
+          default -> provider;
+        };
+    service.send(attempt, done);
   }
 
   /** The show has yet to be created. */

@@ -25,7 +25,16 @@ class PlantsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"own-sync", "no-fencing", "no-barrier", "no-g3", "trust-old-disk"})
+  @ValueSource(
+      strings = {
+        "own-sync",
+        "no-fencing",
+        "no-barrier",
+        "no-g3",
+        "trust-old-disk",
+        "batched-reads",
+        "late-snapshot-point"
+      })
   void randomSeedsCatch(String plant) throws Exception {
     assertThat(with(plant, "hunt", true)).startsWith("seed ");
   }
@@ -36,9 +45,26 @@ class PlantsTest {
     assertThat(with(plant, "hunt", false)).startsWith("seed ");
   }
 
+  /** They pick outputs by the names of classes, and after a renaming would apply and do nothing. */
+  @ParameterizedTest
+  @ValueSource(strings = {"early-reply", "early-payment", "early-push"})
+  void randomSeedsCatchAnOutputThatSkipsTheGate(String plant) throws Exception {
+    assertThat(with(plant, "hunt", true)).startsWith("seed ");
+  }
+
   @Test
   void buyersNoticeARefusalThatWasNotKept() throws Exception {
     assertThat(with("forgotten-refusal", "huntIdempotency", false)).startsWith("seed ");
+  }
+
+  @Test
+  void theCouriersSumsShowAWriteThatAnUndoneTurnReplaced() throws Exception {
+    assertThat(with("replaced-by-undone-turn", "huntEvents", false)).startsWith("seed ");
+  }
+
+  @Test
+  void seedsUnderLoadCatchRetriesThatKeepAShowBehind() throws Exception {
+    assertThat(with("resend-when-slow", "huntBacklog", false)).startsWith("seed ");
   }
 
   @Test
@@ -73,10 +99,23 @@ class PlantsTest {
     return hunt(omniscient, Set.of(Promise.IDEMPOTENCY));
   }
 
+  static String huntEvents(boolean omniscient) throws InterruptedException {
+    return hunt(omniscient, Set.of(Promise.EACH_EVENT_ONCE));
+  }
+
+  static String huntBacklog(boolean omniscient) throws InterruptedException {
+    return hunt(LoadSimulation::run, omniscient, Set.of(Promise.BACKLOG_DRAINS));
+  }
+
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {
+    return hunt(Simulation::run, omniscient, wanted);
+  }
+
+  private static String hunt(Sweep.Scenario scenario, boolean omniscient, Set<Promise> wanted)
+      throws InterruptedException {
     var options = new Options(omniscient, null, false);
     for (long from = 1; from <= SEEDS_MAX; from += SEEDS_AT_ONCE) {
-      var sweep = new Sweep(from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
+      var sweep = new Sweep(scenario, from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
       for (var failure : sweep.run(SimulatorTest.THREADS, _ -> {}).failures().entrySet()) {
         if (wanted.contains(failure.getValue().promise())) {
           return "seed " + failure.getKey() + " broke " + failure.getValue().getMessage();

@@ -5,7 +5,6 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
@@ -229,15 +228,5 @@ class StarvationStoriesTest extends Stories {
     pass(seconds(1));
     machine.resume();
     pass(millis(500));
-  }
-
-  private long ownedBy(Machine machine) {
-    return world.cluster.coordinator().records().stream()
-        .filter(record -> world.cluster.claimantOf(record.shard()).orElseThrow() == machine)
-        .count();
-  }
-
-  private long ownerChanges() {
-    return world.cluster.coordinator().records().stream().mapToLong(ShardRecord::epoch).sum();
   }
 }

@@ -19,6 +19,7 @@ import dev.holdfast.simulator.users.Answer;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.Costs;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Layout;
@@ -42,6 +43,7 @@ abstract class Stories {
   boolean omniscient = true;
   Settings settings = Settings.DEFAULTS;
   Limits limits = Limits.DEFAULTS;
+  Costs costs = Costs.NONE;
   int shards = 1;
   long sessionNanos = Layout.LONG_SESSION_NANOS;
 
@@ -92,6 +94,7 @@ abstract class Stories {
             limits,
             sessionNanos);
     world = new World(layout, new Dice(1), new Options(omniscient, trace::add, false));
+    world.cluster.setCosts(costs);
     world.cluster.network().intercept(frame -> withheld.stream().anyMatch(w -> w.takes(frame)));
     var machines = Stream.concat(machines().stream(), Stream.generate(() -> null)).iterator();
     a = machines.next();
@@ -190,6 +193,16 @@ abstract class Stories {
 
   ShardStatus status(Machine machine) {
     return machine.status(0).orElseThrow();
+  }
+
+  long ownedBy(Machine machine) {
+    return world.cluster.coordinator().records().stream()
+        .filter(record -> world.cluster.claimantOf(record.shard()).orElseThrow() == machine)
+        .count();
+  }
+
+  long ownerChanges() {
+    return world.cluster.coordinator().records().stream().mapToLong(ShardRecord::epoch).sum();
   }
 
   void restart(Machine machine) {

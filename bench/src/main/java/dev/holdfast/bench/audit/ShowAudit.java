@@ -231,7 +231,7 @@ final class ShowAudit {
   }
 
   static boolean hasDuplicates(long[] values) {
-    Arrays.sort(values);
+    Arrays.parallelSort(values);
     return IntStream.range(1, values.length).anyMatch(i -> values[i] == values[i - 1]);
   }
 }

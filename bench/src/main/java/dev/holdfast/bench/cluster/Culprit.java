@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import tools.jackson.databind.JsonNode;
 
 /** Does events to a cluster of the benchmark's own, with signals. */
 final class Culprit implements Cause {
@@ -31,7 +30,7 @@ final class Culprit implements Cause {
     busy.addAll(names);
     Rest rest =
         () -> {
-          for (var node : victims) strike(event, node);
+          strike(event, victims);
           if (event.kind() != Event.Kind.LOSE_NODE)
             for (var node : victims) Lookout.awaitReady(node);
           names.forEach(busy::remove);
@@ -39,59 +38,69 @@ final class Culprit implements Cause {
     return new Begun(victims, Duration.ZERO, rest);
   }
 
-  private void strike(Event event, Node node) throws IOException, InterruptedException {
+  private void strike(Event event, List<Node> nodes) throws IOException, InterruptedException {
     switch (event.kind()) {
-      case KILL_OWNER, KILL_FOLLOWER, WIPE_FOLLOWER -> {
-        stop(node, "KILL");
-        if (event.kind() == Event.Kind.WIPE_FOLLOWER) cluster.wipe(node);
+      case KILL_OWNER, KILL_FOLLOWER, KILL_MAJORITY, WIPE_FOLLOWER -> {
+        for (var node : nodes) stop(node, "KILL");
+        if (event.kind() == Event.Kind.WIPE_FOLLOWER) cluster.wipe(nodes.getFirst());
         Thread.sleep(event.outage());
-        cluster.launch(node);
+        for (var node : nodes) cluster.launch(node);
       }
-      case PAUSE_OWNER, PAUSE_FOLLOWER -> {
-        signal(node, "STOP");
+      case PAUSE_OWNER, PAUSE_FOLLOWER, PAUSE_MAJORITY -> {
+        for (var node : nodes) signal(node, "STOP");
         Thread.sleep(event.outage());
-        signal(node, "CONT");
+        for (var node : nodes) signal(node, "CONT");
       }
-      case LOSE_NODE -> stop(node, "KILL");
+      case LOSE_NODE -> stop(nodes.getFirst(), "KILL");
       case ROLLING_RESTART -> {
-        stop(node, "TERM");
-        Lookout.awaitReady(cluster.launch(node));
-        Lookout.require(
-            lookout::isAtFullStrength,
-            "the cluster did not recover from restarting " + node.name());
+        for (var node : nodes) restart(node);
       }
-      case ADD_NODES -> cluster.launch(node);
+      case ADD_NODES -> {
+        for (var node : nodes) cluster.launch(node);
+      }
       case PROVIDER_DOWN, SURGE -> throw new IllegalArgumentException(event + " strikes no node");
     }
   }
 
+  private void restart(Node node) throws IOException, InterruptedException {
+    stop(node, "TERM");
+    Lookout.awaitReady(cluster.launch(node));
+    Lookout.require(
+        lookout::isAtFullStrength, "the cluster did not recover from restarting " + node.name());
+  }
+
   private List<Node> victims(Event event) throws IOException, InterruptedException {
     return switch (event.kind()) {
-      case KILL_OWNER, PAUSE_OWNER -> List.of(replicaOfHotShow(true));
+      case KILL_OWNER, PAUSE_OWNER -> awaitReplicas(true).subList(0, 1);
       case KILL_FOLLOWER, PAUSE_FOLLOWER, WIPE_FOLLOWER, LOSE_NODE ->
-          List.of(replicaOfHotShow(false));
+          awaitReplicas(false).subList(0, 1);
+      case KILL_MAJORITY, PAUSE_MAJORITY -> majorityAmong(awaitReplicas(false));
       case ROLLING_RESTART -> living();
       case ADD_NODES -> cluster.newNodes((int) event.amount());
       case PROVIDER_DOWN, SURGE -> List.of();
     };
   }
 
+  /** The owner is spared, and has to wait for them. */
+  private static List<Node> majorityAmong(List<Node> followers) {
+    return followers.stream().limit((followers.size() + 1) / 2 + 1).toList();
+  }
+
   /** A cluster that is swamped, or between two owners, may take a while to name one that fits. */
-  private Node replicaOfHotShow(boolean owner) throws IOException, InterruptedException {
+  private List<Node> awaitReplicas(boolean owner) throws IOException, InterruptedException {
     var fitting = new ArrayList<Node>();
     Lookout.require(
         () -> fitting.addAll(replicasOfHotShow(owner)),
         "the hot show has no living " + (owner ? "owner" : "follower"));
-    return fitting.getFirst();
+    return fitting;
   }
 
   private List<Node> replicasOfHotShow(boolean owner) throws InterruptedException {
-    var placement = Lookout.askAny(living(), "/objects/show/" + hotShow.get()).orElse(null);
+    var placement = Placement.of(hotShow.get(), living()).orElse(null);
     if (placement == null) return List.of();
-    var replicas = placement.path("replicas").valueStream().map(JsonNode::asString).toList();
     return living().stream()
-        .filter(node -> replicas.contains(node.name()))
-        .filter(node -> node.name().equals(placement.path("owner").asString("")) == owner)
+        .filter(node -> placement.replicas().contains(node.name()))
+        .filter(node -> node.name().equals(placement.owner()) == owner)
         .toList();
   }
 

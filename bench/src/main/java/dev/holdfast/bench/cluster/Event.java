@@ -23,6 +23,8 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     KILL_FOLLOWER,
     PAUSE_FOLLOWER,
     WIPE_FOLLOWER,
+    KILL_MAJORITY,
+    PAUSE_MAJORITY,
     LOSE_NODE,
     ROLLING_RESTART,
     ADD_NODES,
@@ -43,7 +45,11 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     return length == null ? new Event(at, kind, amount, outage) : this;
   }
 
-  Duration outage() {
+  public Event startingAt(Duration time) {
+    return new Event(time, kind, amount, length);
+  }
+
+  public Duration outage() {
     return Objects.requireNonNull(length);
   }
 

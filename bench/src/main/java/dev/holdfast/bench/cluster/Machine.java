@@ -15,7 +15,7 @@ public final class Machine {
   private static final Pattern STEAL = Pattern.compile("^cpu +(?:\\d+ ){7}(\\d+)");
   private static final Pattern CORES =
       Pattern.compile("^Cpus_allowed_list:\\s*(\\S+)", Pattern.MULTILINE);
-  private static final double TICKS_PER_SECOND = 100;
+  static final double TICKS_PER_SECOND = 100;
 
   private Machine() {}
 

@@ -13,12 +13,24 @@ record Metrics(Map<String, Double> totals, Map<Double, Double> gateWaitsUpTo) {
   static final String RESIDENT_BYTES = "process_resident_memory_bytes";
   static final String SYNCS = "holdfast_log_syncs_total";
   static final String LOG_ENTRIES = "holdfast_log_entries_total";
+  static final String LOG_BYTES = "holdfast_log_bytes_total";
+  static final String TAKEOVERS = "holdfast_takeovers_total";
+  static final String HANDOVERS = "holdfast_shard_handing_over_total";
   static final String REPLICAS = "holdfast_replicas";
   static final String OWNED_SHARDS = "holdfast_owned_shards";
 
   private static final String GATE_WAIT = "holdfast_gate_wait_seconds_bucket";
   private static final List<String> TOTALS =
-      List.of(CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS);
+      List.of(
+          CPU_SECONDS,
+          RESIDENT_BYTES,
+          SYNCS,
+          LOG_ENTRIES,
+          LOG_BYTES,
+          TAKEOVERS,
+          HANDOVERS,
+          REPLICAS,
+          OWNED_SHARDS);
   private static final Pattern SAMPLE =
       Pattern.compile("^(\\w+)(\\{.*\\})? (\\S+)", Pattern.MULTILINE);
   private static final Pattern BOUND = Pattern.compile("\\ble=\"([^\"]+)\"");

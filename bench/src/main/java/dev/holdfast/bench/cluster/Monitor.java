@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the servers each second: local processes through the kernel, all else by /metrics. */
 public final class Monitor {
@@ -23,14 +25,22 @@ public final class Monitor {
 
   private final Target target;
   private final List<Long> loadPids;
+  private final @Nullable Supplier<String> hotShow;
   private final List<Usage> seconds;
+  private final Map<Long, ThreadTimes> threadsByPid = new HashMap<>();
   private final Map<Long, Double> cpuSecondsByPid = new HashMap<>();
   private final Map<String, Metrics> metricsByNode = new ConcurrentHashMap<>();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
 
+  private volatile @Nullable Placement placement;
   private double stealSeconds;
 
-  public Monitor(Target target, List<Long> loadPids, int totalSeconds) {
+  /**
+   * @param hotShow the name of the date that is on sale, or null if the run has no hot show
+   */
+  public Monitor(
+      Target target, List<Long> loadPids, @Nullable Supplier<String> hotShow, int totalSeconds) {
+    this.hotShow = hotShow;
     this.target = target;
     this.loadPids = loadPids;
     this.seconds = Stream.generate(Usage::new).limit(totalSeconds).toList();
@@ -62,13 +72,38 @@ public final class Monitor {
         .forEach((name, pid) -> usage.addProcess(name, newCpuSeconds(pid), residentBytes(pid)));
     var nodes = target.nodes();
     for (var node : nodes) {
-      if (node.pid() != 0)
-        usage.addProcess(node.name(), newCpuSeconds(node.pid()), residentBytes(node.pid()));
+      if (node.pid() != 0) addLocal(node, usage);
       var delay = ROUND.multipliedBy(asking.size()).dividedBy(nodes.size());
       if (beingAsked.add(node.name()))
         asking.add(Thread.ofVirtual().start(() -> ask(node, delay, usage)));
     }
+    if (hotShow != null) {
+      if (placement != null) usage.setPlacement(placement); // In case no node answers this time.
+      var show = hotShow.get();
+      asking.add(Thread.ofVirtual().start(() -> locate(show, usage)));
+    }
     return asking;
+  }
+
+  private void addLocal(Node node, Usage usage) {
+    usage.addProcess(node.name(), newCpuSeconds(node.pid()), residentBytes(node.pid()));
+    if (hotShow == null) return;
+    var threads = ThreadTimes.of(node.pid());
+    usage.setThreads(
+        node.name(), threads.since(threadsByPid.getOrDefault(node.pid(), ThreadTimes.NONE)));
+    threadsByPid.put(node.pid(), threads);
+  }
+
+  private void locate(String show, Usage usage) {
+    try {
+      Placement.of(show, target.nodes())
+          .ifPresent(now -> {
+            placement = now;
+            usage.setPlacement(now);
+          });
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void ask(Node node, Duration delay, Usage usage) {
@@ -91,6 +126,10 @@ public final class Monitor {
     usage.addLog(
         now.get(Metrics.SYNCS) - before.get(Metrics.SYNCS),
         now.get(Metrics.LOG_ENTRIES) - before.get(Metrics.LOG_ENTRIES));
+    usage.setLogBytes(node.name(), now.get(Metrics.LOG_BYTES) - before.get(Metrics.LOG_BYTES));
+    usage.addTakeovers(
+        now.get(Metrics.TAKEOVERS) - before.get(Metrics.TAKEOVERS),
+        now.get(Metrics.HANDOVERS) - before.get(Metrics.HANDOVERS));
     usage.setShare(
         node.name(),
         new Usage.Share((int) now.get(Metrics.REPLICAS), (int) now.get(Metrics.OWNED_SHARDS)));

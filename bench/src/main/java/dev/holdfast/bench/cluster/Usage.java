@@ -3,7 +3,9 @@ package dev.holdfast.bench.cluster;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the servers did in some stretch of time. Stretches add up. */
 public final class Usage {
@@ -15,6 +17,14 @@ public final class Usage {
   private double stealSeconds;
   private double syncs;
   private double logEntries;
+  private double takeovers = Double.NaN;
+  private double handovers;
+
+  /** These three are kept only for single seconds, from which {@link ShowCost} reads them. */
+  private @Nullable Placement placement;
+
+  private final Map<String, List<ThreadTimes.Time>> threadsByNode = new TreeMap<>();
+  private final Map<String, Double> logBytesByNode = new TreeMap<>();
 
   /** How many shards a node holds, and how many of them it owns. */
   public record Share(int replicas, int owned) {}
@@ -31,6 +41,8 @@ public final class Usage {
         sum.addLoad(stretch.loadCpuSeconds);
         sum.addSteal(stretch.stealSeconds);
         sum.addLog(stretch.syncs, stretch.logEntries);
+        if (!Double.isNaN(stretch.takeovers))
+          sum.addTakeovers(stretch.takeovers, stretch.handovers);
       }
     }
     return sum;
@@ -62,6 +74,35 @@ public final class Usage {
     logEntries += newEntries;
   }
 
+  synchronized void addTakeovers(double count, double invited) {
+    handovers += invited;
+    takeovers = Double.isNaN(takeovers) ? count : takeovers + count;
+  }
+
+  synchronized void setPlacement(Placement ofHotShow) {
+    placement = ofHotShow;
+  }
+
+  synchronized void setThreads(String node, List<ThreadTimes.Time> threads) {
+    threadsByNode.put(node, threads);
+  }
+
+  synchronized void setLogBytes(String node, double bytes) {
+    logBytesByNode.put(node, bytes);
+  }
+
+  synchronized Optional<Placement> placement() {
+    return Optional.ofNullable(placement);
+  }
+
+  synchronized List<ThreadTimes.Time> threadsOf(String node) {
+    return threadsByNode.getOrDefault(node, List.of());
+  }
+
+  synchronized Map<String, Double> logBytes() {
+    return new TreeMap<>(logBytesByNode);
+  }
+
   public synchronized Map<String, Double> cpuSeconds() {
     return new TreeMap<>(cpuSeconds);
   }
@@ -78,6 +119,20 @@ public final class Usage {
   /** NaN here, and below, means that the servers gave no such figure. */
   public synchronized double totalCpuSeconds() {
     return cpuSeconds.values().stream().reduce(Double::sum).orElse(Double.NaN);
+  }
+
+  public synchronized double largestServerBytes() {
+    return peakBytes.values().stream().mapToDouble(bytes -> bytes).max().orElse(Double.NaN);
+  }
+
+  /** How often any shard got a new owner, whether it was taken over or handed over. */
+  public synchronized double takeovers() {
+    return takeovers;
+  }
+
+  /** How often an owner invited another node to take a shard, as the balancer has it do. */
+  public synchronized double handovers() {
+    return handovers;
   }
 
   public synchronized double loadCpuSeconds() {

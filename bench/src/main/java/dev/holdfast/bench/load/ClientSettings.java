@@ -8,7 +8,6 @@ import java.util.List;
  * How buyers behave.
  *
  * @param connections for each worker and traffic, or 0 to go by the rate
- * @param retryRefusals if false, a 429 to a first attempt is the request's answer
  * @param toOwners whose buyers know the map, and go straight to a show's owner
  * @param browsers whether buyers are as blunt as browsers. Each attempt then goes to a node drawn
  *     at random, however slow that node has been, and a refused one is repeated at once
@@ -19,7 +18,7 @@ public record ClientSettings(
     int connections,
     long attemptTimeoutMicros,
     long patienceMicros,
-    boolean retryRefusals,
+    Refusals refusals,
     List<Traffic> toOwners,
     boolean browsers,
     boolean realTime) {

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Runs the buyers for a moment against a {@link StandIn} in their own process, so that they are
- * compiled before a run that has no warm-up, while the servers stay cold. Nothing of it is kept.
+ * compiled before a run that is heavy or has no warm-up, while the servers stay cold. Nothing of it
+ * is kept.
  */
 public final class Rehearsal {
   private static final int SECONDS = 2;
@@ -20,6 +21,9 @@ public final class Rehearsal {
 
   /** More would only swamp the stand-in's one thread. */
   private static final int SALE_RATE_MAX = 15_000;
+
+  /** The same for the other workloads, whose answers are all short. */
+  private static final int RATE_MAX = 30_000;
 
   private static final int CONNECTIONS = 200;
 
@@ -30,7 +34,7 @@ public final class Rehearsal {
     var hot = whole.hot();
     int rate =
         hot.mix() == null
-            ? hot.rate()
+            ? Math.min(hot.rate(), RATE_MAX * whole.workers())
             : Math.min(
                 hot.rate(), (int) (SALE_RATE_MAX / hot.mix().showRequests() * whole.workers()));
     var calm = new Plan.Hot(rate, hot.seats(), hot.contested(), 0, hot.mix(), List.of());
@@ -46,13 +50,20 @@ public final class Rehearsal {
               .toList();
       var hasty =
           new ClientSettings(
-              CONNECTIONS, 150_000, 500_000, true, List.of(), real.client().browsers(), false);
+              CONNECTIONS,
+              150_000,
+              500_000,
+              Refusals.RETRY,
+              List.of(),
+              real.client().browsers(),
+              false);
       // Starting and ending throw compiled code away, so it is the last round's that stays.
       for (int round = 0; round < ROUNDS; round++) {
         var clock = new RunClock(0);
         try (var buyers =
             new Buyers(
-                new Setup(plan, hasty, real.names(), nodes, Map.of(), real.worker(), clock))) {
+                new Setup(plan, hasty, real.names(), nodes, Map.of(), real.worker(), clock),
+                whole)) {
           clock.startAt(clock.sharedNanos());
           buyers.run();
           for (var lane : buyers.loops()) lane.ask(lane.recorder()::takeFindings).encode();

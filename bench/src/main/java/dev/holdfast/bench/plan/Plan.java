@@ -25,6 +25,8 @@ public record Plan(
   /** A sale's buyers repeat refused requests at once, which can double a thread's work. */
   private static final int SPARE_LANES_MAX = 2;
 
+  private static final int HEAVY_RATE = 65_000;
+
   /** Leaves room under a limit of 20,000 open files. */
   private static final int WATCHERS_PER_PROCESS = 12_500;
 
@@ -105,6 +107,11 @@ public record Plan(
     double rate = peakRate(traffic) / workers;
     int spare = hot.mix() == null ? 0 : Math.min(SPARE_LANES_MAX, (int) (2 * rate / RATE_PER_LANE));
     return 1 + spare + (int) (rate / RATE_PER_LANE);
+  }
+
+  /** Whether a worker has so many requests that it cannot afford to wake a thread for each. */
+  public boolean isHeavy(Traffic traffic) {
+    return peakRate(traffic) / workers > HEAVY_RATE;
   }
 
   public int lanes(Traffic traffic) {

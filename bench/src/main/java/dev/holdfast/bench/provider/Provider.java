@@ -3,6 +3,8 @@ package dev.holdfast.bench.provider;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens on one port for both HTTP/1.1 and HTTP/2 without TLS. */
 public final class Provider implements AutoCloseable {
+  private static final int THREADS_MIN = 4;
+  private static final int REQUESTS_PER_THREAD = 15_000;
+
   private final ProviderSettings settings;
   private final List<Loop> loops = new ArrayList<>();
   private final List<Till> tills = new ArrayList<>();
@@ -40,7 +45,10 @@ public final class Provider implements AutoCloseable {
     this.settings = settings;
     this.address = wanted;
     int threads =
-        Loop.canSharePort() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4) : 1;
+        Loop.canSharePort()
+            ? Math.clamp(
+                Runtime.getRuntime().availableProcessors() / 2, 1, threadsFor(setup.plan()))
+            : 1;
     var firstAttempts = new FirstAttempts();
     for (int i = 0; i < threads; i++) {
       var loop = new Loop("provider", setup.plan());
@@ -61,6 +69,11 @@ public final class Provider implements AutoCloseable {
       clock.sleepUntil(outage.toMicros());
       listen();
     }
+  }
+
+  /** The kernel deals out a node's few HTTP/2 connections by chance, so threads must have room. */
+  private static int threadsFor(Plan plan) {
+    return Math.max(THREADS_MIN, (int) (plan.peakRate(Traffic.HOT) / REQUESTS_PER_THREAD));
   }
 
   private void listen() {

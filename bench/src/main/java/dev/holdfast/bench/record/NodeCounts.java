@@ -45,9 +45,10 @@ public final class NodeCounts {
     return sum.slow * 100 <= sum.requests;
   }
 
-  public long slowRequests() {
-    return byNodeBySecond.values().stream()
-        .flatMap(byNode -> byNode.values().stream())
+  public long slowRequestsFrom(int second) {
+    return byNodeBySecond.entrySet().stream()
+        .filter(byNode -> byNode.getKey() >= second)
+        .flatMap(byNode -> byNode.getValue().values().stream())
         .mapToLong(count -> count.slow)
         .sum();
   }

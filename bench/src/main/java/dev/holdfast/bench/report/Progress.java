@@ -1,5 +1,6 @@
 package dev.holdfast.bench.report;
 
+import dev.holdfast.bench.cluster.Event;
 import dev.holdfast.bench.cluster.Usage;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.Traffic;
@@ -13,11 +14,13 @@ import org.HdrHistogram.Histogram;
 /** Adds up every process's findings, and shows each second what came in during it. */
 public final class Progress {
   private final Plan plan;
+  private final int judgedFromSecond;
   private final Findings total = new Findings();
   private Timeline recent = new Timeline();
   private int examplesShown;
 
-  public Progress(Plan plan) {
+  public Progress(Plan plan, List<Event> events) {
+    this.judgedFromSecond = plan.warmupSeconds() + Trial.firstJudgedSecond(events);
     this.plan = plan;
   }
 
@@ -35,8 +38,9 @@ public final class Progress {
    */
   public synchronized boolean hasMissedGoal() {
     // Double clicks and chance add a few requests to those of the plan.
-    double requestsMax = 1.2 * plan.peakRate(Traffic.HOT) * plan.totalSeconds();
-    return total.nodeCounts().slowRequests() > requestsMax / 100;
+    double requestsMax =
+        1.2 * plan.peakRate(Traffic.HOT) * Math.max(0, plan.totalSeconds() - judgedFromSecond);
+    return total.nodeCounts().slowRequestsFrom(judgedFromSecond) > requestsMax / 100;
   }
 
   public synchronized void print(int second, Usage usage) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Writes a run's files, and prints its figures, ending in one line that sums it up. */
 public final class Report {
   private static final String ROW = "  %-28s %9s %9s %9s %9s%n";
+  private static final int KINDS_OF_THREAD_MAX = 6;
 
   private final JsonNode run;
   private final StringBuilder text = new StringBuilder();
@@ -178,6 +180,11 @@ public final class Report {
     add(parts, "p99", main.at("/waitMs/p99"), " ms");
     add(parts, "p99.9", main.at("/waitMs/p999"), " ms");
     add(parts, "max", main.at("/waitMs/max"), " ms");
+    add(
+        parts,
+        "first 5 s",
+        run.path("firstSeconds").path(labels().getFirst()).at("/waitMs/p99"),
+        " ms");
     add(parts, "worst second", main.at("/worstSecond/p99Ms"), " ms");
     parts.add("stall " + main.path("longestStallMs").asInt() + " ms");
     if (main.has("refusalMs")) add(parts, "refused", main.path("refusedPerSecond"), "/s");
@@ -189,12 +196,58 @@ public final class Report {
     add(parts, "watcher", main.at("/holdToWatcherMs/p99"), " ms");
     add(parts, "own lag", main.at("/ownLagMs/p99"), " ms");
     if (measuredItself(main)) parts.add("THE GENERATOR LAGGED");
-    add(parts, "servers", measured.path("serverCores"), " cores");
-    add(parts, "steal", measured.path("stealSeconds"), " s");
+    parts.add("refusals " + refusals(measured));
+    if (measured.has("takeovers")) {
+      parts.add(
+          "takeovers %d (%d invited)"
+              .formatted(measured.path("takeovers").asLong(), measured.path("handovers").asLong()));
+    }
+    addCosts(parts, measured);
     parts.add(run.path("processor").asString());
     run.path("remarks").forEach(remark -> parts.add(remark.asString()));
     parts.add(verdict(run));
     return String.join(", ", parts);
+  }
+
+  static List<String> trialFigures(JsonNode period) {
+    var parts = new ArrayList<String>();
+    add(parts, "p99", period.at("/hot/waitMs/p99"), " ms");
+    add(parts, "own lag", period.at("/hot/ownLagMs/p99"), " ms");
+    addCosts(parts, period);
+    return parts;
+  }
+
+  /** Every 429 and 503, to any kind of traffic, whether or not the request was repeated. */
+  private long refusals(JsonNode period) {
+    return labels().stream()
+        .map(period::path)
+        .flatMap(traffic ->
+            Stream.of("/retries/after429", "/retries/after503", "/refusalMs/count")
+                .map(traffic::at))
+        .mapToLong(count -> count.asLong(0))
+        .sum();
+  }
+
+  private static void addCosts(List<String> parts, JsonNode period) {
+    var perHold = period.path("perHold");
+    if (perHold.has("busiestThread")) {
+      var name = perHold.path("busiestThread").asString();
+      add(
+          parts,
+          "busiest thread",
+          perHold.path("busiestThreadMicros"),
+          " us a hold (" + name + ")");
+      parts.add(
+          perHold.path("microsByKindOfThread").properties().stream()
+              .limit(KINDS_OF_THREAD_MAX)
+              .map(kind -> kind.getKey() + " " + Text.number(kind.getValue()))
+              .collect(Collectors.joining("; ", "by kind [", "]")));
+    }
+    add(parts, "log", perHold.path("logBytes"), " bytes a hold");
+    add(parts, "largest server", period.path("largestServerMb"), " MB");
+    add(parts, "growth", period.path("memoryGrowthMb"), " MB");
+    add(parts, "servers", period.path("serverCores"), " cores");
+    add(parts, "steal", period.path("stealSeconds"), " s");
   }
 
   /** Whether the generator's own lag is too large a part of the wait that it reports. */

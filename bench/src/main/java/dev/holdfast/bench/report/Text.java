@@ -13,7 +13,9 @@ final class Text {
     if (Double.isNaN(value)) return "-";
     if (Double.isInfinite(value)) return "inf";
     return String.format(
-        Locale.ROOT, value >= 100 || value == 0 ? "%,.0f" : value >= 10 ? "%.1f" : "%.2f", value);
+        Locale.ROOT,
+        Math.abs(value) >= 100 || value == 0 ? "%,.0f" : Math.abs(value) >= 10 ? "%.1f" : "%.2f",
+        value);
   }
 
   static String number(JsonNode value) {

@@ -9,10 +9,13 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** The fields of any JSON object in the contract. A number that is missing is -1, a null one 0. */
 public final class Body {
-  private static final JsonFactory JSON = new JsonFactory();
+  /** By default all threads would share one pool of buffers, and contend for it. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   public @Nullable String show;
   public @Nullable String hold;

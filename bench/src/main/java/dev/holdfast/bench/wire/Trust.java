@@ -11,7 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's authority and admin token. A process loads one cluster, and so has one of these. */
@@ -22,7 +22,7 @@ public final class Trust {
 
   private final Path folder;
   private final SslContext forLoad;
-  private final SSLContext forReads;
+  private final SSLSocketFactory forReads;
   private final String token;
 
   private Trust(Path folder) throws IOException {
@@ -33,7 +33,8 @@ public final class Trust {
           "cannot read " + authority + ": --tls takes a folder of holdfast certs");
     }
     var builder = SslContextBuilder.forClient().trustManager(authority.toFile());
-    forReads = ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+    forReads =
+        ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context().getSocketFactory();
     var fastest = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
     forLoad = builder.sslProvider(fastest).build();
     token = Files.readString(folder.resolve("admin.token")).strip();
@@ -69,7 +70,7 @@ public final class Trust {
     return Optional.ofNullable(adopted);
   }
 
-  SSLContext forReads() {
+  SSLSocketFactory forReads() {
     return forReads;
   }
 

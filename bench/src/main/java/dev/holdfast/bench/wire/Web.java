@@ -3,17 +3,26 @@ package dev.holdfast.bench.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
 
-/** Plain blocking reads, for all that is not load. */
+/**
+ * Plain blocking reads, for all that is not load. An audit makes hundreds of thousands, and the
+ * JDK's newer HttpClient would pass them all through one thread, at a quarter of the rate.
+ */
 public final class Web {
-  /** Made at the first read, by when the cluster and its credentials are known. */
-  private static final HttpClient CLIENT = newClient();
+  /** How many may read at once, and each keep a connection to a server open. */
+  public static final int READERS_MAX = 128;
+
+  private static final int CONNECT_MILLIS = 2000;
+
+  static {
+    System.setProperty("http.maxConnections", Integer.toString(READERS_MAX));
+  }
 
   private Web() {}
 
@@ -27,11 +36,19 @@ public final class Web {
   /** Empty if the server could not be reached, or did not answer in time. */
   public static Optional<Page> get(URI base, String path, Duration timeout)
       throws InterruptedException {
-    var request = HttpRequest.newBuilder(base.resolve(path)).timeout(timeout);
-    Trust.current().ifPresent(trust -> request.header("Authorization", "Bearer " + trust.token()));
+    if (Thread.interrupted()) throw new InterruptedException();
     try {
-      var response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-      return Optional.of(new Page(response.statusCode(), response.body()));
+      var request = (HttpURLConnection) base.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+      request.setConnectTimeout(CONNECT_MILLIS);
+      request.setReadTimeout((int) timeout.toMillis());
+      request.setRequestProperty("Accept", "*/*");
+      Trust.current().ifPresent(trust -> secure(request, trust));
+      int status = request.getResponseCode();
+      try (var in = status < 400 ? request.getInputStream() : request.getErrorStream()) {
+        var body = in == null ? new byte[0] : in.readAllBytes();
+        boolean cutShort = body.length < request.getContentLengthLong();
+        return cutShort ? Optional.empty() : Optional.of(new Page(status, body));
+      }
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -44,9 +61,8 @@ public final class Web {
         .map(Page::text);
   }
 
-  private static HttpClient newClient() {
-    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    Trust.current().map(Trust::forReads).ifPresent(client::sslContext);
-    return client.connectTimeout(Duration.ofSeconds(2)).build();
+  private static void secure(HttpURLConnection request, Trust trust) {
+    request.setRequestProperty("Authorization", "Bearer " + trust.token());
+    if (request instanceof HttpsURLConnection https) https.setSSLSocketFactory(trust.forReads());
   }
 }

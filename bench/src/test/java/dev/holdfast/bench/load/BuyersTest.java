@@ -48,7 +48,7 @@ class BuyersTest {
   void aRequestKeepsItsKeyAndItsClockThroughRefusalsAndBrokenConnections() {
     var findings =
         run(
-            true,
+            Refusals.RETRY,
             30_000_000,
             attempt -> attempt == 1 ? 429 : attempt == 2 ? 0 : attempt == 3 ? 503 : 409);
     assertThat(findings.wrongExamples()).isEmpty();
@@ -64,7 +64,7 @@ class BuyersTest {
 
   @Test
   void refusalsCanBeCountedInsteadOfRetried() {
-    var findings = run(false, 30_000_000, _ -> 429);
+    var findings = run(Refusals.COUNT, 30_000_000, _ -> 429);
     assertThat(times(findings, Measure.REFUSED).getTotalCount())
         .isEqualTo(attemptsByKey.size())
         .isGreaterThan(50);
@@ -72,8 +72,17 @@ class BuyersTest {
   }
 
   @Test
+  void aBuyerWhoLeavesDoesSoAtTheFirstRefusalOfAnyAttempt() {
+    var findings = run(Refusals.LEAVE, 30_000_000, attempt -> attempt == 1 ? 0 : 503);
+    assertThat(times(findings, Measure.REFUSED).getTotalCount())
+        .isEqualTo(attemptsByKey.size())
+        .isGreaterThan(50);
+    assertThat(attemptsByKey.values()).allMatch(attempts -> attempts.get() == 2);
+  }
+
+  @Test
   void requestsKeepComingDueWhileNoneIsAnswered() {
-    var findings = run(true, 300_000, _ -> 503);
+    var findings = run(Refusals.RETRY, 300_000, _ -> 503);
     assertThat(times(findings, Measure.UNANSWERED).getTotalCount())
         .isEqualTo(times(findings, Measure.OWN_LAG).getTotalCount())
         .isGreaterThan(50);
@@ -96,7 +105,7 @@ class BuyersTest {
 
   /** A status of 0 breaks the connection. */
   private Findings run(
-      boolean retryRefusals, long patienceMicros, IntFunction<Integer> statusOfAttempt) {
+      Refusals refusals, long patienceMicros, IntFunction<Integer> statusOfAttempt) {
     var address =
         server.listen(
             new InetSocketAddress("127.0.0.1", 0),
@@ -109,7 +118,7 @@ class BuyersTest {
                         new Server(statusOfAttempt)));
     var nodes = List.of(URI.create("http://127.0.0.1:" + address.getPort()));
     var client =
-        new ClientSettings(0, 30_000_000, patienceMicros, retryRefusals, List.of(), false, false);
+        new ClientSettings(0, 30_000_000, patienceMicros, refusals, List.of(), false, false);
     var clock = new RunClock(0);
     try (var buyers =
         new Buyers(new Setup(PLAN, client, new ShowNames("s"), nodes, Map.of(), 0, clock))) {

@@ -113,6 +113,22 @@ class ReportTest {
     assertThat(trial(9000, due -> 300_000 + due / 20).failure().orElseThrow()).contains("backlog");
   }
 
+  @Test
+  void aTrialWithAnEventIsJudgedFromFiveSecondsAfterIt() {
+    var kill =
+        new Event.Outcome(
+            Event.Kind.KILL_OWNER, "n1", 0.1, 3, OptionalDouble.of(4), Map.of(), Set.of(0));
+    var findings = new Findings();
+    for (long due = 0; due < 7_000_000; due += 10_000)
+      findings.finished(Traffic.HOT, Measure.GRANTED, due, due + (due < 6_000_000 ? 50_000 : 200));
+    assertThat(new Trial(results(findings)).failure()).isPresent();
+    assertThat(new Trial(results(findings, kill)).failure()).isEmpty();
+
+    for (long due = 6_000_000; due < 6_100_000; due += 10_000)
+      findings.finished(Traffic.HOT, Measure.GRANTED, due, due + 50_000);
+    assertThat(new Trial(results(findings, kill)).failure()).isPresent();
+  }
+
   private static boolean measuredItself(long lagMicros, long waitMicros) {
     var findings = new Findings();
     findings.timeline().record(Traffic.HOT, Measure.OWN_LAG, 2_000_000, 2_000_000 + lagMicros);

@@ -4,6 +4,7 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.ReadOnlyMap;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import java.util.ArrayList;
@@ -35,20 +36,28 @@ final class Account {
 
   /** Lists the tickets after the first {@code ?after=}: up to {@code ?limit=}, or all that fit. */
   Reply tickets(Request request) {
-    long last = request.query("after", 0, 0, Long.MAX_VALUE);
+    long after = request.query("after", 0, 0, Long.MAX_VALUE);
     long limit = request.query("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
+    long total = count.get();
+    return Listings.reply(
+        tickets, Math.min(limit, total - after), shown -> page(shown, after, limit, total));
+  }
+
+  private static Object page(
+      ReadOnlyMap<Long, Ticket> tickets, long after, long limit, long total) {
     var page = new ArrayList<Ticket>();
     long bytes = 0;
-    while (last < count.get()) {
+    long last = after;
+    while (last < total) {
       for (Map.Entry<Long, Ticket> entry : tickets.after(last, Math.clamp(limit, 1, 1_000))) {
         bytes += entry.getValue().jsonBytes();
         if (page.size() == limit || bytes > PAGE_BYTES_MAX) {
-          return Reply.ok(new Replies.SomeTickets(page, last));
+          return new Replies.SomeTickets(page, last);
         }
         page.add(entry.getValue());
         last = entry.getKey();
       }
     }
-    return Reply.ok(new Replies.Tickets(page));
+    return new Replies.Tickets(page);
   }
 }

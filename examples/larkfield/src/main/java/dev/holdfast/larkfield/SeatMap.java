@@ -1,5 +1,7 @@
 package dev.holdfast.larkfield;
 
+import java.util.Arrays;
+
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
   static final int SEATS_PER_BYTE = 4;
@@ -12,6 +14,13 @@ final class SeatMap {
   SeatMap(byte[] packed) {
     this.packed = packed;
     count(packed);
+  }
+
+  /** Takes over {@code packed}, whose seats have been counted already. */
+  SeatMap(byte[] packed, int held, int sold) {
+    this.packed = packed;
+    this.held = held;
+    this.sold = sold;
   }
 
   SeatState get(int seat) {
@@ -35,17 +44,12 @@ final class SeatMap {
 
   /** Returns the first seat from {@code seat} on that is not free, or -1. */
   int nextTaken(int seat) {
-    int next = seat;
-    while (next / SEATS_PER_BYTE < packed.length) {
-      if (packed[next / SEATS_PER_BYTE] == 0) {
-        next += SEATS_PER_BYTE - next % SEATS_PER_BYTE;
-      } else if (get(next) == SeatState.FREE) {
-        next++;
-      } else {
-        return next;
-      }
+    int at = seat / SEATS_PER_BYTE;
+    int four = at < packed.length ? packed[at] & (0xFF << shift(seat)) & 0xFF : 0;
+    while (four == 0 && ++at < packed.length) {
+      four = packed[at] & 0xFF;
     }
-    return -1;
+    return four == 0 ? -1 : at * SEATS_PER_BYTE + Integer.numberOfTrailingZeros(four) / 2;
   }
 
   int sizeInBytes() {
@@ -59,6 +63,11 @@ final class SeatMap {
 
   byte[] bytes() {
     return packed.clone();
+  }
+
+  /** Returns some of the packed bytes. Any that lie past the end are all free. */
+  byte[] bytes(int offset, int length) {
+    return Arrays.copyOfRange(packed, offset, offset + length);
   }
 
   private void count(byte[] run) {

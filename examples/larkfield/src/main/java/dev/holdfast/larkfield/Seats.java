@@ -7,18 +7,22 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A show's seats. Their states are stored in small pages, so that a change logs 64 bytes and yet
- * the largest show loads in one short scan. Questions are answered from a copy in memory, which is
- * safe because a turn that fails takes its instance with it. The copy has only the pages that are
- * stored, so a vast show with few seats taken is small.
+ * A show's seats. Their states are stored in small pages, so that a change logs little and yet the
+ * largest show loads in one short scan. Questions are answered from a copy in memory, which is safe
+ * because a turn that fails takes its instance with it.
+ *
+ * <p>At first the copy has a block for each stored page, so a vast show with few seats taken is
+ * small. When one block for the whole show would be no larger, they are merged. A seat is then one
+ * fetch from memory instead of several, and the whole map is one copy.
  */
 final class Seats {
-  private static final int PAGE_BYTES = 64;
-  private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
+  /** With its entry in the map, a page's block takes about three times its bytes. */
+  private static final int BLOCK_OVERHEAD = 3;
 
   private final OrderedMap<Integer, byte[]> pages; // a page that is absent is all free
   private final OrderedMap<Integer, Long> lastHeldAt; // by seat; stale while the seat is free
-  private final Map<Integer, SeatMap> copies = new HashMap<>(); // by page
+  private Map<Integer, SeatMap> blocks = new HashMap<>();
+  private int seatsPerBlock = StoredPage.SEATS;
   private int size;
   private int held;
   private int sold;
@@ -32,10 +36,11 @@ final class Seats {
   void load(int size) {
     this.size = size;
     for (Map.Entry<Integer, byte[]> stored : pages.entries()) {
-      var page = new SeatMap(stored.getValue().clone());
-      copies.put(stored.getKey(), page);
+      SeatMap page = StoredPage.read(stored.getValue());
+      blocks.put(stored.getKey(), page);
       tally(page, 1);
     }
+    mergeIfDense();
   }
 
   boolean exist(int... seats) {
@@ -58,16 +63,21 @@ final class Seats {
 
   void mark(int[] seats, SeatState state) {
     for (int i = 0; i < seats.length; i++) {
-      int number = seats[i] / SEATS_PER_PAGE;
-      SeatMap page = copies.computeIfAbsent(number, _ -> new SeatMap(new byte[PAGE_BYTES]));
-      tally(page, -1);
-      page.set(seats[i] % SEATS_PER_PAGE, state);
-      tally(page, 1);
+      SeatMap block =
+          blocks.computeIfAbsent(
+              seats[i] / seatsPerBlock, _ -> new SeatMap(new byte[StoredPage.MAP_BYTES]));
+      int place = seats[i] % seatsPerBlock;
+      tally(block, -1);
+      block.set(place, state);
+      tally(block, 1);
       // Friends sit together, and so share a page.
-      if (i + 1 == seats.length || seats[i + 1] / SEATS_PER_PAGE != number) {
-        pages.put(number, page.bytes());
+      int page = seats[i] / StoredPage.SEATS;
+      if (i + 1 == seats.length || seats[i + 1] / StoredPage.SEATS != page) {
+        int offset = place / StoredPage.SEATS * StoredPage.MAP_BYTES;
+        pages.put(page, StoredPage.write(block.bytes(offset, StoredPage.MAP_BYTES)));
       }
     }
+    mergeIfDense();
   }
 
   /** Records whose seats these now are. */
@@ -78,8 +88,8 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    SeatMap page = copies.get(seat / SEATS_PER_PAGE);
-    return page == null ? SeatState.FREE : page.get(seat % SEATS_PER_PAGE);
+    SeatMap block = blocks.get(seat / seatsPerBlock);
+    return block == null ? SeatState.FREE : block.get(seat % seatsPerBlock);
   }
 
   /** Returns the {@code heldAt} of the hold that has the seat, unless it is free. */
@@ -98,12 +108,19 @@ final class Seats {
   /** Returns the whole map, as a {@link SeatMap} packs it. */
   byte[] packed() {
     var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
-    copies.forEach((number, page) -> page.copyTo(packed, number * PAGE_BYTES));
+    blocks.forEach((number, block) -> block.copyTo(packed, number * StoredPage.MAP_BYTES));
     return packed;
   }
 
-  private void tally(SeatMap page, int sign) {
-    held += sign * page.held();
-    sold += sign * page.sold();
+  private void mergeIfDense() {
+    if (blocks.size() > 1 && blocks.size() * BLOCK_OVERHEAD * StoredPage.SEATS >= size) {
+      blocks = new HashMap<>(Map.of(0, new SeatMap(packed(), held, sold)));
+      seatsPerBlock = size;
+    }
+  }
+
+  private void tally(SeatMap block, int sign) {
+    held += sign * block.held();
+    sold += sign * block.sold();
   }
 }

@@ -27,6 +27,7 @@ public final class Mistakes implements Application {
   private static final Message<String> ORDER = new Message<>("thing", "order", String.class);
   private static final Feed<String, String> NEWS =
       Feed.binary("news", String.class, String.class, _ -> new News());
+  private static final List<byte[]> KEPT_BY_CLASS = new ArrayList<>();
 
   @Override
   public void define(Definition app) {
@@ -55,6 +56,10 @@ public final class Mistakes implements Application {
       case "hoard" -> {
         var hoard = new ArrayList<byte[]>();
         while (hoard.add(new byte[1 << 20])) {}
+      }
+      case "append" -> {
+        var text = new StringBuilder();
+        while (!text.append(mistake).isEmpty()) {}
       }
       case "huge" -> {
         return String.valueOf(new byte[Integer.MAX_VALUE / 2].length);
@@ -105,6 +110,7 @@ public final class Mistakes implements Application {
     private final Sender<String> orders;
     private final Calls<String> calls;
     private final Publisher<String> news;
+    private final List<byte[]> keptByInstance = new ArrayList<>();
 
     Thing(Context self) {
       id = self.id();
@@ -130,6 +136,10 @@ public final class Mistakes implements Application {
 
     private void obey(String mistake) {
       make(mistake);
+      if (mistake.startsWith("leak")) {
+        (mistake.equals("leak") ? keptByInstance : KEPT_BY_CLASS).add(new byte[2 << 20]);
+        timers.set(mistake, Duration.ofMillis(1));
+      }
       done.next();
     }
   }

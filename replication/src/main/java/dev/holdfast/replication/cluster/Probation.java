@@ -5,11 +5,12 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * The nodes that have lately stalled or been taken for dead, and so should be given no more work. A
- * full host looks well between its stalls, and would otherwise get back each shard that it loses.
+ * The nodes that have lately stalled, been slow or been taken for dead, and so should be given no
+ * more work. A full host looks well between its stalls, and would otherwise get back each shard
+ * that it loses.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
- * votes, keeps what it owns, and claims what nobody else can.
+ * votes, and claims what nobody else can.
  */
 public final class Probation {
   /** The longest term, in first terms. A node that does well for so long starts afresh. */
@@ -55,6 +56,12 @@ public final class Probation {
 
   public long nanosLeft(NodeId node) {
     return Math.max(0, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
+  }
+
+  /** Returns whether no node has been heard to be on probation for as long as the longest term. */
+  public boolean isQuiet() {
+    long since = clock.getAsLong() - TERMS_MAX * firstTermNanos;
+    return endTimes.values().stream().allMatch(end -> end <= since);
   }
 
   public boolean includes(NodeId node) {

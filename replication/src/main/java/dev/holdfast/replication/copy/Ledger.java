@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The write-ahead log as the shards share it: one sync for each flush, whoever asks, and the mark
@@ -18,6 +19,7 @@ public final class Ledger {
   private final MarkFile markFile;
   private final long run;
   private final LongSupplier clock;
+  private final Supplier<Runnable> stopwatch;
 
   /** When each sync that is under way began. */
   private final ArrayDeque<Long> syncing = new ArrayDeque<>();
@@ -25,20 +27,39 @@ public final class Ledger {
   private List<Runnable> waiting = new ArrayList<>();
   private long syncedEnd;
   private long entriesWritten;
+  private long bytesAppended;
   private boolean marking;
 
-  public Ledger(WriteAheadLog log, MarkFile markFile, long run, LongSupplier clock) {
+  /**
+   * {@code stopwatch} is called as each sync begins, and what it returns is run as that one ends.
+   */
+  public Ledger(
+      WriteAheadLog log,
+      MarkFile markFile,
+      long run,
+      LongSupplier clock,
+      Supplier<Runnable> stopwatch) {
     this.log = log;
     this.markFile = markFile;
     this.run = run;
     this.clock = clock;
+    this.stopwatch = stopwatch;
   }
 
   void append(LogRecord record) {
-    log.append(record.encode());
+    byte[] encoded = record.encode();
+    bytesAppended += encoded.length;
+    log.append(encoded);
     if (record instanceof LogRecord.Appended appended) {
       entriesWritten += appended.entries().size();
     }
+  }
+
+  /**
+   * Returns the size of all records so far, as a restart would hold them, however they are stored.
+   */
+  long bytesAppended() {
+    return bytesAppended;
   }
 
   public long entriesWritten() {
@@ -58,8 +79,10 @@ public final class Ledger {
     waiting = new ArrayList<>();
     long end = log.end();
     syncing.add(clock.getAsLong());
+    Runnable stop = stopwatch.get();
     log.sync(() -> {
       syncing.remove();
+      stop.run();
       syncedEnd = end;
       mark();
       actions.forEach(Runnable::run);

@@ -10,11 +10,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds, and reads back, a list of changes to a shard's keys. They apply in order, and none
  * depends on what it replaces. Keys are ordered as unsigned bytes.
+ *
+ * <p>The list is made of <em>sections</em>, each of which belongs to one object. A section's label
+ * is that object's hash and address, and is left out of the section's keys: it belongs after their
+ * first byte, which is the kind of row. Changes that come before any label have whole keys.
  */
 public final class Changes {
-  private static final int PUT = 0;
-  private static final int DELETE = 1;
-  private static final int DELETE_RANGE = 2;
+  static final int PUT = 0;
+  static final int DELETE = 1;
+  static final int DELETE_RANGE = 2;
+  static final int SECTION = 3;
 
   private final Encoder out;
 
@@ -44,12 +49,19 @@ public final class Changes {
 
   /**
    * Visits the puts, and with a null value the deletions, of keys from {@code from} to below {@code
-   * to}.
+   * to}. It reads from offset {@code first} up to {@code end}, which must lie within one section,
+   * and it takes and gives keys without that section's label.
    */
   public static void readBetween(
-      byte[] changes, byte[] from, byte[] to, BiConsumer<byte[], byte @Nullable []> visitor) {
+      byte[] changes,
+      int first,
+      int end,
+      byte[] from,
+      byte[] to,
+      BiConsumer<byte[], byte @Nullable []> visitor) {
     var in = new Decoder(changes);
-    while (in.hasMore()) {
+    in.skip(first);
+    while (changes.length - in.remaining() < end) {
       int kind = in.tag();
       int length = in.count();
       int start = in.skip(length);
@@ -64,6 +76,27 @@ public final class Changes {
         in.skip(in.count());
       }
     }
+  }
+
+  /** Returns the whole key that {@code key} stands for in a section with this label. */
+  public static byte[] qualify(byte[] label, byte[] key) {
+    if (label.length == 0) {
+      return key;
+    }
+    if (key.length == 0) {
+      throw new MalformedException("a key of a section has no kind");
+    }
+    var whole = new byte[label.length + key.length];
+    whole[0] = key[0];
+    System.arraycopy(label, 0, whole, 1, label.length);
+    System.arraycopy(key, 1, whole, 1 + label.length, key.length - 1);
+    return whole;
+  }
+
+  /** Begins a section, which lasts until the next one. */
+  public Changes section(byte[] label) {
+    out.tag(SECTION).bytes(label);
+    return this;
   }
 
   public Changes put(byte[] key, byte[] value) {
@@ -89,14 +122,17 @@ public final class Changes {
     return out.toBytes();
   }
 
+  /** Visits each change, with its whole key. */
   public static void read(byte[] changes, Visitor visitor) {
-    var in = new Decoder(changes);
-    while (in.hasMore()) {
-      switch (in.tag()) {
-        case PUT -> visitor.put(in.bytes(), in.bytes());
-        case DELETE -> visitor.delete(in.bytes());
-        case DELETE_RANGE -> visitor.deleteRange(in.bytes(), in.bytes());
-        default -> throw new MalformedException("unknown kind of change");
+    var change = new ChangeReader(changes);
+    while (change.next()) {
+      if (change.isDeleteRange()) {
+        visitor.deleteRange(change.key(), change.rangeEnd());
+      } else if (change.isDelete()) {
+        visitor.delete(change.key());
+      } else {
+        int start = change.valueStart();
+        visitor.put(change.key(), Arrays.copyOfRange(changes, start, start + change.valueLength()));
       }
     }
   }

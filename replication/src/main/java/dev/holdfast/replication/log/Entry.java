@@ -5,7 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.List;
 
 /**
- * One turn's worth of a shard's log.
+ * One batch of an object's turns, in a shard's log.
  *
  * @param changes encoded {@link Changes}; empty for a barrier
  */

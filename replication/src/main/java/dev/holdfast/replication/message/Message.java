@@ -3,6 +3,7 @@ package dev.holdfast.replication.message;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.health.HealthReport;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
@@ -38,7 +39,8 @@ public sealed interface Message {
    *
    * @param outOfMemoryRun the sender's previous run if that ran out of heap, and otherwise 0
    */
-  record Heartbeat(List<Serving> serving, long outOfMemoryRun) implements Message {}
+  record Heartbeat(List<Serving> serving, long outOfMemoryRun, HealthReport health)
+      implements Message {}
 
   /** One line of a heartbeat. */
   record Serving(int shard, long epoch) {}
@@ -49,7 +51,7 @@ public sealed interface Message {
   /** The sender's busy shards, for the balancer. */
   record Load(List<ShardLoad> shards) implements Message {}
 
-  /** One line of a report of load. */
+  /** One line of a report of load. A read counts as a write, since it takes a turn too. */
   record ShardLoad(int shard, long writesPerSecond) {}
 
   /** The balancer proposes other voters to the owner. It lapses when the record changes. */
@@ -85,7 +87,7 @@ public sealed interface Message {
   record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}
 
   /**
-   * Answers a fetch. It has no entries if the sender has none in memory that follow that point.
+   * Answers a fetch. It has no entries if the sender has none that follow that point.
    *
    * @param base the entries up to here are only in the sender's store
    */
@@ -134,9 +136,10 @@ public sealed interface Message {
   record Gap(int shard, long epoch) implements AboutShard {}
 
   /**
-   * Changes to stage, in order.
+   * Rows to stage, in order.
    *
-   * @param chunkBytes how much of it costs repair credit: copied state, and never live entries
+   * @param isOnCredit whether it costs repair credit, as it does unless live writes have paid for
+   *     it
    * @param last on the final part, the point that the staged state has reached
    */
   record SnapshotPart(
@@ -145,8 +148,8 @@ public sealed interface Message {
       Addressee to,
       long transfer,
       long sequence,
-      List<byte[]> changes,
-      int chunkBytes,
+      byte[] rows,
+      boolean isOnCredit,
       @Nullable LogPoint last)
       implements AboutShard {}
 

@@ -3,6 +3,7 @@ package dev.holdfast.replication.message;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.health.HealthReport;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message.Ack;
@@ -64,10 +65,12 @@ public final class MessageCodec {
     var out = message instanceof Append append ? new Encoder(sizeOf(append)) : new Encoder();
     out.tag(PROTOCOL);
     switch (message) {
-      case Heartbeat m ->
-          out.tag(HEARTBEAT)
-              .list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()))
-              .number(m.outOfMemoryRun());
+      case Heartbeat m -> {
+        out.tag(HEARTBEAT)
+            .list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()))
+            .number(m.outOfMemoryRun());
+        m.health().write(out);
+      }
       case OnProbation m -> out.tag(ON_PROBATION).number(m.nanosLeft());
       case Load m ->
           out.tag(LOAD).list(m.shards(), (s, o) -> o.number(s.shard()).number(s.writesPerSecond()));
@@ -118,9 +121,9 @@ public final class MessageCodec {
       case Gap m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
         writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
-        out.number(m.transfer()).number(m.sequence()).list(m.changes(), (c, o) -> o.bytes(c));
+        out.number(m.transfer()).number(m.sequence()).bytes(m.rows());
         LogPoint last = m.last();
-        out.number(m.chunkBytes()).flag(last != null);
+        out.flag(m.isOnCredit()).flag(last != null);
         if (last != null) {
           last.write(out);
         }
@@ -145,7 +148,10 @@ public final class MessageCodec {
   private static Message read(Decoder in) {
     return switch (in.tag()) {
       case HEARTBEAT ->
-          new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())), in.number());
+          new Heartbeat(
+              in.list(_ -> new Serving(in.count(), in.number())),
+              in.number(),
+              HealthReport.read(in));
       case ON_PROBATION -> new OnProbation(in.number());
       case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
       case MOVE -> new Move(ShardRecord.read(in), in.list(ReplicaId::read));
@@ -195,8 +201,8 @@ public final class MessageCodec {
               new Addressee(in.number(), in.number()),
               in.number(),
               in.number(),
-              in.list(Decoder::bytes),
-              in.count(),
+              in.bytes(),
+              in.flag(),
               in.flag() ? LogPoint.read(in) : null);
       case SNAPSHOT_RECEIPT ->
           new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());

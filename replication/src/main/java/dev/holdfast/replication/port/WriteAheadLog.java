@@ -8,7 +8,7 @@ public interface WriteAheadLog {
   /** Queues a record of up to {@link Network#FRAME_BYTES_MAX}, and owns the array from then on. */
   void append(byte[] record);
 
-  /** The offset that the next record will have. It grows by about each record's size in bytes. */
+  /** The offset that the next record will have. It grows by at most about each record's size. */
   long end();
 
   /** Starts syncing, and calls back once all appended so far is on disk. Callbacks keep order. */

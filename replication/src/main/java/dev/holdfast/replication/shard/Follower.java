@@ -25,6 +25,7 @@ final class Follower implements Role {
 
   private long round;
   private long mark;
+  private boolean isCatchingUp;
   private long trustAt = Long.MAX_VALUE;
   private @Nullable NodeId owner;
   private Message.@Nullable Ack lastAck;
@@ -91,11 +92,12 @@ final class Follower implements Role {
     replica.onOwnerProven();
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));
-    copy.retainAfter(append.retainAfter());
+    copy.retained().retainAfter(append.retainAfter());
     lender.stop(); // The claimant has become the owner.
     owner = from;
     round = Math.max(round, append.round());
     trustAt = append.trustAt();
+    isCatchingUp = matched < append.durable();
     if (append.entries().isEmpty()) {
       mark = Math.max(mark, append.durable());
       lastAck = null;
@@ -155,6 +157,10 @@ final class Follower implements Role {
 
   @Override
   public void onProgress() {
+    if (isCatchingUp) {
+      // Folding at the usual period, it could take no more than a busy owner writes.
+      host.copies.foldSoon();
+    }
     replica.flushSoon();
   }
 

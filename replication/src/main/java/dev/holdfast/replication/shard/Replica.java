@@ -28,6 +28,7 @@ public final class Replica {
   private boolean awake;
   private long stirredAt;
   private boolean disowned;
+  private long turns;
 
   public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
     this.host = host;
@@ -50,6 +51,11 @@ public final class Replica {
   /** Whether this node owns the shard, and takes requests for it. */
   public boolean isServing() {
     return role instanceof Owner owner && owner.isServing();
+  }
+
+  /** Returns how many turns this replica has run, in all its tenures. */
+  public long turns() {
+    return turns;
   }
 
   public ShardStatus status() {
@@ -220,6 +226,11 @@ public final class Replica {
       host.wake(this);
     }
     stirredAt = host.now();
+  }
+
+  void countTurns(int more) {
+    turns += more;
+    host.meter.countTurns(more);
   }
 
   void flushSoon() {

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ final class Shippers {
 
   void stop() {
     byNode.values().forEach(Shipper::stopSnapshot);
-    replica.copy.pinAfter(Copy.NO_PIN);
+    replica.copy.retained().pinAfter(RetainedLog.NO_PIN);
   }
 
   void ship(long round) {
@@ -77,7 +78,7 @@ final class Shippers {
   void tick() {
     Copy copy = replica.copy;
     long retainAfter = copy.durable();
-    long pinAfter = Copy.NO_PIN;
+    long pinAfter = RetainedLog.NO_PIN;
     for (Shipper shipper : byNode.values()) {
       shipper.tick();
       // Once part of what a follower needs is gone, the rest is of no use to it.
@@ -88,8 +89,8 @@ final class Shippers {
         }
       }
     }
-    copy.retainAfter(retainAfter);
-    copy.pinAfter(pinAfter);
+    copy.retained().retainAfter(retainAfter);
+    copy.retained().pinAfter(pinAfter);
   }
 
   /** The highest value that a majority of each electorate has reached, given this node's own. */

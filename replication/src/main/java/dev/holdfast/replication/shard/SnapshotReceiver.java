@@ -49,7 +49,7 @@ final class SnapshotReceiver {
     } else if (part.sequence() == expected) {
       expected++;
       inHand.add(part.sequence());
-      store.stage(replica.shard(), part.changes(), () -> onStaged(sender, part));
+      store.stage(replica.shard(), part.rows(), part.last() != null, () -> onStaged(sender, part));
     }
   }
 
@@ -71,10 +71,10 @@ final class SnapshotReceiver {
       return; // What is staged now is another transfer's beginning, or nothing.
     }
     LogPoint last = part.last();
-    if (last == null && part.chunkBytes() == 0) {
+    if (last == null && !part.isOnCredit()) {
       confirm(sender, part);
     } else if (last == null) {
-      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(sender, part));
+      replica.host.repairCredit.spend(part.rows().length, () -> confirm(sender, part));
     } else if (replica.copy.lacks(last)) {
       staging = false;
       replica.copy.install(

@@ -29,12 +29,15 @@ public final class Balancer {
   /** Rounds that a report of load is believed for. */
   private static final int REPORT_ROUNDS = 5;
 
+  /** A shard with fewer turns a second is idle, and so is the first choice for a move. */
+  private static final long REPORTED_RATE_MIN = 100;
+
   private final Host host;
   private final Collection<Replica> replicas;
   private final long roundNanos;
   private final Heat heat = new Heat();
 
-  private Map<Integer, Long> lastEnds = new HashMap<>();
+  private Map<Integer, PeakRate> rates = new HashMap<>();
   private List<Member> available = List.of();
   private long calmSince;
   private long ranAt;
@@ -91,19 +94,19 @@ public final class Balancer {
 
   private List<ShardLoad> measure(long elapsedNanos) {
     var busy = new ArrayList<>(heat.expected(host.now()));
-    var ends = new HashMap<Integer, Long>();
+    var served = new HashMap<Integer, PeakRate>();
     for (Replica replica : replicas) {
       if (replica.isServing()) {
         int shard = replica.record().shard();
-        long end = replica.status().end().position();
-        ends.put(shard, end);
-        long rate = (long) ((end - lastEnds.getOrDefault(shard, end)) * 1e9 / elapsedNanos);
-        if (OwnerMoves.weightOf(rate) > 1) {
+        PeakRate meter = rates.computeIfAbsent(shard, _ -> new PeakRate(replica.turns()));
+        served.put(shard, meter);
+        long rate = meter.update(replica.turns(), elapsedNanos);
+        if (rate >= REPORTED_RATE_MIN) {
           busy.add(new ShardLoad(shard, rate));
         }
       }
     }
-    lastEnds = ends;
+    rates = served;
     return busy;
   }
 

@@ -46,6 +46,9 @@ final class Draft {
     /** The weight of the shards that it owns. */
     int load;
 
+    /** The part of that weight which comes from their turns. */
+    int busyLoad;
+
     /** The weight of the busy shards that it has a copy of, and so may come to own. */
     int heat;
 
@@ -89,6 +92,10 @@ final class Draft {
     return weights.getOrDefault(record.shard(), 1);
   }
 
+  boolean isIdle(ShardRecord record) {
+    return !weights.containsKey(record.shard());
+  }
+
   /** A shard that is short of a voter is left to repair, and one that is moving is left alone. */
   boolean isMovable(ShardRecord record) {
     return record.owner() != null
@@ -129,6 +136,8 @@ final class Draft {
     markMoving(record);
     from.load -= weight(record);
     to.load += weight(record);
+    from.busyLoad -= weight(record) - 1;
+    to.busyLoad += weight(record) - 1;
     return new Message.HandOver(record, to.member.node());
   }
 
@@ -162,6 +171,7 @@ final class Draft {
     if (station != null) {
       station.owned.add(record);
       station.load += weight(record);
+      station.busyLoad += weight(record) - 1;
     }
   }
 }

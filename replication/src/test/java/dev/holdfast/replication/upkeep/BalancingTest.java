@@ -53,6 +53,26 @@ class BalancingTest {
   }
 
   @Test
+  void aBusyShardIsMovedAwayFromAnotherButNotFromIdleOnes() {
+    List<Member> members = members(5);
+    List<ReplicaId> all = members.stream().map(Member::replica).toList();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      List<ReplicaId> voters = shard < 2 ? all.subList(0, 3) : all.subList(2, 5);
+      map.learn(
+          ownedBy(
+              ShardRecord.initial(shard, voters), all.get(shard < 2 ? 2 : 2 + shard % 3).node()));
+    }
+
+    assertThat(new OwnerMoves(new Draft(map, members, Map.of(0, 5), Set.of())).propose())
+        .extracting(Message.HandOver::shard)
+        .contains(1)
+        .doesNotContain(0);
+    assertThat(new OwnerMoves(new Draft(map, members, Map.of(0, 5, 1, 5), Set.of())).propose())
+        .filteredOn(move -> move.shard() < 2)
+        .hasSize(1);
+  }
+
+  @Test
   void aLargeNodeIsGivenShardsInProportion() {
     found(withLarge(members(30), 3));
 

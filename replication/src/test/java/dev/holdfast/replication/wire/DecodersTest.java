@@ -6,6 +6,9 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.health.Delays;
+import dev.holdfast.replication.health.HealthReport;
+import dev.holdfast.replication.health.Sample;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
@@ -36,7 +39,10 @@ class DecodersTest {
 
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Heartbeat(List.of(new Message.Serving(5, 2)), 3),
+          new Message.Heartbeat(
+              List.of(new Message.Serving(5, 2)),
+              3,
+              new HealthReport(9, 8, new Sample(new Delays(7, 6, 5), 4, 3))),
           new Message.Load(List.of(new Message.ShardLoad(5, 20_000))),
           new Message.Move(RECORD, RECORD.voters()),
           new Message.HandOver(RECORD, PEER.node()),
@@ -52,7 +58,7 @@ class DecodersTest {
           new Message.Tail(5, 2, POINT, 3, ENTRIES),
           new Message.FetchSnapshot(5, 2, new Message.Addressee(7, 1)),
           new Message.Gap(5, 2),
-          new Message.SnapshotPart(5, 2, TO, 11, 4, List.of(CHANGES), 12, POINT),
+          new Message.SnapshotPart(5, 2, TO, 11, 4, CHANGES, true, POINT),
           new Message.SnapshotReceipt(5, 2, 11, 4));
 
   private static final List<LogRecord> RECORDS =

@@ -1,14 +1,16 @@
 package dev.holdfast.runtime.app;
 
-import java.io.ByteArrayOutputStream;
+import dev.holdfast.replication.wire.Encoder;
 import java.io.InputStream;
-import java.util.function.Consumer;
+import java.io.OutputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
 
 /**
  * One thread's parser and generator, which take small documents as if they were parts of one long
@@ -22,7 +24,7 @@ final class JsonStreams {
   private static final int LIFE_BYTES = 32 << 10;
 
   private final Source source = new Source();
-  private final ByteArrayOutputStream sink = new ByteArrayOutputStream(256);
+  private final Sink sink = new Sink();
   private final JsonParser parser;
   private final JsonGenerator generator;
   private long bytesWritten;
@@ -54,16 +56,39 @@ final class JsonStreams {
     return value;
   }
 
-  byte[] write(Consumer<JsonGenerator> document) {
-    sink.reset();
-    document.accept(generator);
+  byte[] write(@Nullable Object value, ObjectWriter writer, int bytesMax) {
+    sink.bytes.truncate(0).limitTo(bytesMax);
+    writer.writeValue(generator, value);
     generator.flush();
-    bytesWritten += sink.size();
-    return sink.toByteArray();
+    bytesWritten += sink.bytes.size();
+    return sink.take();
   }
 
   boolean isWornOut() {
     return source.offered + bytesWritten > LIFE_BYTES;
+  }
+
+  private static final class Sink extends OutputStream {
+    private Encoder bytes = new Encoder(256);
+
+    @Override
+    public void write(int next) {
+      bytes.tag(next);
+    }
+
+    @Override
+    public void write(byte[] from, int offset, int length) {
+      bytes.raw(Arrays.copyOfRange(from, offset, offset + length));
+    }
+
+    /** An encoder that is full gives its buffer away, and so cannot be used again. */
+    byte[] take() {
+      byte[] document = bytes.toBytes();
+      if (document.length == bytes.capacity()) {
+        bytes = new Encoder(256);
+      }
+      return document;
+    }
   }
 
   private static final class Source extends InputStream {

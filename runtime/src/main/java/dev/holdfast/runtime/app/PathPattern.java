@@ -8,6 +8,9 @@ public final class PathPattern {
   private final String text;
   private final List<Segment> segments;
 
+  /** The first segment that is a parameter, which is an object's id, or -1. */
+  private final int idIndex;
+
   private record Segment(String text, boolean parameter) {
     static Segment parse(String text) {
       return text.startsWith("{") && text.endsWith("}")
@@ -22,6 +25,7 @@ public final class PathPattern {
     }
     this.text = text;
     segments = List.of(text.substring(1).split("/", -1)).stream().map(Segment::parse).toList();
+    idIndex = segments.stream().map(Segment::parameter).toList().indexOf(true);
   }
 
   boolean matches(Target target) {
@@ -48,12 +52,12 @@ public final class PathPattern {
   }
 
   boolean hasParameter() {
-    return segments.stream().anyMatch(Segment::parameter);
+    return idIndex >= 0;
   }
 
   /** Returns the object that a matching target names with its first parameter. */
   ObjectAddress object(String type, Target target) {
-    String id = target.segment(idIndex());
+    String id = target.segment(idIndex);
     if (!ObjectAddress.isName(id)) {
       throw new BadRequest("An id must be " + ObjectAddress.NAME_RULE);
     }
@@ -62,16 +66,7 @@ public final class PathPattern {
 
   /** Returns whether a matching target has that id. Only an id with escapes is decoded. */
   boolean names(String id, Target target) {
-    int index = idIndex();
-    return target.segmentIs(index, id) || target.segment(index).equals(id);
-  }
-
-  private int idIndex() {
-    int index = 0;
-    while (!segments.get(index).parameter) {
-      index++;
-    }
-    return index;
+    return target.segmentIs(idIndex, id) || target.segment(idIndex).equals(id);
   }
 
   String parameter(String name, Target target) {

@@ -1,16 +1,28 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.EncoderPool;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Error responses, in the form of RFC 9457 with a {@code code} field. */
 public final class Problems {
   private static final List<String> OWN_FIELDS = List.of("status", "code", "detail");
 
-  /** The request was not run. */
-  public static final Response OVERLOADED =
-      of(429, "overloaded", "The request was not run. Try again shortly.");
+  private static final Map<Refusal, Response> OVERLOADED = new EnumMap<>(Refusal.class);
+
+  static {
+    for (Refusal reason : Refusal.values()) {
+      String detail = "The request was not run. " + reason.explanation();
+      OVERLOADED.put(reason, of(429, "overloaded", detail, Map.of("reason", reason.label())));
+    }
+  }
 
   /** The request may or may not take effect. */
   public static final Response UNAVAILABLE =
@@ -44,6 +56,21 @@ public final class Problems {
 
   private Problems() {}
 
+  /** Returns 429 {@code overloaded}, which says that the request was not run, and why. */
+  public static Response overloaded(Refusal reason) {
+    return Objects.requireNonNull(OVERLOADED.get(reason));
+  }
+
+  /** Returns the reason in a body that {@link #overloaded} gave, or null for any other body. */
+  public static @Nullable Refusal reasonIn(byte[] body) {
+    for (Map.Entry<Refusal, Response> refusal : OVERLOADED.entrySet()) {
+      if (Arrays.equals(refusal.getValue().body(), body)) {
+        return refusal.getKey();
+      }
+    }
+    return null;
+  }
+
   /** Returns 400 {@code bad_request}. */
   public static Response badRequest(String detail) {
     return of(400, "bad_request", detail);
@@ -55,17 +82,14 @@ public final class Problems {
   }
 
   static Response of(int status, String code, String detail, Map<String, Object> fields) {
-    byte[] body =
-        Json.document(out -> {
-          out.writeStartObject().writeNumberProperty("status", status);
-          out.writeStringProperty("code", code).writeStringProperty("detail", detail);
-          for (Map.Entry<String, Object> field : fields.entrySet()) {
-            if (!OWN_FIELDS.contains(field.getKey())) {
-              Json.writeValue(out.writeName(field.getKey()), field.getValue());
-            }
-          }
-          out.writeEndObject();
-        });
-    return new Response(status, body);
+    Encoder out = EncoderPool.take().ascii("{\"status\":").decimal(status);
+    Json.append(code, out.ascii(",\"code\":"));
+    Json.append(detail, out.ascii(",\"detail\":"));
+    fields.forEach((name, value) -> {
+      if (!OWN_FIELDS.contains(name)) {
+        Json.append(value, Json.append(name, out.tag(',')).tag(':'));
+      }
+    });
+    return new Response(status, EncoderPool.finish(out.tag('}')));
   }
 }

@@ -22,10 +22,10 @@ public final class ParkedAnswers {
 
   /** Within a turn: takes a parked answer out of storage, and returns what runs its handler. */
   public static Runnable unpark(Turn turn, String idempotencyKey) {
-    Key key = keyOf(turn, idempotencyKey);
+    Key key = keyOf(idempotencyKey);
     var in = new Decoder(Objects.requireNonNull(turn.state().get(key)));
     turn.state().write(key, null);
-    StoredCall call = StoredCall.decode(in.bytes());
+    StoredCall call = StoredCall.decode(turn.address(), in.bytes());
     byte[] answer = in.bytes();
     return () -> CallOutbox.answerParked(turn, call, answer);
   }
@@ -37,11 +37,11 @@ public final class ParkedAnswers {
 
   static void park(Turn turn, StoredCall call, byte[] answer, String reason) {
     byte[] both = new Encoder().bytes(call.encode()).bytes(answer).toBytes();
-    turn.state().write(keyOf(turn, call.idempotencyKey()), both);
+    turn.state().write(keyOf(call.idempotencyKey()), both);
     new Notice(Notice.Kind.ANSWER, call.label(), call.idempotencyKey(), 1, reason).save(turn);
   }
 
-  private static Key keyOf(Turn turn, String idempotencyKey) {
-    return Layout.Part.PARKED_ANSWER.of(turn.address()).text(idempotencyKey);
+  private static Key keyOf(String idempotencyKey) {
+    return Layout.Part.PARKED_ANSWER.prefix().text(idempotencyKey);
   }
 }

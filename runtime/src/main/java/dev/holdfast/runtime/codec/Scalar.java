@@ -7,7 +7,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.UUID;
 
 /** The stored types that have no parts with names. Schemas store these by position. */
@@ -104,7 +103,9 @@ enum Scalar implements ValueType {
 
   private static int[] readInts(Decoder in) {
     var values = new int[in.length()];
-    Arrays.setAll(values, _ -> Math.toIntExact(signed(in)));
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Math.toIntExact(signed(in));
+    }
     return values;
   }
 
@@ -117,16 +118,18 @@ enum Scalar implements ValueType {
 
   private static long[] readLongs(Decoder in) {
     var values = new long[in.length()];
-    Arrays.setAll(values, _ -> signed(in));
+    for (int i = 0; i < values.length; i++) {
+      values[i] = signed(in);
+    }
     return values;
   }
 
   /** Zigzag: small numbers of either sign take few bytes. */
-  private static Encoder signed(Encoder out, long value) {
+  static Encoder signed(Encoder out, long value) {
     return out.number((value << 1) ^ (value >> 63));
   }
 
-  private static long signed(Decoder in) {
+  static long signed(Decoder in) {
     long zigzag = in.number();
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }

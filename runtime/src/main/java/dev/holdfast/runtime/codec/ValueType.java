@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,8 +79,16 @@ sealed interface ValueType
   }
 
   record MapOf(ValueType key, ValueType value) implements ValueType {
+    /** A map that does not compare its keys by {@code equals} could be written, but never read. */
+    static void requireDistinctKeys(Map<?, ?> map) {
+      if (map.size() > 1 && new HashSet<>(map.keySet()).size() < map.size()) {
+        throw new IllegalArgumentException("a map with two equal keys cannot be stored");
+      }
+    }
+
     @Override
     public void write(Object map, Encoder out, int depth) {
+      requireDistinctKeys((Map<?, ?>) map);
       out.list(
           ((Map<?, ?>) map).entrySet(),
           (entry, _) -> {

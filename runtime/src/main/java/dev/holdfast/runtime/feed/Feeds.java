@@ -9,6 +9,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.TimeLimit;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ public final class Feeds {
     Subscription subscription = subscriptions.get(topic);
     if (subscription == null) {
       if (!hasRoomFor(0)) {
-        joiner.refused(Problems.OVERLOADED);
+        joiner.refused(Problems.overloaded(Refusal.TOO_MANY_WATCHERS));
         return;
       }
       subscription = new Subscription(new Mirror(topic, encoding), build, clock.nanos());
@@ -156,7 +157,7 @@ public final class Feeds {
     Mirror mirror = subscription.mirror();
     long bytesBefore = subscription.weightBytes();
     if (mirror.viewBytes() == 0 && !hasRoomFor(response.body().length)) {
-      subscription.onAnswer(Problems.OVERLOADED, clock.nanos());
+      subscription.onAnswer(Problems.overloaded(Refusal.TOO_MANY_WATCHERS), clock.nanos());
       mirror.end();
     } else {
       subscription.onAnswer(response, clock.nanos());

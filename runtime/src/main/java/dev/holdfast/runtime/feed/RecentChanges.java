@@ -1,24 +1,28 @@
 package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.SchemaNumber;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A feed's latest changes, stored with its object. A new owner has never pushed the last of its
  * predecessor's changes, and without these it could make up for them only by sending every watcher
  * the whole view. They are kept only while a large view is watched, and any may be missing.
  *
- * <p>A change goes into one of a few <em>slots</em>, which are overwritten so often that most never
- * reach the store. When the slots are full they are packed into one <em>chunk</em>, of a ring.
+ * <p>They are kept in a ring of <em>chunks</em>, and each change rewrites its chunk. That is cheap
+ * when it matters: of the writes to one chunk in a batch of turns, only the last is logged.
  */
 public final class RecentChanges {
   /** A smaller view is sent whole, which costs little more. */
   static final int VIEW_BYTES_MIN = 64 << 10;
 
-  static final int SLOTS = 64;
-  static final int CHUNKS = 2048;
+  /** Longer chunks would save rows, but a change that is alone in its batch logs half a chunk. */
+  static final int CHANGES_PER_CHUNK = 16;
+
+  static final int CHUNKS = 8192;
 
   /** A probe has this many more changes recorded: more than any object makes before the next. */
   static final int CHANGES_PER_PROBE = 1 << 20;
@@ -28,25 +32,22 @@ public final class RecentChanges {
   private static final long UNKNOWN = -1;
 
   /**
-   * A slot or a chunk.
+   * Consecutive changes, which are all or part of a chunk.
    *
    * @param version that of its last change, since it may be left over from an earlier round
+   * @param count how many changes it has
    * @param keepUntil the version at which recording stops, unless a relay probes before then
    * @param schema the number of the changes' schema. A jar with another one cannot push them.
    * @param changes each with its length
    */
-  public record Run(long version, long keepUntil, int schema, byte[] changes) {}
+  public record Run(long version, int count, long keepUntil, int schema, byte[] changes) {}
 
   private final OrderedMap<Integer, Run> runs;
   private final SchemaNumber schema;
   private long keepUntil = UNKNOWN;
 
-  /**
-   * The changes of this round of the slots, through {@code gatheredThrough}, if none is missing.
-   */
-  private Encoder gathered = new Encoder(0);
-
-  private long gatheredThrough = UNKNOWN;
+  /** What this instance stored last, which saves reading it back. */
+  private @Nullable Run latest;
 
   RecentChanges(OrderedMap<Integer, Run> runs, SchemaNumber schema) {
     this.runs = runs;
@@ -64,73 +65,57 @@ public final class RecentChanges {
     if (!isRecordingAfter(version - 1) || change.length > CHANGE_BYTES_MAX) {
       return;
     }
-    byte[] framed = new Encoder(change.length + 10).bytes(change).toBytes();
-    runs.put(slotOf(version), new Run(version, keepUntil, schema.get(), framed));
-    if (version % SLOTS == 1) {
-      gathered = new Encoder(SLOTS * framed.length);
-      gatheredThrough = version - 1;
-    }
-    if (gatheredThrough == version - 1) {
-      gathered.raw(framed);
-      gatheredThrough = version;
-    }
-    if (version % SLOTS == 0) {
-      pack(version);
-    }
-  }
-
-  private void pack(long version) {
-    boolean whole = gatheredThrough == version;
-    Encoder chunk = whole ? gathered : new Encoder();
-    if (whole || readSlots(version - SLOTS, version, chunk)) {
-      runs.put(chunkOf(version), new Run(version, keepUntil, schema.get(), chunk.toBytes()));
-    }
+    Run before = runEndingAt(version - 1);
+    byte[] earlier = before == null ? new byte[0] : before.changes;
+    var changes = new Encoder(earlier.length + Encoder.sizeOf(change.length) + change.length);
+    changes.raw(earlier).bytes(change);
+    int count = before == null ? 1 : before.count + 1;
+    latest = new Run(version, count, keepUntil, schema.get(), changes.toBytes());
+    runs.put(chunkOf(version), latest);
   }
 
   /** Returns a push that takes a relay from {@code have} to {@code version}, if all is there. */
   Optional<Push> after(Topic topic, Stamp stamp, long have, long version) {
-    long packed = version - version % SLOTS;
-    long from = have >= packed ? have : have - have % SLOTS;
     var changes = new Encoder();
-    for (long end = from + SLOTS; end <= packed; end += SLOTS) {
-      if (!read(chunkOf(end), end, changes) || changes.size() > ANSWER_BYTES_MAX) {
+    for (long from = have; from < version; ) {
+      long to = Math.min(version, from - from % CHANGES_PER_CHUNK + CHANGES_PER_CHUNK);
+      Run run = read(to);
+      if (run == null || to - run.count > from || changes.size() > ANSWER_BYTES_MAX) {
         return Optional.empty();
       }
+      var in = new Decoder(run.changes);
+      for (long had = to - run.count; had < from; had++) {
+        in.skip(in.count());
+      }
+      changes.raw(in.raw(in.remaining()));
+      from = to;
     }
-    return readSlots(Math.max(from, packed), version, changes)
-        ? Optional.of(new Push(topic, stamp, from, version, changes.toBytes()))
-        : Optional.empty();
+    return Optional.of(new Push(topic, stamp, have, version, changes.toBytes()));
   }
 
-  /** A new instance, as after a takeover, carries on where the last change's slot says to. */
-  private boolean isRecordingAfter(long version) {
+  /** A new instance, as after a takeover, carries on where the last change's chunk says to. */
+  boolean isRecordingAfter(long version) {
     if (keepUntil == UNKNOWN) {
-      keepUntil = version == 0 ? 0 : runs.get(slotOf(version)).map(Run::keepUntil).orElse(0L);
+      keepUntil = version == 0 ? 0 : runs.get(chunkOf(version)).map(Run::keepUntil).orElse(0L);
     }
     return version < keepUntil;
   }
 
-  private boolean readSlots(long from, long to, Encoder out) {
-    for (long version = from + 1; version <= to; version++) {
-      if (!read(slotOf(version), version, out)) {
-        return false;
-      }
+  /** Returns the run that the change after {@code version} extends, if there is one. */
+  private @Nullable Run runEndingAt(long version) {
+    if (version % CHANGES_PER_CHUNK == 0) {
+      return null;
     }
-    return true;
+    return latest != null && latest.version == version ? latest : read(version);
   }
 
-  private boolean read(int key, long version, Encoder out) {
-    Optional<Run> run =
-        runs.get(key).filter(found -> found.version == version && schema.is(found.schema));
-    run.ifPresent(found -> out.raw(found.changes));
-    return run.isPresent();
+  private @Nullable Run read(long lastVersion) {
+    return runs.get(chunkOf(lastVersion))
+        .filter(run -> run.version == lastVersion && schema.is(run.schema))
+        .orElse(null);
   }
 
-  private static int slotOf(long version) {
-    return (int) (version % SLOTS);
-  }
-
-  private static int chunkOf(long lastVersion) {
-    return SLOTS + (int) (lastVersion / SLOTS % CHUNKS);
+  private static int chunkOf(long version) {
+    return (int) ((version - 1) / CHANGES_PER_CHUNK % CHUNKS);
   }
 }

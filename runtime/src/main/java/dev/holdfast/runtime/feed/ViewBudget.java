@@ -11,6 +11,13 @@ final class ViewBudget {
    */
   private static final int PROBE_CHECK_SPACING = 50;
 
+  /**
+   * A view of a megabyte is quick to copy, but is that much garbage. Joiners can wait this long.
+   */
+  private static final long QUICK_CHECK_SPACING_NANOS_MAX = 100_000_000;
+
+  private static final int QUICK_CHECK_SPACING = 400;
+
   private static final long PROBE_CHECK_SPACING_NANOS_MAX = Subscription.PROBE_NANOS / 2;
 
   /** Turns that publish spend at most one part in this many of the object's time on the view. */
@@ -43,7 +50,10 @@ final class ViewBudget {
     turnCheckNanos = Math.min(viewNanos, nowNanos - startNanos);
     viewNanos = nowNanos - startNanos;
     probeCheckAtNanos =
-        nowNanos + Math.min(viewNanos * PROBE_CHECK_SPACING, PROBE_CHECK_SPACING_NANOS_MAX);
+        nowNanos
+            + Math.max(
+                Math.min(viewNanos * QUICK_CHECK_SPACING, QUICK_CHECK_SPACING_NANOS_MAX),
+                Math.min(viewNanos * PROBE_CHECK_SPACING, PROBE_CHECK_SPACING_NANOS_MAX));
   }
 
   boolean allowsCheckByProbe(long nowNanos) {

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class Channel {
   private static final int FRAME_BYTES = 256 << 10;
 
+  private static final int FIRST_BUFFER_BYTES = 512;
+
   private final NodeId peer;
   private final long ownRun;
   private final Network network;
+  private final Consumer<Channel> onUnsent;
   private @Nullable Encoder unsent;
+  private int lastFrameBytes;
   private long sent;
 
   private long peerRun;
@@ -58,32 +63,31 @@ final class Channel {
     FOR_EARLIER_RUN
   }
 
-  Channel(NodeId peer, long ownRun, Network network) {
+  /** {@code onUnsent} is told when a frame is begun, and must see to a {@link #flush}. */
+  Channel(NodeId peer, long ownRun, Network network, Consumer<Channel> onUnsent) {
     this.peer = peer;
     this.ownRun = ownRun;
     this.network = network;
+    this.onUnsent = onUnsent;
   }
 
   /** Adds a note to the next frame. */
   void add(Note note) {
-    if (unsent == null) {
-      unsent = new Encoder(512).tag(Forwarder.PROTOCOL);
-      new Header(++sent, peerRun, gapsSeen).write(unsent);
-    }
-    note.write(unsent);
-    if (unsent.size() >= FRAME_BYTES) {
-      flush();
-    }
+    note.write(frame());
+    flushIfFull();
   }
 
-  boolean hasUnsent() {
-    return unsent != null;
+  /** Adds a note whose errand the invocation may have encoded already. */
+  void add(Note.Run run, Invocation invocation) {
+    invocation.write(run.writeHead(frame()));
+    flushIfFull();
   }
 
   void flush() {
     if (unsent != null) {
       byte[] frame = unsent.toBytes();
       unsent = null;
+      lastFrameBytes = Math.min(frame.length, FRAME_BYTES);
       network.send(peer, Network.Lane.LIVE, frame);
     }
   }
@@ -116,5 +120,20 @@ final class Channel {
     loss |= header.gaps != gapsReported;
     gapsReported = header.gaps;
     return loss ? Reading.AFTER_LOSS : Reading.IN_ORDER;
+  }
+
+  private Encoder frame() {
+    if (unsent == null) {
+      unsent = new Encoder(FIRST_BUFFER_BYTES + lastFrameBytes).tag(Forwarder.PROTOCOL);
+      new Header(++sent, peerRun, gapsSeen).write(unsent);
+      onUnsent.accept(this);
+    }
+    return unsent;
+  }
+
+  private void flushIfFull() {
+    if (unsent != null && unsent.size() >= FRAME_BYTES) {
+      flush();
+    }
   }
 }

@@ -20,16 +20,12 @@ final class Channels {
   }
 
   Channel to(NodeId node) {
-    return byNode.computeIfAbsent(node, peer -> new Channel(peer, ownRun, network));
-  }
-
-  /** Adds a note to the next frame for a node. */
-  void add(NodeId node, Note note) {
-    Channel channel = to(node);
-    if (!channel.hasUnsent()) {
-      unflushed.add(channel);
+    Channel channel = byNode.get(node);
+    if (channel == null) {
+      channel = new Channel(node, ownRun, network, unflushed::add);
+      byNode.put(node, channel);
     }
-    channel.add(note);
+    return channel;
   }
 
   void flush() {

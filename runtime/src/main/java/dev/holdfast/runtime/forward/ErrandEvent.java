@@ -1,16 +1,21 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.turn.Arrival;
-import java.util.function.Consumer;
 
 /** An {@link Errand} that has reached its object's owner. Whatever happens, it has one outcome. */
 public interface ErrandEvent extends Arrival {
   /** Returns who is told the outcome. Within a turn, tell it only by way of the gate (G1). */
-  Consumer<Outcome> done();
+  Sender done();
 
   @Override
-  default void refused() {
-    done().accept(Outcome.Miss.REFUSED);
+  default void refused(Refusal reason) {
+    done().accept(new Outcome.Refused(reason));
+  }
+
+  @Override
+  default boolean isCancelled() {
+    return done().isCancelled();
   }
 
   @Override

@@ -7,15 +7,15 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.forward.Channel.Reading;
-import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,13 @@ public final class Forwarder {
   /** The first byte of its frames. */
   public static final int PROTOCOL = 1;
 
+  static final int LARGE_BYTES = 8 << 10;
+
+  /**
+   * A client that closes its side sooner than this may only be saying that it has no more to ask.
+   */
+  private static final long GIVING_UP_NANOS_MIN = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
@@ -36,11 +43,14 @@ public final class Forwarder {
   private final Channels channels;
   private final Responder responder;
 
-  private final Map<Integer, Route> routes = new LinkedHashMap<>();
-  private final Crowds crowds = new Crowds();
+  /** By shard, made on first use. */
+  private final @Nullable Route[] routes;
+
+  private final List<Route> activeRoutes = new ArrayList<>();
+  private final Throttle throttle;
+  private final Cancellations cancellations = new Cancellations();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
-  private long attempts;
   private long pendingBytes;
   private int pendingCount;
 
@@ -58,29 +68,29 @@ public final class Forwarder {
     this.ports = ports;
     this.limits = limits;
     channels = new Channels(self.run(), network);
-    responder = new Responder(self, map, reception, this, channels);
+    responder = new Responder(self, map, reception, this, cancellations);
+    throttle = new Throttle(limits.nodeWaitingBytes() / 8, this::route);
+    routes = new Route[map.shardCount()];
     map.onChange(this::onRecord);
   }
 
   /**
-   * Carries an errand, and reports its outcome exactly once, perhaps inline. That is {@code
-   * REFUSED} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
-   * NOT_OWNER} or {@code BACKLOGGED}.
+   * Carries an errand, and reports its outcome exactly once, perhaps inline. That is a refusal only
+   * if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code NOT_OWNER}.
    */
   public void carry(Errand errand, Consumer<Outcome> done) {
-    int shard = errand.object().shard(map);
-    long now = ports.clock().nanos();
-    Route route = routes.get(shard);
-    if (route == null) {
-      route = new Route(shard, this, map.record(shard), now);
-      routes.put(shard, route);
-    }
-    // A shard with no owner fills its part of the bound, and leaves the rest to the others.
-    if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes
-        || !(errand.isUrgent() || crowds.admit(errand.object()))) {
-      done.accept(Miss.REFUSED);
-    } else {
-      route.add(errand, done, now);
+    carry(new Invocation(errand, done));
+  }
+
+  /** Carries an errand that was made ready beforehand, perhaps on another thread. */
+  public void carry(Invocation invocation) {
+    throttle.offer(invocation);
+  }
+
+  /** Drops an errand whose client has gone, unless its turn has begun. It still gets an outcome. */
+  public void cancel(Invocation invocation) {
+    if (ports.clock().nanos() - invocation.startedAtNanos >= GIVING_UP_NANOS_MIN) {
+      withRoute(map.shardOf(invocation.objectHash), route -> route.cancel(invocation));
     }
   }
 
@@ -110,7 +120,7 @@ public final class Forwarder {
 
   /** Frames to or from a node may have been lost. */
   public void onLoss(NodeId node) {
-    routes.values().forEach(route -> route.onLoss(node));
+    activeRoutes.forEach(route -> route.onLoss(node));
   }
 
   /** This node has begun to serve a shard. Those who asked need not wait for their next inquiry. */
@@ -120,15 +130,17 @@ public final class Forwarder {
 
   /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
   public void tick(long nowNanos) {
-    for (Route route : List.copyOf(routes.values())) {
+    for (Route route : List.copyOf(activeRoutes)) {
       route.tick(nowNanos, limits.deadlineNanos());
     }
-    routes.values().removeIf(Route::isEmpty);
-    crowds.tick(nowNanos);
+    activeRoutes.removeIf(Route::idleIfEmpty);
+    throttle.tick(nowNanos);
+    cancellations.expire(nowNanos, limits.deadlineNanos());
   }
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
+    throttle.drain();
     for (int left = newlyInDoubt.size(); left > 0; left--) {
       newlyInDoubt.remove().inquireIfInDoubt();
     }
@@ -137,7 +149,7 @@ public final class Forwarder {
 
   /** Returns the number of errands that have no outcome yet. */
   public int pendingCount() {
-    return pendingCount;
+    return pendingCount + throttle.waitingCount();
   }
 
   void inquireSoon(Route route) {
@@ -162,24 +174,27 @@ public final class Forwarder {
   void send(NodeId to, Note note) {
     if (to.equals(self.node())) {
       handle(self, note);
-      return;
+    } else {
+      channels.to(to).add(note);
     }
-    if (note instanceof Note.Run) {
+  }
+
+  /** Sends an attempt at an invocation to the node that should run it. */
+  void run(NodeId owner, Note.Run run, Invocation invocation) {
+    if (owner.equals(self.node())) {
+      responder.onOwnRun(run, Objects.requireNonNull(routes[run.shard()]));
+    } else {
       count(Count.FORWARDED_REQUESTS);
+      channels.to(owner).add(run, invocation);
     }
-    channels.add(to, note);
   }
 
   boolean hasRoom(NodeId node) {
     return node.equals(self.node()) || network.hasRoom(node);
   }
 
-  Crowds crowds() {
-    return crowds;
-  }
-
-  long nextAttempt() {
-    return ++attempts;
+  Throttle throttle() {
+    return throttle;
   }
 
   void account(long byteChange, int countChange) {
@@ -191,16 +206,40 @@ public final class Forwarder {
     ports.metrics().count(what);
   }
 
+  /**
+   * A shard with no owner fills its part of the bound, and leaves the rest to the others. Large
+   * errands leave the last quarter to small ones, which are not refused for their shard's large
+   * ones either. Otherwise a few that wait for a blocked handler would shut everybody out.
+   */
+  private boolean hasRoomIn(Route route, int weightBytes) {
+    long leftBytes = limits.nodeWaitingBytes() - pendingBytes - throttle.waitingBytes();
+    return weightBytes > LARGE_BYTES
+        ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
+        : route.smallBytes() < leftBytes;
+  }
+
+  private void route(Invocation invocation) {
+    long now = ports.clock().nanos();
+    Route route = activeRoute(map.shardOf(invocation.objectHash), now);
+    if (hasRoomIn(route, invocation.weightBytes)) {
+      route.add(invocation, now);
+    } else {
+      invocation.done.accept(new Outcome.Refused(Refusal.NODE_FULL));
+    }
+  }
+
   private void onRecord(ShardRecord record) {
-    crowds.forget(object -> object.shard(map) == record.shard());
+    throttle.forget(object -> object.shard(map) == record.shard());
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 
   private void handle(Peer from, Note note) {
     switch (note) {
-      case Note.Run run -> responder.onRun(from, run);
+      case Note.Run run -> responder.onRun(from, channels.to(from.node()), run);
       case Note.Done done ->
           withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
+      case Note.Cancel cancel ->
+          cancellations.add(from, cancel.shard(), cancel.attempt(), ports.clock().nanos());
       case Note.Inquiry inquiry -> responder.onInquiry(from.node(), inquiry);
       case Note.Status status -> {
         if (status.record() != null) {
@@ -225,9 +264,22 @@ public final class Forwarder {
     return note;
   }
 
+  private Route activeRoute(int shard, long nowNanos) {
+    Route route = routes[shard];
+    if (route == null) {
+      route = new Route(shard, this);
+      routes[shard] = route;
+    }
+    if (route.isIdle()) {
+      route.activate(map.record(shard), nowNanos);
+      activeRoutes.add(route);
+    }
+    return route;
+  }
+
   private void withRoute(int shard, Consumer<Route> action) {
-    Route route = routes.get(shard);
-    if (route != null) {
+    Route route = routes[shard];
+    if (route != null && !route.isIdle()) {
       action.accept(route);
     }
   }

@@ -11,10 +11,18 @@ sealed interface Note {
   int shard();
 
   /** Run this, but only in this epoch. */
-  record Run(int shard, long epoch, long attempt, Errand errand) implements Note {}
+  record Run(int shard, long epoch, long attempt, Errand errand) implements Note {
+    /** Writes all but the errand, which comes last. */
+    Encoder writeHead(Encoder out) {
+      return out.number(shard).tag(0).number(epoch).number(attempt);
+    }
+  }
 
   /** The answer to {@link Run}. */
   record Done(int shard, long attempt, Outcome outcome) implements Note {}
+
+  /** Nobody wants the answer to this {@link Run} any longer, so it need not have its turn. */
+  record Cancel(int shard, long attempt) implements Note {}
 
   /** Who serves this shard? */
   record Inquiry(int shard) implements Note {}
@@ -36,18 +44,19 @@ sealed interface Note {
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
       case 2 -> new Inquiry(shard);
       case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);
+      case 4 -> new Cancel(shard, in.number());
       default -> throw new MalformedException("unknown kind of note");
     };
   }
 
   default void write(Encoder out) {
-    out.number(shard());
     switch (this) {
-      case Run run -> run.errand.write(out.tag(0).number(run.epoch).number(run.attempt));
-      case Done done -> done.outcome.write(out.tag(1).number(done.attempt));
-      case Inquiry _ -> out.tag(2);
+      case Run run -> run.errand.write(run.writeHead(out));
+      case Done done -> done.outcome.write(out.number(shard()).tag(1).number(done.attempt));
+      case Cancel cancel -> out.number(shard()).tag(4).number(cancel.attempt);
+      case Inquiry _ -> out.number(shard()).tag(2);
       case Status status -> {
-        out.tag(3).number(status.servedEpoch).flag(status.record != null);
+        out.number(shard()).tag(3).number(status.servedEpoch).flag(status.record != null);
         if (status.record != null) {
           status.record.write(out);
         }

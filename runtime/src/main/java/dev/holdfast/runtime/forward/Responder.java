@@ -4,11 +4,11 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** The owner's end of forwarding: it runs errands, and says which shards this node serves. */
 final class Responder {
@@ -16,34 +16,50 @@ final class Responder {
   private final ShardMap map;
   private final Reception reception;
   private final Forwarder forwarder;
-  private final Channels channels;
+  private final Cancellations cancellations;
 
   /** By shard, the nodes that were told that this one does not serve it. */
   private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
 
-  Responder(Peer self, ShardMap map, Reception reception, Forwarder forwarder, Channels channels) {
+  Responder(
+      Peer self,
+      ShardMap map,
+      Reception reception,
+      Forwarder forwarder,
+      Cancellations cancellations) {
+    this.cancellations = cancellations;
     this.self = self;
     this.map = map;
     this.reception = reception;
     this.forwarder = forwarder;
-    this.channels = channels;
   }
 
-  void onRun(Peer from, Note.Run run) {
-    Consumer<Outcome> answer =
-        outcome -> {
-          if (from.equals(self) || channels.to(from.node()).peerRun() == from.run()) {
-            forwarder.send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
+  /** Runs an attempt of this node's own. */
+  void onOwnRun(Note.Run run, Route route) {
+    run(
+        run,
+        true,
+        new Attempt(self, run) {
+          @Override
+          public void accept(Outcome outcome) {
+            route.onOutcome(number, outcome);
           }
-        };
-    // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
-    if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
-      answer.accept(Miss.NOT_OWNER);
-    } else if (!forwarder.hasRoom(from.node())) {
-      answer.accept(Miss.REFUSED);
-    } else {
-      reception.receive(run.shard(), run.errand(), answer);
-    }
+        });
+  }
+
+  /** Runs an attempt from another node, and answers it unless that node restarts meanwhile. */
+  void onRun(Peer from, Channel channel, Note.Run run) {
+    run(
+        run,
+        forwarder.hasRoom(from.node()),
+        new Attempt(from, run) {
+          @Override
+          public void accept(Outcome outcome) {
+            if (channel.peerRun() == sender.run()) {
+              channel.add(new Note.Done(shard, number, outcome));
+            }
+          }
+        });
   }
 
   void onInquiry(NodeId asker, Note.Inquiry inquiry) {
@@ -62,7 +78,35 @@ final class Responder {
     forwarder.send(self.node(), status(shard));
   }
 
+  private void run(Note.Run run, boolean roomToAnswer, Sender answer) {
+    // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
+    if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
+      answer.accept(Miss.NOT_OWNER);
+    } else if (!roomToAnswer) {
+      answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
+    } else {
+      reception.receive(run.shard(), run.errand(), answer);
+    }
+  }
+
   private Note.Status status(int shard) {
     return new Note.Status(shard, reception.servedEpoch(shard), map.record(shard));
+  }
+
+  private abstract class Attempt implements Sender {
+    final Peer sender;
+    final int shard;
+    final long number;
+
+    Attempt(Peer sender, Note.Run run) {
+      this.sender = sender;
+      shard = run.shard();
+      number = run.attempt();
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return cancellations.contains(sender, shard, number);
+    }
   }
 }

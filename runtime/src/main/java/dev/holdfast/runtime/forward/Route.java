@@ -3,12 +3,11 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.forward.Outcome.Refused;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While it trusts an owner it sends errands there, in order. On any sign that one will not be
  * answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some node
  * says that it serves the shard. Then it sends every unanswered errand there, once.
+ *
+ * <p>It lasts as long as the node, so that no attempt's number is used twice. With nothing to carry
+ * it is <em>idle</em>: it gets no ticks, and starts again from the shard's record.
  */
 final class Route {
   /** An owner that has said nothing for this long may be paused, and its voters will know. */
@@ -25,17 +27,34 @@ final class Route {
   /** Inquiries start at one a tick, and slow to this part of the time that errands have waited. */
   private static final int INQUIRIES_PER_WAIT = 20;
 
-  private final int shard;
-  private final Forwarder forwarder;
-  private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
+  /** No takeover lasts this long, so a shard that has been silent for it has lost its majority. */
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
-   * By attempt. Only the last attempt's answer counts: if "seat taken" were passed on from an
-   * earlier one, the last could still run, and charge the buyer.
+   * In an outage, only so many errands wait until the deadline. A crowd would use up its clients'
+   * connections, queue out of sight behind them, and then take long to serve once the shard is
+   * back.
    */
-  private final SequencedMap<Long, Pending> sent = new LinkedHashMap<>();
+  private static final int WAITING_IN_OUTAGE_MAX = 256;
 
+  /** The others wait this long, so that clients which come back at once cannot spin. */
+  private static final long DEADLINE_IN_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final int shard;
+  private final Forwarder forwarder;
+
+  /** Newer than all that were sent. */
+  private ArrayDeque<Invocation> unsent = new ArrayDeque<>(0);
+
+  /**
+   * Only the last attempt's answer counts: if "seat taken" were passed on from an earlier one, the
+   * last could still run, and charge the buyer.
+   */
+  private final Attempts sent = new Attempts();
+
+  private boolean idle = true;
   private long bytes;
+  private long largeBytes;
   private long epoch;
   private long inquiredAtNanos;
   private long heardAtNanos;
@@ -44,60 +63,70 @@ final class Route {
   /** Null while in doubt. */
   private @Nullable NodeId owner;
 
-  private static final class Pending {
-    final Consumer<Outcome> done;
-    final long startedAtNanos;
-    Errand errand;
-
-    /** The last attempt may have run, or may yet. */
-    boolean outstanding;
-
-    /** So may some attempt before it. */
-    boolean repeated;
-
-    Pending(Errand errand, Consumer<Outcome> done, long startedAtNanos) {
-      this.errand = errand;
-      this.done = done;
-      this.startedAtNanos = startedAtNanos;
-    }
-  }
-
-  Route(int shard, Forwarder forwarder, @Nullable ShardRecord hint, long nowNanos) {
+  Route(int shard, Forwarder forwarder) {
     this.shard = shard;
     this.forwarder = forwarder;
-    inquiredAtNanos = nowNanos;
-    heardAtNanos = nowNanos;
-    if (hint != null) {
-      epoch = hint.epoch();
-      owner = hint.owner() == null ? null : hint.owner().node();
-    }
   }
 
-  void add(Errand errand, Consumer<Outcome> done, long nowNanos) {
-    unsent.add(new Pending(errand, done, nowNanos));
-    account(errand.weightBytes(), 1);
-    send();
+  boolean isIdle() {
+    return idle;
+  }
+
+  /** Ends its idleness. All that it knew of the owner is forgotten, since that may be old. */
+  void activate(@Nullable ShardRecord hint, long nowNanos) {
+    idle = false;
+    heard = false;
+    inquiredAtNanos = nowNanos;
+    heardAtNanos = nowNanos;
+    epoch = hint == null ? 0 : hint.epoch();
+    owner = hint == null || hint.owner() == null ? null : hint.owner().node();
+  }
+
+  /** Becomes idle if it has nothing to carry, and returns whether it has done so. */
+  boolean idleIfEmpty() {
+    idle = isEmpty();
+    if (idle) {
+      sent.trim();
+      unsent = new ArrayDeque<>(0);
+    }
+    return idle;
+  }
+
+  void add(Invocation invocation, long nowNanos) {
+    invocation.startedAtNanos = nowNanos;
+    account(invocation.weightBytes, 1);
+    if (owner != null && unsent.isEmpty() && forwarder.hasRoom(owner)) {
+      attempt(owner, invocation);
+    } else {
+      unsent.add(invocation);
+      send();
+    }
   }
 
   void onOutcome(long attempt, Outcome outcome) {
-    Pending pending = sent.get(attempt);
-    if (pending == null) {
+    Invocation invocation = sent.get(attempt);
+    if (invocation == null) {
       return;
     }
     if (outcome == Miss.NOT_OWNER || outcome == Miss.UNKNOWN) {
-      pending.outstanding = outcome == Miss.UNKNOWN;
+      invocation.outstanding = outcome == Miss.UNKNOWN;
       doubt();
     } else {
       sent.remove(attempt);
       heard = true;
-      if (outcome == Miss.REFUSED) {
-        forwarder.crowds().onRefused(pending.errand.object());
-      } else {
-        forwarder.crowds().onAnswered(pending.errand.object());
-      }
+      forwarder.throttle().onOutcome(invocation, outcome);
       // "Not run" is true of this attempt, but the caller would take it to be true of all.
-      Miss refusal = pending.repeated ? Miss.UNKNOWN : Miss.REFUSED;
-      finish(pending, outcome == Miss.REFUSED || outcome == Miss.BACKLOGGED ? refusal : outcome);
+      finish(
+          invocation,
+          outcome instanceof Refused && invocation.isRepeated() ? Miss.UNKNOWN : outcome);
+    }
+  }
+
+  /** Spares the owner an invocation whose client has gone, if its turn has yet to begin. */
+  void cancel(Invocation invocation) {
+    invocation.cancelled = true;
+    if (owner != null && sent.get(invocation.attempt) == invocation) {
+      forwarder.send(owner, new Note.Cancel(shard, invocation.attempt));
     }
   }
 
@@ -121,9 +150,8 @@ final class Route {
     if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
       epoch = servedEpoch;
       owner = node;
-      while (!sent.isEmpty()) {
-        unsent.addFirst(sent.pollLastEntry().getValue());
-      }
+      heard = true;
+      takeBackAttempts();
       send();
     } else if (servedEpoch == epoch && node.equals(owner)) {
       heard = true;
@@ -135,9 +163,9 @@ final class Route {
       heard = false;
       heardAtNanos = nowNanos;
     }
-    Pending oldest = oldest();
-    while (oldest != null && nowNanos - oldest.startedAtNanos >= deadlineNanos) {
-      finish(sent.isEmpty() ? unsent.remove() : sent.pollFirstEntry().getValue(), Miss.UNKNOWN);
+    Invocation oldest = oldest();
+    while (oldest != null && isOverdue(oldest, nowNanos, deadlineNanos)) {
+      finish(sent.isEmpty() ? unsent.remove() : sent.removeOldest(), Miss.UNKNOWN);
       oldest = oldest();
     }
     if (oldest != null) {
@@ -160,11 +188,15 @@ final class Route {
   }
 
   boolean isEmpty() {
-    return oldest() == null;
+    return sent.isEmpty() && unsent.isEmpty();
   }
 
   long bytes() {
     return bytes;
+  }
+
+  long smallBytes() {
+    return bytes - largeBytes;
   }
 
   /**
@@ -178,8 +210,16 @@ final class Route {
         && (owner == null || (silent && sinceLastNanos >= SILENCE_NANOS / 2));
   }
 
-  private @Nullable Pending oldest() {
-    return sent.isEmpty() ? unsent.peek() : sent.firstEntry().getValue();
+  private boolean isOverdue(Invocation oldest, long nowNanos, long deadlineNanos) {
+    boolean isCrowdInOutage =
+        nowNanos - heardAtNanos >= OUTAGE_NANOS
+            && sent.size() + unsent.size() > WAITING_IN_OUTAGE_MAX;
+    return nowNanos - oldest.startedAtNanos
+        >= (isCrowdInOutage ? DEADLINE_IN_OUTAGE_NANOS : deadlineNanos);
+  }
+
+  private @Nullable Invocation oldest() {
+    return sent.isEmpty() ? unsent.peek() : sent.oldest();
   }
 
   private void doubt() {
@@ -189,28 +229,48 @@ final class Route {
     }
   }
 
+  /** Puts all that were sent before those that were not, and so ignores their late answers. */
+  private void takeBackAttempts() {
+    var inOrder = new ArrayDeque<Invocation>();
+    while (!sent.isEmpty()) {
+      inOrder.add(sent.removeOldest());
+    }
+    inOrder.addAll(unsent);
+    unsent = inOrder;
+  }
+
   private void send() {
     while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
-      Pending pending = unsent.remove();
-      if (pending.outstanding) {
-        pending.repeated = true;
-        pending.errand = pending.errand.repeated();
-        forwarder.count(Count.RESENT_REQUESTS);
-      }
-      pending.outstanding = true;
-      long attempt = forwarder.nextAttempt();
-      sent.put(attempt, pending);
-      forwarder.send(owner, new Note.Run(shard, epoch, attempt, pending.errand));
+      attempt(owner, unsent.remove());
     }
   }
 
-  private void finish(Pending pending, Outcome outcome) {
-    account(-pending.errand.weightBytes(), -1);
-    pending.done.accept(outcome);
+  private void attempt(NodeId to, Invocation invocation) {
+    if (invocation.cancelled) {
+      boolean mayRun = invocation.outstanding || invocation.isRepeated();
+      finish(invocation, mayRun ? Miss.UNKNOWN : new Refused(Refusal.CANCELLED));
+      return;
+    }
+    if (invocation.outstanding) {
+      invocation.markRepeated();
+      forwarder.count(Count.RESENT_REQUESTS);
+    }
+    invocation.outstanding = true;
+    long attempt = sent.add(invocation);
+    invocation.attempt = attempt;
+    forwarder.run(to, new Note.Run(shard, epoch, attempt, invocation.errand()), invocation);
+  }
+
+  private void finish(Invocation invocation, Outcome outcome) {
+    account(-invocation.weightBytes, -1);
+    invocation.done.accept(outcome);
   }
 
   private void account(long byteChange, int countChange) {
     bytes += byteChange;
+    if (Math.abs(byteChange) > Forwarder.LARGE_BYTES) {
+      largeBytes += byteChange;
+    }
     forwarder.account(byteChange, countChange);
   }
 }

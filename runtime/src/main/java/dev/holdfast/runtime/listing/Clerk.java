@@ -6,9 +6,11 @@ import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.ErrandEvent;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -19,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,8 @@ public final class Clerk {
   private static final int WAITING_MAX = 64;
 
   /**
-   * Deleted objects leave rows behind, so there is no telling how far the next id lies. A page ends
-   * after this many scans of the store, however few ids it has.
+   * Deleted objects leave rows behind, and other types lie in between, so there is no telling how
+   * far the next id lies. A page ends after this many scans of the store, however few ids it has.
    */
   static final int SCANS_PER_PAGE_MAX = 256;
 
@@ -40,10 +41,10 @@ public final class Clerk {
   /**
    * The answer to a question.
    *
-   * @param lastId the last object that was looked at, or null if the shard has no more
+   * @param last the last object that was looked at, or null if the shard has no more
    * @param scans how many that took
    */
-  record Found(List<String> ids, @Nullable String lastId, int scans) {}
+  record Found(List<String> ids, @Nullable ObjectAddress last, int scans) {}
 
   private final ObjectHost host;
   private final ArrayDeque<Question> waiting = new ArrayDeque<>(0);
@@ -54,9 +55,9 @@ public final class Clerk {
   }
 
   /** Takes a request whose method is {@link ObjectRequest#LIST}. */
-  public void ask(ObjectRequest request, Consumer<Outcome> done) {
+  public void ask(ObjectRequest request, Sender done) {
     if (waiting.size() == WAITING_MAX) {
-      done.accept(Miss.REFUSED);
+      done.accept(new Outcome.Refused(Refusal.OWNER_FULL));
     } else {
       waiting.add(new Question(request, host.tenure().durable(), done));
       advanced();
@@ -78,7 +79,7 @@ public final class Clerk {
     }
   }
 
-  private record Question(ObjectRequest request, long position, Consumer<Outcome> done)
+  private record Question(ObjectRequest request, long position, Sender done)
       implements ErrandEvent {
     @Override
     public void run(Turn turn) {
@@ -102,34 +103,36 @@ public final class Clerk {
 
   /** Each scan leaps past the rows in which the last ended, so a large object costs only one. */
   private static Found find(Turn turn, PageQuery query) {
-    Key type = Layout.OBJECTS.name(query.type());
-    Key from = query.afterId().isEmpty() ? type : type.name(query.afterId()).end();
+    ObjectAddress decided = query.after(); // Every object up to this one is listed, or left out.
+    ObjectAddress current = decided;
+    Key from = decided == null ? Layout.OBJECTS : Layout.qualify(decided, Layout.OBJECTS).end();
     var ids = new ArrayList<String>();
-    String decided = query.afterId(); // Every object up to this one is listed, or has no state.
-    String current = decided;
     for (int scans = 1; scans <= SCANS_PER_PAGE_MAX; scans++) {
-      Rows rows = turn.state().scan(from, type.end(), ROWS_PER_SCAN);
+      Rows rows = turn.state().scanShard(from, Layout.OBJECTS.end(), ROWS_PER_SCAN);
       int part = 0;
       for (Map.Entry<Key, byte[]> row : rows.list()) {
-        Decoder key = row.getKey().after(type);
-        String id = key.text();
+        var key = new Decoder(row.getKey().bytes());
+        ObjectAddress object = Layout.readObject(key);
         part = key.tag();
-        if (!id.equals(current)) {
+        if (!object.equals(current)) {
           decided = current;
-          current = id;
+          current = object;
         }
-        if (!id.equals(decided) && Layout.Part.isOwnState(part)) {
-          decided = id;
-          ids.add(id);
+        if (!object.type().equals(query.type())) {
+          decided = object;
+        } else if (!object.equals(decided) && Layout.Part.isOwnState(part)) {
+          decided = object;
+          ids.add(object.id());
           if (ids.size() == query.limit()) {
-            return new Found(ids, id, scans);
+            return new Found(ids, object, scans);
           }
         }
       }
-      if (!rows.isFull()) {
+      if (!rows.isFull() || current == null) {
         return new Found(ids, null, scans);
       }
-      from = (current.equals(decided) ? type.name(current) : type.name(current).tag(part)).end();
+      Key passed = current.equals(decided) ? Layout.OBJECTS : Layout.OBJECTS.tag(part);
+      from = Layout.qualify(current, passed).end();
     }
     return new Found(ids, decided, SCANS_PER_PAGE_MAX);
   }

@@ -56,9 +56,9 @@ public final class Lister {
     scans += found.scans();
     int left = query.limit() - found.ids().size();
     fill(
-        found.lastId() != null
-            ? new PageQuery(query.type(), query.shard(), found.lastId(), left)
-            : new PageQuery(query.type(), query.shard() + 1, "", left));
+        found.last() != null
+            ? new PageQuery(query.type(), query.shard(), found.last(), left)
+            : new PageQuery(query.type(), query.shard() + 1, null, left));
   }
 
   /**

@@ -7,15 +7,15 @@ import java.util.concurrent.TimeUnit;
  *
  * @param deadlineNanos how long a request may look for an answer before it gets 503, and so how
  *     long a new owner is given to catch up
- * @param burstNanos how long an object may be busy without a break before it sheds requests
- * @param queueDelayNanos the wait in its mailbox to which it then sheds
+ * @param burstNanos how long an object may be behind before it sheds requests
+ * @param queueDelayNanos the queue, in the time of its turns, past which it is behind
  * @param objectWaitingBytes what one object may hold in its mailbox and behind its gate
  * @param nodeWaitingBytes the same for all of a node's objects, and again for what it forwards
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
- * @param windowBytes what a shard keeps in memory of its calls to one destination; it keeps a
- *     quarter as much of its timers, and of its messages
+ * @param windowBytes what a shard keeps in memory of its calls to one destination, of its messages,
+ *     and of its alarms
  * @param nodeWindowBytes the size of all those windows, past which only small ones grow
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
@@ -48,7 +48,7 @@ public record Limits(
       new Limits(
           TimeUnit.SECONDS.toNanos(10),
           TimeUnit.SECONDS.toNanos(1),
-          TimeUnit.MILLISECONDS.toNanos(50),
+          TimeUnit.MILLISECONDS.toNanos(10),
           32 << 20,
           128 << 20,
           32 << 20,
@@ -60,6 +60,30 @@ public record Limits(
           20,
           1_000_000,
           TimeUnit.MINUTES.toNanos(65));
+
+  /** Returns the size of all calls' answers that are being received or wait to be handled. */
+  public long nodeAnswerBytes() {
+    return nodeWindowBytes / 2;
+  }
+
+  /** Returns these limits with another size for all caches, and another life for idle objects. */
+  public Limits withEviction(long caches, long idle) {
+    return new Limits(
+        deadlineNanos,
+        burstNanos,
+        queueDelayNanos,
+        objectWaitingBytes,
+        nodeWaitingBytes,
+        Math.min(objectCacheBytes, caches / 4),
+        caches,
+        idle,
+        windowBytes,
+        nodeWindowBytes,
+        nodeViewBytes,
+        feedFanOut,
+        messageBacklog,
+        keyLifeNanos);
+  }
 
   /** Returns these limits with other bounds for the node. An object's own only ever come down. */
   public Limits withMemory(long waiting, long caches, long windows, long views) {

@@ -29,4 +29,5 @@ public record RuntimePorts(
     RuntimeMetrics metrics,
     TimeLimit timeLimit,
     BooleanSupplier workersSpin,
-    LongSupplier allocatedBytes) {}
+    LongSupplier allocatedBytes,
+    HeapGauge heap) {}

@@ -33,6 +33,11 @@ public interface TimeLimit {
    */
   <R> R call(ObjectAddress object, String name, Supplier<R> code) throws ApplicationException;
 
+  /** Returns whether this code fails at present because it has lately been filling the heap. */
+  default boolean hasFilledHeap(ObjectAddress object, String name) {
+    return false;
+  }
+
   /** Returns the code that took too long, and has still not returned. The loop may ask. */
   List<StoppedObject> overdue();
 }

@@ -6,14 +6,13 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.call.Dispatchers;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
-import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Reception;
+import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -21,6 +20,7 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.request.DeferredReplies;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Residents;
 import java.util.Collections;
@@ -44,6 +44,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Subscribers subscribers;
   private final RuntimePorts ports;
   private final Residents residents;
+  private final DeferredReplies deferredReplies;
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
@@ -66,8 +67,9 @@ public final class Shards implements Tenant.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     residents = new Residents(limits);
+    deferredReplies = new DeferredReplies(ports);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
-    dispatchers = new Dispatchers(application.destinations(), ports);
+    dispatchers = new Dispatchers(application.destinations(), ports, limits);
   }
 
   @Override
@@ -90,7 +92,7 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   @Override
-  public void receive(int shard, Errand errand, Consumer<Outcome> done) {
+  public void receive(int shard, Errand errand, Sender done) {
     Objects.requireNonNull(serving(shard)).receive(errand, done);
   }
 
@@ -109,8 +111,9 @@ public final class Shards implements Tenant.Factory, Reception {
     long now = ports.clock().nanos();
     forwarder.tick(now);
     served.values().forEach(tenant -> tenant.tick(now));
+    deferredReplies.tick(now);
     residents.inspect(now);
-    residents.evict(now);
+    residents.evict(now, ports.heap().shortages());
     residents.loadWaiting(now);
   }
 
@@ -119,6 +122,7 @@ public final class Shards implements Tenant.Factory, Reception {
     served.values().forEach(ShardTenant::flush);
     forwarder.flush();
     dispatchers.flush();
+    residents.flush(ports.clock().nanos());
   }
 
   /** Lists the events that are parked in this node's shards, as far as its store has them. */
@@ -243,6 +247,10 @@ public final class Shards implements Tenant.Factory, Reception {
     return application;
   }
 
+  DeferredReplies deferredReplies() {
+    return deferredReplies;
+  }
+
   Subscribers subscribers() {
     return subscribers;
   }
@@ -251,7 +259,7 @@ public final class Shards implements Tenant.Factory, Reception {
     return ports;
   }
 
-  List<Dispatcher> dispatchers() {
-    return dispatchers.all();
+  Dispatchers dispatchers() {
+    return dispatchers;
   }
 }

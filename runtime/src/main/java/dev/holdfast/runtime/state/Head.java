@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Optional;
 public final class Head {
   private final Map<Key, byte[]> records = new HashMap<>();
   private final Map<ObjectAddress, byte[]> restrictions = new LinkedHashMap<>();
+  private final List<ObjectAddress> retrying = new ArrayList<>();
   private boolean hasRequestKeys;
 
   private Head() {}
@@ -32,9 +34,11 @@ public final class Head {
         Layout.RESTRICTIONS,
         Layout.RESTRICTIONS.end(),
         (key, value) -> {
-          head.restrictions.put(ObjectAddress.read(key.after(Layout.RESTRICTIONS)), value);
+          head.restrictions.put(Layout.objectOf(key), value);
           return true;
         });
+    store.scan(
+        Layout.RETRIES, Layout.RETRIES.end(), (key, _) -> head.retrying.add(Layout.objectOf(key)));
     return head;
   }
 
@@ -43,14 +47,9 @@ public final class Head {
     return Optional.ofNullable(records.get(Layout.headOf(prefix))).map(Decoder::new);
   }
 
-  /** Returns the objects that have a record of their own, for their keys under {@code prefix}. */
-  public List<ObjectAddress> objectsWithRecordOf(Key prefix) {
-    Key first = Layout.headOf(prefix);
-    return records.keySet().stream()
-        .filter(key -> key.isIn(first, first.end()))
-        .sorted()
-        .map(key -> ObjectAddress.read(key.after(first)))
-        .toList();
+  /** Returns the objects whose parked events an earlier owner had begun to retry. */
+  public List<ObjectAddress> retrying() {
+    return retrying;
   }
 
   /** Returns the stored restriction of each object that is suspect or stopped. */

@@ -87,10 +87,16 @@ public final class Key implements Comparable<Key> {
   public static long readNumber(Decoder in) {
     int head = in.tag();
     long value = head < ZERO ? -1 : 0;
-    for (int left = head < ZERO ? ZERO - 1 - head : head - ZERO; left > 0; left--) {
+    for (int left = numberLength((byte) head) - 1; left > 0; left--) {
       value = value << 8 | in.tag();
     }
     return value;
+  }
+
+  /** Returns the length of what {@link #number} appended, given its first byte. */
+  static int numberLength(byte first) {
+    int head = first & 0xFF;
+    return 1 + (head < ZERO ? ZERO - 1 - head : head - ZERO);
   }
 
   /** Reads what {@link #text} appended. */

@@ -19,21 +19,25 @@ public record KeyHash(long seed) {
 
   /** Returns a hash of which any part is as good as any other. */
   public long of(byte[] bytes) {
-    long hash = fold(seed ^ bytes.length);
-    int at = 0;
-    for (; at + Long.BYTES < bytes.length; at += Long.BYTES) {
-      hash = fold(hash ^ (long) WORDS.get(bytes, at));
-    }
-    return fold(fold(hash ^ lastWord(bytes)) ^ seed);
+    return of(bytes, 0);
   }
 
-  private static long lastWord(byte[] bytes) {
-    if (bytes.length >= Long.BYTES) {
+  /** The same, of the bytes from an offset on. */
+  long of(byte[] bytes, int from) {
+    long hash = fold(seed ^ (bytes.length - from));
+    for (int at = from; at + Long.BYTES < bytes.length; at += Long.BYTES) {
+      hash = fold(hash ^ (long) WORDS.get(bytes, at));
+    }
+    return fold(fold(hash ^ lastWord(bytes, from)) ^ seed);
+  }
+
+  private static long lastWord(byte[] bytes, int from) {
+    if (bytes.length - from >= Long.BYTES) {
       return (long) WORDS.get(bytes, bytes.length - Long.BYTES);
     }
     long word = 0;
-    for (byte next : bytes) {
-      word = word << Byte.SIZE | (next & 0xFF);
+    for (int at = from; at < bytes.length; at++) {
+      word = word << Byte.SIZE | (bytes[at] & 0xFF);
     }
     return word;
   }

@@ -2,7 +2,6 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,26 +13,26 @@ import java.util.stream.Stream;
  * @param number how often the object has been deleted
  * @param feedFloor the version at which its feeds start, above all that watchers have seen
  */
-public record Life(ObjectAddress object, long number, long feedFloor) {
-  /** Each range deletion slows the store's reads until it is compacted, so few keys go singly. */
+public record Life(long number, long feedFloor) {
+
   private static final int SINGLE_DELETIONS_MAX = 32;
 
   /** Far more feeds than all the versions of one type could declare. */
   private static final int FEEDS_MAX = 4096;
 
   /** Reads an object's present life. Its first has no record. */
-  public static Life read(ObjectAddress object, ObjectState state) {
-    byte[] stored = state.get(Part.LIFE.of(object));
+  public static Life read(ObjectState state) {
+    byte[] stored = state.get(Part.LIFE.prefix());
     if (stored == null) {
-      return new Life(object, 0, 0);
+      return new Life(0, 0);
     }
     var in = new Decoder(stored);
-    return new Life(object, in.number(), in.number());
+    return new Life(in.number(), in.number());
   }
 
   /** Returns the prefix of this life's cells, maps or timers. */
   public Key prefixOf(Part part) {
-    return number == 0 ? part.of(object) : part.within(Part.LATER_LIVES.of(object).number(number));
+    return number == 0 ? part.prefix() : part.within(Part.LATER_LIVES.prefix().number(number));
   }
 
   /** Returns a handler's name in a form that ties it to this life, to await an answer under. */
@@ -78,20 +77,14 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
       highest = Math.max(highest, StoredCounter.valueOf(row.getValue()));
     }
     var next = new Encoder().number(number + 1).number(highest + 1);
-    state.write(Part.LIFE.of(object), next.toBytes());
+    state.write(Part.LIFE.prefix(), next.toBytes());
   }
 
   /** At the very end of a turn: deletes all that this life has stored. */
   public void erase(ObjectState state) {
-    state.write(Part.SCHEMAS.of(object), null);
+    state.write(Part.SCHEMAS.prefix(), null);
     for (Part part : List.of(Part.CELL, Part.MAP, Part.TIMER)) {
-      Key prefix = prefixOf(part);
-      Rows first = state.scan(prefix, prefix.end(), SINGLE_DELETIONS_MAX + 1);
-      if (first.isFull()) {
-        state.abandon(prefix);
-      } else {
-        first.list().forEach(row -> state.write(row.getKey(), null));
-      }
+      state.erase(prefixOf(part), SINGLE_DELETIONS_MAX);
     }
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestKeyFilter {
   private static final int KEYS_PER_TASK = 4096;
 
-  private final ShardStore store;
+  private final ObjectStore store;
   private final Executor workers;
   private final KeyHash hash;
   private final List<Key> prefixes;
@@ -34,7 +34,7 @@ final class RequestKeyFilter {
   /**
    * @param prefixes under which lie all the keys that the object has, and may yet look for
    */
-  RequestKeyFilter(ShardStore store, Executor workers, KeyHash hash, List<Key> prefixes) {
+  RequestKeyFilter(ObjectStore store, Executor workers, KeyHash hash, List<Key> prefixes) {
     this.hash = hash;
     this.store = store;
     this.workers = workers;
@@ -46,12 +46,12 @@ final class RequestKeyFilter {
   /** Notes a key that the store may not have had when this was made. */
   void add(Key key) {
     if (!overflowed) {
-      written.add(hash.of(key));
+      written.add(hashOf(key));
     }
   }
 
   boolean rulesOut(Key key) {
-    long hashed = hash.of(key);
+    long hashed = hashOf(key);
     KeyFilter older = inherited;
     return older != null && !written.mayHave(hashed) && !older.mayHave(hashed);
   }
@@ -65,6 +65,13 @@ final class RequestKeyFilter {
     return written.weightBytes() + inheritedBytes;
   }
 
+  /**
+   * It leaves the generation out, so that the looks in both generations share their cache misses.
+   */
+  private long hashOf(Key key) {
+    return hash.of(key.bytes(), 1 + Key.numberLength(key.bytes()[1]));
+  }
+
   private void readSoon(Key from, KeyFilter into) {
     workers.execute(() -> read(from, into));
   }
@@ -75,7 +82,7 @@ final class RequestKeyFilter {
         from,
         unreadPrefixes.element().end(),
         (key, _) -> keys.add(key) && keys.size() < KEYS_PER_TASK);
-    keys.forEach(key -> into.add(hash.of(key)));
+    keys.forEach(key -> into.add(hashOf(key)));
     if (into.isFull()) {
       inheritedBytes = 0;
       overflowed = true;

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.state;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
@@ -25,6 +26,28 @@ public final class Rows {
   /** Returns whether the scan stopped at a bound, so that its range may have more. */
   public boolean isFull() {
     return found.size() >= limit || bytes >= BYTES_MAX;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Adds stored rows as some newer writes have left them, until it is full. Both are in order. */
+  void merge(Rows stored, Iterator<Version> writes) {
+    Version write = writes.hasNext() ? writes.next() : null;
+    for (int next = 0; !isFull() && (write != null || next < stored.found.size()); ) {
+      Map.Entry<Key, byte[]> row = next < stored.found.size() ? stored.found.get(next) : null;
+      if (write != null && (row == null || !row.getKey().isBelow(write.key()))) {
+        next += row != null && row.getKey().equals(write.key()) ? 1 : 0;
+        if (write.value() != null) {
+          add(write.key(), write.value());
+        }
+        write = writes.hasNext() ? writes.next() : null;
+      } else if (row != null) {
+        add(row.getKey(), row.getValue());
+        next++;
+      }
+    }
   }
 
   void add(Key key, byte[] value) {

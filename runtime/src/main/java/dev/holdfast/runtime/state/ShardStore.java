@@ -2,6 +2,9 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.guard.Guard;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,40 @@ public record ShardStore(StoreReader reader, int shard) {
   public static final class Failure extends Guard.RuntimeError {
     Failure(RuntimeException cause) {
       super("the state store cannot be read", cause);
+    }
+  }
+
+  /** Returns one object's rows. */
+  public ObjectStore of(ObjectAddress object) {
+    return new ObjectStore(this, object);
+  }
+
+  /**
+   * Returns the first {@code limit} objects that have a row of a kind, in the order of their keys.
+   * It leaps from each to the next, so an object's number of rows does not matter.
+   *
+   * @param after the object after which to begin, or null for the first
+   */
+  public List<ObjectAddress> objectsWith(Key kind, @Nullable ObjectAddress after, int limit) {
+    var found = new ArrayList<ObjectAddress>();
+    for (int scans = 0; scans == found.size() && scans < limit; scans++) {
+      ObjectAddress last = found.isEmpty() ? after : found.getLast();
+      scan(
+          last == null ? kind : Layout.qualify(last, kind).end(),
+          kind.end(),
+          (key, _) -> {
+            found.add(Layout.objectOf(key));
+            return false;
+          });
+    }
+    return found;
+  }
+
+  StoreReader.Snapshot snapshot() {
+    try {
+      return reader.snapshot(shard);
+    } catch (RuntimeException e) {
+      throw new Failure(e);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,10 @@ final class VersionTable {
   private long[] slots = new long[1];
 
   private int count;
+
+  /** Only keeps the compiler from removing {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
 
   @Nullable Version get(Key key, int hash) {
     int offset = offsetOf(slots[find(hash)]);
@@ -68,6 +73,18 @@ final class VersionTable {
     if (value != null) {
       System.arraycopy(value, 0, records.array(), offset + HEADER_BYTES + key.length(), length);
     }
+  }
+
+  /**
+   * Reads the slots of these writes. In one tight loop the cache misses overlap, where {@link #put}
+   * would wait for each in turn.
+   */
+  void prefetch(List<Write> writes) {
+    long sum = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      sum += slots[home(writes.get(i).hash)];
+    }
+    prefetched = sum;
   }
 
   /** Forgets every key, and keeps the memory for the next ones. */

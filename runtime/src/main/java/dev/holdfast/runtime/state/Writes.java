@@ -1,165 +1,163 @@
 package dev.holdfast.runtime.state;
 
-import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the present turn has written, in order. It is emptied for each turn. */
+/**
+ * What the turns of the present batch have written, in order, with the running turn's last. Only
+ * the worker uses it. It is small enough to stay in the processor's cache, which the {@link
+ * Overlay} is not, so a key that every turn writes goes to the overlay once a batch.
+ */
 final class Writes {
-  /** Few turns write more keys than this, and a look at each is cheaper than a table. */
-  private static final int UNINDEXED_MAX = 16;
+  private static final int BUCKETS_MIN = 16;
 
-  private static final int ABSENT = -1;
+  private final List<Write> all;
+  private @Nullable Write[] buckets;
 
-  private Key[] keys = new Key[0];
-  private byte[] @Nullable [] values = new byte[0][];
-  private boolean[] readable = new boolean[0];
-  private int count;
-  private long heldBytes;
+  /** The running turn's writes begin here. */
+  private int turnStart;
+
+  private long turnBytes;
   private List<Key> abandoned = List.of();
-  private @Nullable Map<Key, Integer> index;
 
-  boolean isEmpty() {
-    return count == 0 && abandoned.isEmpty();
+  /** How many changes the running turn has begun and not ended. Its stack may overflow anywhere. */
+  private int unfinished;
+
+  /** Makes room for about as many writes as are expected. */
+  Writes(int expected) {
+    all = new ArrayList<>(expected + expected / 2);
+    buckets = new Write[Math.max(1, 2 * Integer.highestOneBit(expected))];
   }
 
-  boolean hasAnyIn(Key from, Key to) {
-    return Arrays.stream(keys, 0, count).anyMatch(key -> key.isIn(from, to));
+  /** Returns the newest indexed write of a key, or null. */
+  @Nullable Write get(Key key, int hash) {
+    Write write = buckets[hash & (buckets.length - 1)];
+    while (write != null && !(write.hash == hash && write.key.equals(key))) {
+      write = write.next;
+    }
+    return write;
   }
 
-  @Nullable Version get(Key key) {
-    int at = indexOf(key);
-    return at == ABSENT ? null : new Version(key, values[at]);
-  }
-
-  /** Replaces any earlier write of the key. */
-  void put(Key key, byte @Nullable [] value) {
-    int at = indexOf(key);
-    if (at != ABSENT) {
-      hold(lengthOf(value) - lengthOf(values[at]));
-      values[at] = value;
+  void put(Key key, int hash, byte @Nullable [] value) {
+    Write earlier = get(key, hash);
+    if (earlier != null && earlier.isOfPresentTurn) {
+      long bytes = Changes.sizeOf(key.bytes(), value);
+      charge(bytes - earlier.entryBytes);
+      earlier.value = value;
+      earlier.entryBytes = (int) bytes;
       return;
     }
-    append(key, value, true);
+    var write = new Write(key, hash, true, value);
+    write.earlier = earlier;
+    beginAppend(write);
+    if (all.size() > buckets.length) {
+      reindex();
+    } else {
+      link(write);
+    }
+    unfinished--;
   }
 
-  /** Adds a write that only the log will see. */
-  void putUnread(Key key, byte @Nullable [] value) {
-    append(key, value, false);
+  void putUnindexed(Key key, byte @Nullable [] value) {
+    beginAppend(new Write(key, 0, false, value));
+    unfinished--;
   }
 
-  /** Adds the deletion of all under a prefix, which only the log will see, and sees last. */
+  void beginChange() {
+    unfinished++;
+  }
+
+  void endChange() {
+    unfinished--;
+  }
+
+  /** Returns whether the running turn was interrupted in the middle of a change. */
+  boolean isTorn() {
+    return unfinished > 0;
+  }
+
+  /** Adds the deletion of all under a prefix, which only the log will see. */
   void abandon(Key prefix) {
+    charge(Changes.sizeOf(prefix.bytes(), prefix.end().bytes()));
     abandoned = Stream.concat(abandoned.stream(), Stream.of(prefix)).toList();
   }
 
-  /** Visits the writes that turns may read. */
-  void forEachReadable(BiConsumer<Key, byte @Nullable []> visitor) {
-    for (int i = 0; i < count; i++) {
-      if (readable[i]) {
-        visitor.accept(keys[i], values[i]);
+  /** Returns every write of the batch, oldest first. */
+  List<Write> all() {
+    return all;
+  }
+
+  /** Returns how much the running turn adds to an entry, which is 0 if it has written nothing. */
+  long turnBytes() {
+    return turnBytes;
+  }
+
+  boolean turnHasAnyIn(Key from, Key to) {
+    for (int i = turnStart; i < all.size(); i++) {
+      if (all.get(i).key.isIn(from, to)) {
+        return true;
       }
     }
+    return false;
   }
 
-  private long entryBytes() {
-    long bytes = 0;
-    for (int i = 0; i < count; i++) {
-      bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
+  /** Ends the running turn, whose writes become part of {@code entry}. */
+  void commitTo(EntryBuilder entry) {
+    for (; turnStart < all.size(); turnStart++) {
+      Write write = all.get(turnStart);
+      write.isOfPresentTurn = false;
+      entry.add(write);
     }
-    for (Key prefix : abandoned) {
-      bytes += Changes.sizeOf(prefix.bytes(), prefix.end().bytes());
+    if (!abandoned.isEmpty()) {
+      abandoned.forEach(entry::abandon);
+      abandoned = List.of();
     }
-    return bytes;
+    turnBytes = 0;
   }
 
-  byte[] toEntry(int bytesMax) {
-    long bytes = entryBytes();
-    if (bytes > bytesMax) {
-      throw tooLarge(bytesMax, bytes);
-    }
-    var entry = new Changes((int) bytes);
-    for (int i = 0; i < count; i++) {
-      byte[] value = values[i];
-      if (value == null) {
-        entry.delete(keys[i].bytes());
-      } else {
-        entry.put(keys[i].bytes(), value);
+  /** Forgets the running turn's writes. */
+  void rollBack() {
+    while (all.size() > turnStart) {
+      Write write = all.removeLast();
+      if (write.isIndexed) {
+        buckets[write.hash & (buckets.length - 1)] = write.next;
       }
     }
-    for (Key prefix : abandoned) {
-      entry.deleteRange(prefix.bytes(), prefix.end().bytes());
-    }
-    return entry.toBytes();
-  }
-
-  void clear() {
-    Arrays.fill(keys, 0, count, null);
-    Arrays.fill(values, 0, count, null);
-    if (index != null) {
-      resize(UNINDEXED_MAX);
-      index = null;
+    if (isTorn()) {
+      reindex();
+      unfinished = 0;
     }
     abandoned = List.of();
-    count = 0;
-    heldBytes = 0;
+    turnBytes = 0;
   }
 
-  private void append(Key key, byte @Nullable [] value, boolean isReadable) {
-    hold(key.length() + lengthOf(value));
-    if (count == keys.length) {
-      resize(Math.max(UNINDEXED_MAX, 2 * count));
-    }
-    keys[count] = key;
-    values[count] = value;
-    readable[count++] = isReadable;
-    if (index != null) {
-      index.put(key, count - 1);
-    } else if (count > UNINDEXED_MAX) {
-      index = new HashMap<>();
-      for (int i = 0; i < count; i++) {
-        index.put(keys[i], i);
-      }
+  private void beginAppend(Write write) {
+    charge(write.entryBytes);
+    unfinished++;
+    all.add(write);
+  }
+
+  private void reindex() {
+    buckets = new Write[Math.max(BUCKETS_MIN, 4 * Integer.highestOneBit(all.size()))];
+    all.forEach(this::link);
+  }
+
+  private void link(Write write) {
+    if (write.isIndexed) {
+      int bucket = write.hash & (buckets.length - 1);
+      write.next = buckets[bucket];
+      buckets[bucket] = write;
     }
   }
 
   /** Fails a turn that is far too large to be saved, before its writes have filled the heap. */
-  private void hold(long moreBytes) {
-    if (heldBytes + moreBytes > 2L * Tenure.ENTRY_BYTES_MAX) {
-      throw tooLarge(Tenure.ENTRY_BYTES_MAX, heldBytes + moreBytes);
+  private void charge(long moreBytes) {
+    if (turnBytes + moreBytes > 2L * EntryBuilder.BYTES_MAX) {
+      throw EntryBuilder.tooLarge(turnBytes + moreBytes);
     }
-    heldBytes += moreBytes;
-  }
-
-  private static IllegalStateException tooLarge(int bytesMax, long bytes) {
-    return new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
-  }
-
-  private static int lengthOf(byte @Nullable [] value) {
-    return value == null ? 0 : value.length;
-  }
-
-  private int indexOf(Key key) {
-    if (index != null) {
-      return index.getOrDefault(key, ABSENT);
-    }
-    for (int i = 0; i < count; i++) {
-      if (keys[i].equals(key)) {
-        return i;
-      }
-    }
-    return ABSENT;
-  }
-
-  private void resize(int capacity) {
-    keys = Arrays.copyOf(keys, capacity);
-    values = Arrays.copyOf(values, capacity);
-    readable = Arrays.copyOf(readable, capacity);
+    turnBytes += moreBytes;
   }
 }

@@ -2,16 +2,16 @@ package dev.holdfast.runtime.timer;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.replication.wire.PercentEncoding;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Label;
 
 /**
- * Names a timer. Each is stored twice: with its object, which has the last word on whether it is
- * set, and in its shard's index, by when it is due.
+ * Names one setting of a timer. Its object stores it twice: by name, which has the last word on
+ * whether it is set, and by when it is due.
  */
-record TimerId(ObjectAddress object, String family, String name) {
+record TimerId(long dueMillis, String family, String name) {
   /** What the object stores. {@code failures} counts the times that the handler has thrown. */
   record Setting(long dueMillis, int failures) {
     /** A timer is parked at this many failures, which take about thirteen seconds. */
@@ -22,7 +22,7 @@ record TimerId(ObjectAddress object, String family, String name) {
       return new Setting(in.number(), in.count());
     }
 
-    /** A parked timer has a notice, and no row in the index. */
+    /** A parked timer has a notice, and no row by its time. */
     boolean isParked() {
       return failures >= FAILURES_MAX;
     }
@@ -34,26 +34,16 @@ record TimerId(ObjectAddress object, String family, String name) {
 
   static TimerId ofRow(Key row) {
     Decoder in = row.after(Layout.TIMERS);
-    Key.readNumber(in);
-    return new TimerId(ObjectAddress.read(in), in.text(), Key.readText(in));
+    return new TimerId(Key.readNumber(in), in.text(), Key.readText(in));
   }
 
-  Label label(long dueMillis) {
-    return new Label("timer " + family, "timer " + family + "/" + name, Long.hashCode(dueMillis));
+  Label label() {
+    // The author's name may be any text. This form of it keys a notice, and an operator types it.
+    String event = "timer " + family + "/" + PercentEncoding.encode(name);
+    return new Label("timer " + family, event, Long.hashCode(dueMillis));
   }
 
-  static long dueOfRow(Key row) {
-    return Key.readNumber(row.after(Layout.TIMERS));
-  }
-
-  /** Returns the part of a row's key that all timers of a family share. */
-  static byte[] ownerAndFamily(ObjectAddress object, String family) {
-    var out = new Encoder();
-    object.write(out);
-    return out.text(family).toBytes();
-  }
-
-  static Key rowKey(long dueMillis, byte[] ownerAndFamily, String name) {
-    return Layout.TIMERS.number(dueMillis).raw(ownerAndFamily).text(name);
+  Key rowKey() {
+    return Layout.TIMERS.number(dueMillis).name(family).text(name);
   }
 }

@@ -1,12 +1,14 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.port.Refusal;
+
 /**
  * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
  * refused, and someone is waiting to hear what became of it.
  */
 public interface Arrival extends Event {
-  /** Called on the loop in place of a turn, because there is no room for one. */
-  void refused();
+  /** Called on the loop in place of a turn, which it will not get. */
+  void refused(Refusal reason);
 
   /**
    * G4: called on the loop if the shard is fenced before the turn's outputs are released. The turn
@@ -19,6 +21,11 @@ public interface Arrival extends Event {
    * senders must themselves keep such arrivals few.
    */
   default boolean isUrgent() {
+    return false;
+  }
+
+  /** Returns whether nobody wants the outcome any longer. A worker asks before the turn. */
+  default boolean isCancelled() {
     return false;
   }
 

@@ -6,11 +6,13 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Keeps handlers that block or spin from taking all of a node's threads. Any thread may use it.
+ * Keeps handlers that block or spin from taking all of a node's threads, or all of its room for
+ * requests. Any thread may use it.
  *
  * <p>A handler may start another turn only while it is running fewer than are still free (the
  * dynamic threshold of shared-buffer switches). So one handler gets at most half of the places, the
- * next a quarter, and so on, and room is always left for those that return.
+ * next a quarter, and so on, and room is always left for those that return. The same rule shares
+ * out the bytes of the requests that running turns hold.
  */
 final class Bulkhead {
   /** With no more workers than this at work, none is asked which handler it runs. */
@@ -19,9 +21,18 @@ final class Bulkhead {
   /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
   private static final int TURNS_WHILE_SPINNING_MAX = 16;
 
+  /** A turn for a request of this size is counted however few workers there are. */
+  static final int LARGE_BYTES = 8 << 10;
+
   private final AtomicInteger workers = new AtomicInteger();
   private final Map<String, Integer> turnsByHandler = new HashMap<>();
   private int free = Limits.TURNS_AT_ONCE_MAX - UNCOUNTED_MAX;
+  private final Map<String, Long> bytesByHandler = new HashMap<>();
+  private long freeBytes;
+
+  Bulkhead(long roomBytes) {
+    freeBytes = roomBytes;
+  }
 
   /** A worker starts on an object. Returns whether each of its turns must {@link #enter}. */
   boolean workerArrived() {
@@ -33,17 +44,27 @@ final class Bulkhead {
   }
 
   /** Returns whether a turn of this handler may start. If so, call {@link #leave} after it. */
-  synchronized boolean enter(String handler, boolean workersSpin) {
+  synchronized boolean enter(String handler, long bytes, boolean workersSpin) {
     int limit = workersSpin ? Math.min(free, TURNS_WHILE_SPINNING_MAX) : free;
     if (turnsByHandler.getOrDefault(handler, 0) >= limit) {
       return false;
+    }
+    if (bytes > 0) {
+      Long heldBytes = bytesByHandler.get(handler);
+      if (heldBytes != null && heldBytes + bytes > freeBytes) {
+        return false;
+      }
+      bytesByHandler.merge(handler, bytes, Long::sum);
+      freeBytes -= bytes;
     }
     turnsByHandler.merge(handler, 1, Integer::sum);
     free--;
     return true;
   }
 
-  synchronized void leave(String handler) {
+  synchronized void leave(String handler, long bytes) {
+    bytesByHandler.computeIfPresent(handler, (_, held) -> held == bytes ? null : held - bytes);
+    freeBytes += bytes;
     turnsByHandler.computeIfPresent(handler, (_, turns) -> turns == 1 ? null : turns - 1);
     free++;
   }

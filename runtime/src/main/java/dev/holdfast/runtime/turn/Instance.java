@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ public final class Instance {
   private final Map<Name, Object> declared = new HashMap<>();
   private final List<BooleanSupplier> backlogs = new ArrayList<>();
   private final List<ObjectFeed<?, ?>> feeds = new ArrayList<>();
+  private final Router.LastMatch lastMatch = new Router.LastMatch();
   private @Nullable LastWriter lastWriter;
   private @Nullable Object object;
 
@@ -66,6 +68,11 @@ public final class Instance {
       throw new IllegalStateException("the object is not constructed");
     }
     return object;
+  }
+
+  /** Returns where the router remembers the object's last route. */
+  public Router.LastMatch lastMatch() {
+    return lastMatch;
   }
 
   /** Returns whether this version of the class declares something. */

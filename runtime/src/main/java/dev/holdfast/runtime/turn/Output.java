@@ -9,9 +9,6 @@ public interface Output {
   /** Called on the loop, in the object's order, once G2 and G3 allow. */
   void release();
 
-  /** Called on the loop just before the turn's entry is appended. It must reveal nothing. */
-  default void appending() {}
-
   /** Returns whether anyone would notice a delay. It is asked on the loop, and is only a hint. */
   default boolean isAwaited() {
     return true;

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.turn.Mailbox.Letter;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -114,17 +115,22 @@ final class Supervisor {
     return held == null;
   }
 
-  /** A turn has been handed back, and its entry is in the log. */
-  void ended(Event event) {
-    if (accused != null && accused.event() == event && held == null) {
+  /** Some turns have been handed back, and their entry is in the log. */
+  void ended(List<Event> events) {
+    Event suspect = accused == null || held != null ? null : accused.event();
+    if (suspect != null && events.stream().anyMatch(event -> event == suspect)) {
       acquit();
       trials.advance(host.ports().clock().nanos());
     }
   }
 
+  boolean isStuckFor(long nanos) {
+    return seen != null && held == null && seenForNanos > nanos;
+  }
+
   /** Describes the present turn, if it has lasted for longer than {@code nanos}. */
   Optional<StoppedObject> stuckFor(long nanos) {
-    return seen == null || held != null || seenForNanos <= nanos
+    return !isStuckFor(nanos)
         ? Optional.empty()
         : Optional.of(
             new StoppedObject(

@@ -26,17 +26,19 @@ record ChangingRoute(String type, String shape) {
         .toList();
   }
 
-  /** Returns a reason for each pair of routes that would take one request to different objects. */
+  /**
+   * Returns a reason for each pair of routes that would take one request to different objects.
+   *
+   * @param earlier the routes of one jar, since a route hides only those that ran beside it
+   */
   static List<String> conflicts(
       Collection<Declaration> earlier, Collection<Declaration> present, Set<String> retired) {
-    // Later jars may have run without a retired route, so it cannot be said to hide another.
-    List<ChangingRoute> before =
-        among(earlier).stream().filter(it -> !retired.contains(it.name())).toList();
+    List<ChangingRoute> before = among(earlier);
     List<ChangingRoute> now = among(present);
     var conflicts = new ArrayList<String>();
     for (ChangingRoute was : before) {
       for (ChangingRoute is : now) {
-        if (!is.hasSameObjectAs(was)) {
+        if (!retired.contains(was.name()) && !is.hasSameObjectAs(was)) {
           List<String> request = was.narrowedBy(is);
           if (was.winsAmong(before, request) && is.winsAmong(now, request)) {
             conflicts.add(is.conflictFollowing(was));

@@ -9,6 +9,7 @@ import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
+import dev.holdfast.api.ReadOnlyMap;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.codec.AnswerSchema;
@@ -215,6 +216,11 @@ final class RecordingContext implements Context {
     @Override
     public List<Map.Entry<K, V>> after(K key, int limit) {
       return List.of();
+    }
+
+    @Override
+    public ReadOnlyMap<K, V> snapshot() {
+      return this;
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,17 @@ class JsonTest {
       "{\"buyer\":\"é\",\"seats\":[1,20],\"price\":7,\"x\":{\"y\":[]}}";
 
   /** A leading space sends a document to a parser of its own. */
+  @Test
+  void aValueThatIsTooLargeFailsBeforeItHasAllBeenEncoded() {
+    record Plain(List<String> rows) {}
+    List<String> tenGigabytes = Collections.nCopies(10_000, "x".repeat(1 << 20));
+
+    for (Object value : List.of(new Plain(tenGigabytes), Map.of("rows", tenGigabytes))) {
+      assertThatThrownBy(() -> Json.write(value, 8 << 20))
+          .hasStackTraceContaining("at most 8388608 bytes");
+    }
+  }
+
   @Test
   void aDocumentReadsTheSameWhateverCameBeforeIt() {
     var random = new Random(1);

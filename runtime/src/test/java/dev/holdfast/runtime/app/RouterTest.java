@@ -161,7 +161,9 @@ class RouterTest {
       Response response =
           routed instanceof Routed.Refused refused
               ? refused.response()
-              : router.invoke("instance", ((Routed.ToObject) routed).request());
+              : Router.render(
+                  router.invoke(
+                      "instance", ((Routed.ToObject) routed).request(), new Router.LastMatch()));
       return response.status() + " " + new String(response.body(), UTF_8);
     } catch (BadRequest e) {
       return "400 " + e.detail();

@@ -2,13 +2,20 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallsTest {
   private Rig rig = new Rig();
@@ -115,6 +122,53 @@ class CallsTest {
     assertThat(rig.diary("y")).containsExactly("again=ok");
   }
 
+  /** The service takes 300 calls a second, and 200 are made. */
+  @Test
+  void afterAnOutageNewCallsOvertakeTheBacklogWhichDrainsWithWhatTheyLeave() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withRatePerSecond(300));
+    rig.service = call -> call.answer(500, "down");
+    callEveryTick(3000, 2, "old");
+    var sent = new ArrayList<String>();
+    rig.service =
+        call -> {
+          sent.add(call.request());
+          call.answer(200, "ok");
+        };
+
+    callEveryTick(200, 2, "early");
+    callEveryTick(1000, 2, "new");
+
+    assertThat(sent).filteredOn("new"::equals).hasSizeGreaterThan(1990);
+    assertThat(sent).hasSizeGreaterThan(3400);
+    rig.passMillis(30_000);
+    assertThat(sent).hasSize(8400);
+    assertThat(rig.store.count(Layout.CALLS)).isZero();
+  }
+
+  @Test
+  void aBacklogGetsAShareThoughNewCallsAreMoreThanTheServiceTakes() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withRatePerSecond(100));
+    rig.service = call -> call.answer(200, "ok");
+    call("x", 1300);
+
+    callEveryTick(4000, 2, "new");
+
+    List<String> diary = rig.diary("x");
+    assertThat(diary.indexOf("new=ok")).isBetween(1000, 1200);
+    assertThat(diary).contains("1299=ok");
+  }
+
+  @Test
+  void callsThatHaveWaitedOnlyAFewSecondsKeepTheirOrder() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withRatePerSecond(100));
+    rig.service = call -> call.answer(200, "ok");
+    call("x", 500);
+
+    callEveryTick(700, 1, "new");
+
+    assertThat(rig.diary("x").indexOf("new=ok")).isEqualTo(500);
+  }
+
   @Test
   void pastItsBacklogAnObjectRefusesWritesServesReadsAndDropsNothing() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withBacklog(1000));
@@ -187,24 +241,6 @@ class CallsTest {
   }
 
   @Test
-  void aNewOwnerDoesNotScanTheKeysOfCallsAnsweredLongAgo() {
-    rig.service = call -> call.answer(200, "ok");
-    for (int i = 0; i < 50; i++) {
-      call("x", 100);
-      rig.passMillis(10);
-    }
-    rig.store.scannedFrom.clear();
-    rig.takeOver(rig.b);
-    rig.passMillis(10);
-
-    var firstTenure = Layout.CALLS.name("service").number(1);
-    assertThat(rig.store.scannedFrom)
-        .filteredOn(key -> key.isIn(Layout.CALLS, Layout.CALLS.end()))
-        .singleElement()
-        .matches(key -> firstTenure.number(3000).isBelow(key));
-  }
-
-  @Test
   void pagingDoesNotTakeACallAroundItsGate() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     call("y", 100);
@@ -220,7 +256,7 @@ class CallsTest {
   }
 
   @Test
-  void aCallThatIsSentTwiceByOneOwnerIsHandledOnce() {
+  void aCallThatIsUnderWayWhileItsCallerIsStuckIsSentAndHandledOnce() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     call("x", 60);
     rig.a.submit(rig.get("x", _ -> ""));
@@ -229,8 +265,86 @@ class CallsTest {
     worker.run();
     rig.passMillis(4000);
 
-    assertThat(answerAll()).hasSizeGreaterThan(60);
+    assertThat(answerAll()).hasSize(60).doesNotHaveDuplicates();
     assertThat(rig.diary("x")).hasSize(60);
+  }
+
+  /** The mailbox still names the finished turn, and a new request makes up the count of events. */
+  @Test
+  void anAnswerIsNotGivenUpOnceHandledThoughItsWorkerStallsAndItsCallerIsSuspended() {
+    call("x", 1);
+    Runnable stall =
+        () -> {
+          rig.passMillis(1500);
+          rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+          rig.settle();
+          rig.a.submit(rig.get("x", _ -> ""));
+          rig.passMillis(10);
+        };
+    rig.onLine =
+        _ -> {
+          rig.passMillis(10);
+          // The worker asks this as its slice ends.
+          rig.allocatedBytes =
+              () -> {
+                rig.allocatedBytes = () -> 0;
+                stall.run();
+                return 0;
+              };
+        };
+    answerAll();
+    rig.retry("x");
+
+    assertThat(rig.diary("x")).hasSize(1);
+  }
+
+  /** Far more objects wait than there are lanes for, so some are found only by a sweep. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachAnswerIsHandledOnceThroughFailuresLaggingFoldsHeldGatesAndTakeovers(long seed) {
+    assertEachAnswerIsHandledOnce(seed, Rig.SERVICE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachAnswerIsHandledOnceThoughNewCallsKeepOvertaking(long seed) {
+    assertEachAnswerIsHandledOnce(seed, Rig.SERVICE.withTimeout(Duration.ofMillis(1)));
+  }
+
+  private void assertEachAnswerIsHandledOnce(long seed, Destination service) {
+    var random = new Random(seed);
+    var made = new TreeMap<String, List<String>>();
+    rig = new Rig(Rig.TINY_WINDOWS, service);
+    for (int step = 0; step < 1500; step++) {
+      String id = random.nextInt(3) == 0 ? "hot" : "o" + random.nextInt(60);
+      String request = id + "/" + step;
+      rig.log.folds = random.nextInt(4) == 0;
+      rig.log.confirms = random.nextBoolean();
+      rig.owner().send(rig.get(id, _ -> "a read, which may hold the gate"));
+      rig.turn(id, thing -> thing.calls.post("/", request));
+      made.computeIfAbsent(id, _ -> new ArrayList<>()).add(request + "=ok");
+      boolean isDown = step / 300 % 2 == 1;
+      for (int answers = random.nextInt(4); answers > 0 && !rig.calls.isEmpty(); answers--) {
+        Rig.Call call = rig.calls.remove(random.nextInt(rig.calls.size()));
+        call.answer(isDown && call.request().hashCode() % 8 != 0 ? 500 : 200, "ok");
+      }
+      rig.passMillis(10 * random.nextInt(5));
+      if (random.nextInt(400) == 0) {
+        rig.log.confirms = true;
+        rig.settle();
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+    }
+    rig.log.folds = true;
+    rig.log.confirms = true;
+    rig.service = call -> call.answer(200, "ok");
+    List.copyOf(rig.calls).forEach(rig.service);
+    rig.passMillis(30_000);
+
+    made.forEach(
+        (id, lines) -> assertThat(rig.diary(id)).containsExactlyInAnyOrderElementsOf(lines));
+    assertThat(rig.owner().shards.stats().pendingCalls()).isZero();
+    assertThat(rig.store.count(Layout.CALLS)).isZero();
   }
 
   /** Answers calls until no more come, and returns what they asked. */
@@ -243,6 +357,14 @@ class CallsTest {
       rig.settle();
     }
     return asked;
+  }
+
+  private void callEveryTick(int ticks, int count, String request) {
+    for (int tick = 0; tick < ticks; tick++) {
+      rig.turn(
+          "x", thing -> IntStream.range(0, count).forEach(_ -> thing.calls.post("/", request)));
+      rig.passMillis(10);
+    }
   }
 
   private void call(String id, int count) {

@@ -388,6 +388,52 @@ class SchemaChangeTest {
         .isEqualTo(crate);
   }
 
+  private record Post(String text, List<Post> replies) {}
+
+  private record Topic(String text, List<Comment> replies, String ref) {}
+
+  private record Comment(String text, List<Comment> replies, long ref) {}
+
+  @Test
+  void aRecursiveRecordThatANewerJarHasSplitSurvivesARewrite() {
+    for (Topic topic :
+        List.of(
+            new Topic("p", List.of(), "REF"),
+            new Topic("p", List.of(new Comment("c", List.of(), 0)), "REF"),
+            new Topic("p", List.of(new Comment("c", List.of(), 7)), null))) {
+      byte[] once = rewrite(stored(topic), Post.class, it -> it);
+
+      assertThat(read(once, Topic.class)).isEqualTo(topic);
+      assertThat(read(rewrite(once, Post.class, it -> it), Topic.class)).isEqualTo(topic);
+      assertThat(read(rewrite(once, Topic.class, it -> it), Topic.class)).isEqualTo(topic);
+    }
+  }
+
+  @Test
+  void aComponentThatWasCarriedToWhereItsNameHasAnotherTypeIsNotDroppedSilently() {
+    var topic = new Topic("p", List.of(new Comment("c", List.of(), 7)), null);
+
+    byte[] moved = stored(read(stored(topic), Post.class).replies.getFirst());
+
+    assertThat(read(moved, Comment.class).ref).isEqualTo(7);
+    assertThatThrownBy(() -> read(moved, Topic.class))
+        .hasMessageContaining("ref is stored as long");
+  }
+
+  private record ByItem(Map<Item, Long> counts) {}
+
+  @Test
+  void aMapWithEqualKeysIsRefusedWhenItIsWrittenAndNotWhenItIsRead() {
+    var counts = new IdentityHashMap<Item, Long>();
+    counts.put(new Item("a", 1), 1L);
+    counts.put(new Item("a", 1), 2L);
+
+    assertThatThrownBy(() -> stored(new ByItem(counts))).hasMessageContaining("equal keys");
+    byte[] empty = stored(new ByItem(Map.of()));
+    assertThatThrownBy(() -> rewrite(empty, ByItem.class, _ -> new ByItem(counts)))
+        .hasMessageContaining("equal keys");
+  }
+
   @Test
   void aComponentThatWasCarriedToAnotherPlaceIsNotTakenForARename() {
     byte[] moved = stored(read(stored(noted("a", 1)), Item.class));

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.feed.Newsroom.Reader;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ class FeedsTest {
 
     assertThat(readers.subList(0, 4)).allMatch(reader -> reader.watch != null);
     assertThat(readers.subList(4, 20))
-        .allMatch(reader -> Problems.OVERLOADED.equals(reader.refusal));
+        .allMatch(reader -> Problems.overloaded(Refusal.TOO_MANY_WATCHERS).equals(reader.refusal));
     assertThat(room.viewsSent).isEqualTo(20);
   }
 
@@ -49,7 +50,7 @@ class FeedsTest {
     var readers = IntStream.range(0, 1000).mapToObj(n -> room.join("page" + n)).toList();
 
     assertThat(readers.getFirst().refusal).isNull();
-    assertThat(readers.getLast().refusal).isEqualTo(Problems.OVERLOADED);
+    assertThat(readers.getLast().refusal).isEqualTo(Problems.overloaded(Refusal.TOO_MANY_WATCHERS));
   }
 
   @Test

@@ -145,6 +145,12 @@ final class Newsroom implements Clock, Network {
     endTurn();
   }
 
+  /** Publishes a change that leads to the same view from any other. */
+  void erase() {
+    words = "";
+    write("", "erase");
+  }
+
   Reader join() {
     return join(OBJECT.id());
   }
@@ -249,7 +255,7 @@ final class Newsroom implements Clock, Network {
     if (word.equals("overflow")) {
       throw new StackOverflowError();
     }
-    return words + word;
+    return word.equals("erase") ? "" : words + word;
   }
 
   private static ObjectFeed.Stored nothingStored() {

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.feed;
 
+import static dev.holdfast.runtime.feed.RecentChanges.CHANGES_PER_CHUNK;
 import static dev.holdfast.runtime.feed.RecentChanges.CHUNKS;
-import static dev.holdfast.runtime.feed.RecentChanges.SLOTS;
 import static dev.holdfast.runtime.feed.RecentChanges.VIEW_BYTES_MIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ class RecentChangesTest {
   @Test
   void anyGapIsFilledExactlyThoughEachChangeHasANewInstance() {
     recent.watched(0, VIEW_BYTES_MIN);
-    while (version < 3 * SLOTS + 5) {
+    while (version < 3 * CHANGES_PER_CHUNK + 5) {
       add(1);
       recent = new RecentChanges(runs, new FixedNumber(0));
       for (long have = 0; have <= version; have++) {
@@ -46,20 +46,20 @@ class RecentChangesTest {
       recent.watched(version, 0);
     }
 
-    assertThat(runs.stored).hasSize(SLOTS + CHUNKS);
-    assertBringsUpFrom(version - SLOTS * CHUNKS);
-    assertThat(after(version - SLOTS * CHUNKS - 1)).isEmpty();
+    assertThat(runs.stored).hasSize(CHUNKS);
+    assertBringsUpFrom(version - CHANGES_PER_CHUNK * CHUNKS);
+    assertThat(after(version - CHANGES_PER_CHUNK * CHUNKS - 1)).isEmpty();
   }
 
   @Test
   void changesThatWereStoredWithAnotherSchemaAreNotPushed() {
     recent.watched(0, VIEW_BYTES_MIN);
-    add(SLOTS + 2);
+    add(CHANGES_PER_CHUNK + 2);
     recent = new RecentChanges(runs, new FixedNumber(1));
-    add(SLOTS);
+    add(CHANGES_PER_CHUNK);
 
-    assertBringsUpFrom(2 * SLOTS);
-    assertThat(after(SLOTS + 1)).isEmpty();
+    assertBringsUpFrom(CHANGES_PER_CHUNK + 2);
+    assertThat(after(CHANGES_PER_CHUNK + 1)).isEmpty();
     assertThat(after(1)).isEmpty();
   }
 
@@ -74,15 +74,15 @@ class RecentChangesTest {
   @Test
   void aChangeTooLargeToKeepLeavesAHoleThatIsNotPaperedOver() {
     recent.watched(0, VIEW_BYTES_MIN);
-    add(SLOTS + 3);
+    add(CHANGES_PER_CHUNK + 3);
     recent.add(++version, new byte[1_000]);
     add(1);
-    assertThat(after(SLOTS)).isEmpty();
+    assertThat(after(CHANGES_PER_CHUNK)).isEmpty();
 
-    add(2 * SLOTS);
+    add(2 * CHANGES_PER_CHUNK);
 
-    assertThat(after(SLOTS)).isEmpty();
-    assertBringsUpFrom(2 * SLOTS);
+    assertThat(after(CHANGES_PER_CHUNK)).isEmpty();
+    assertBringsUpFrom(2 * CHANGES_PER_CHUNK);
   }
 
   /** Each change is its own version. */
@@ -98,7 +98,7 @@ class RecentChangesTest {
 
   private void assertBringsUpFrom(long have) {
     Push push = after(have).orElseThrow();
-    assertThat(push.from()).isLessThanOrEqualTo(have);
+    assertThat(push.from()).isEqualTo(have);
     var in = new Decoder(push.changes());
     for (long made = push.from() + 1; made <= version; made++) {
       assertThat(new Decoder(in.bytes()).number()).isEqualTo(made);

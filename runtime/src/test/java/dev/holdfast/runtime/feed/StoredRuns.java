@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.ReadOnlyMap;
 import dev.holdfast.runtime.feed.RecentChanges.Run;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ final class StoredRuns implements OrderedMap<Integer, Run> {
   @Override
   public List<Map.Entry<Integer, Run>> after(Integer key, int limit) {
     return stored.tailMap(key, false).entrySet().stream().limit(limit).toList();
+  }
+
+  @Override
+  public ReadOnlyMap<Integer, Run> snapshot() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,41 @@ class ForwarderTest {
   private final ObjectRequest claim =
       rig.post(
           "x", x -> x.label.get().isEmpty() ? Reply.problem(409, "no", "No.") : x.count.next());
+
+  @Test
+  void aCrowdWaitsThroughATakeoverButIsToldOfAnOutageLongBeforeTheDeadline() {
+    rig.intercept = _ -> true;
+    List<Rig.Answer> crowd =
+        Stream.generate(() -> rig.outsider.send(rig.post("x", thing -> thing.count.next())))
+            .limit(1000)
+            .toList();
+    rig.passMillis(1900);
+    assertThat(crowd).allMatch(answer -> answer.status == 0);
+
+    rig.passMillis(200);
+    assertThat(crowd.subList(0, 744)).allMatch(answer -> answer.status == 503);
+
+    rig.passMillis(5000);
+    rig.intercept = _ -> false;
+    rig.takeOver(rig.b);
+    rig.passMillis(1000);
+    assertThat(crowd.subList(744, 1000)).allMatch(answer -> answer.status == 200);
+  }
+
+  @Test
+  void largeRequestsThatGetNoAnswerLeaveRoomForSmallOnes() {
+    var large =
+        new ObjectRequest(
+            increment.object(), "POST", increment.target(), new byte[900_000], null, false);
+    rig.intercept = _ -> true;
+    Answer last = null;
+    for (int i = 0; i < 200 && (last == null || last.status == 0); i++) {
+      last = rig.outsider.send(large);
+    }
+
+    assertThat(last.status).isEqualTo(429);
+    assertThat(rig.outsider.send(rig.post("y", y -> y.count.next())).status).isZero();
+  }
 
   @Test
   void aBurstOfRequestsTravelsInOneFrameEachWay() {
@@ -192,6 +228,33 @@ class ForwarderTest {
 
     assertThat(rig.outsider.send(count).body).isEqualTo("1");
     assertThat(rig.outsider.shards.stats().forwarding()).isZero();
+  }
+
+  @Test
+  void aLateAnswerIsNotTakenForThatOfARequestMadeAfterTheRouteWasIdle() {
+    rig.intercept = frame -> frame.from() == rig.a;
+    Answer first = rig.outsider.send(increment);
+    Rig.Frame late = rig.intercepted.getFirst();
+    rig.passMillis(10_100);
+    assertThat(first.status).isEqualTo(503);
+
+    Answer second = rig.outsider.send(rig.get("x", _ -> "mine"));
+    rig.deliver(late);
+
+    assertThat(second.status).isZero();
+  }
+
+  @Test
+  void aRouteThatWasIdleDuringATakeoverGoesStraightToTheNewOwner() {
+    rig.outsider.send(increment);
+    rig.passMillis(20);
+    rig.takeOver(rig.b);
+    rig.outsider.learnRecord();
+    var frames = new ArrayList<Rig.Frame>();
+    rig.intercept = frame -> !frames.add(frame);
+
+    assertThat(rig.outsider.send(increment).body).isEqualTo("2");
+    assertThat(frames).hasSize(2);
   }
 
   @Test

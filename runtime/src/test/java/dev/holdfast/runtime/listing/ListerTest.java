@@ -9,6 +9,7 @@ import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +46,25 @@ class ListerTest {
     assertThat(listAll()).hasSize(all.size() + 1).containsAll(all);
   }
 
+  @Test
+  void objectsOfOtherTypesThatLieBetweenAreLeftOutAndBoundAPagesWork() {
+    for (int i = 0; i < 50_000; i++) {
+      rig.store.put(
+          Layout.qualify(new ObjectAddress("other", "o" + i), Part.MAP.prefix()).bytes(),
+          new byte[1]);
+    }
+    List<String> things = List.of("a", "o1", "z");
+    things.forEach(id -> store(id, Part.MAP, 1));
+
+    assertThat(listAll()).containsExactlyInAnyOrderElementsOf(things);
+    assertThat(pages).isGreaterThan(1);
+  }
+
   private void store(String id, Part part, int rows) {
     for (int row = 0; row < rows; row++) {
-      rig.store.put(part.of(new ObjectAddress("thing", id)).number(row).bytes(), new byte[1]);
+      rig.store.put(
+          Layout.qualify(new ObjectAddress("thing", id), part.prefix().number(row)).bytes(),
+          new byte[1]);
     }
   }
 
@@ -64,6 +81,8 @@ class ListerTest {
   }
 
   private Page pageAfter(String id) {
+    ObjectAddress after =
+        id.isEmpty() ? null : new ObjectAddress(id.split("~")[0], id.split("~")[1]);
     var answers = new ArrayList<Response>();
     new Lister(
             new ShardMap(1),
@@ -72,7 +91,7 @@ class ListerTest {
               done.accept(new Response(answer.status, answer.body.getBytes(UTF_8)));
             },
             answers::add)
-        .fill(new PageQuery("thing", 0, id, 1_000));
+        .fill(new PageQuery("thing", 0, after, 1_000));
     return Json.read(answers.getFirst().body(), Page.class);
   }
 }

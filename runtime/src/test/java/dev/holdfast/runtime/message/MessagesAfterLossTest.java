@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class MessagesAfterLossTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
   private static final ObjectAddress Y = new ObjectAddress("thing", "y");
-  private static final Key ROWS_OF_X = Layout.OBJECTS.address(X);
-  private static final Key ROWS_OF_Y = Layout.OBJECTS.address(Y);
+  private static final Key ROWS_OF_X = Layout.qualify(X, Layout.OBJECTS);
+  private static final Key ROWS_OF_Y = Layout.qualify(Y, Layout.OBJECTS);
 
   private final Rig rig = new Rig();
 

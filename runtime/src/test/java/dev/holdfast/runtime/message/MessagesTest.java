@@ -1,13 +1,18 @@
 package dev.holdfast.runtime.message;
 
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +44,16 @@ class MessagesTest {
     rig.passMillis(10);
 
     assertThat(rig.diary("x")).containsExactly("four=4");
+  }
+
+  @Test
+  void aQuestionAndItsAnswerEachHaveTheWholeLimitOfAMessage() {
+    assertThat(rig.turn("x", x -> x.echoes.send("y", "q".repeat(1 << 20))).status).isEqualTo(500);
+    rig.turn("x", x -> x.echoes.send("y", "q".repeat(700_000)));
+    rig.passMillis(3000);
+
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.diary("x")).containsExactly("700000=700000");
   }
 
   @Test
@@ -173,6 +188,73 @@ class MessagesTest {
     rig.passMillis(20_000);
 
     assertThat(rig.diary("y")).isEqualTo(IntStream.range(0, sent).mapToObj(i -> "" + i).toList());
+  }
+
+  /** Loaded again behind the second, the first would be named as the third's predecessor. */
+  @Test
+  void aMessageThatWasAcceptedJustBeforeARewindDoesNotLetALaterOneOvertake() {
+    rig.a.submit(rig.get("y", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    send("x", "y", "m".repeat(20_000), "behind it");
+    rig.passMillis(2000);
+    worker.run();
+    rig.passMillis(10);
+
+    rig.log.syncs = false;
+    rig.log.confirms = false;
+    rig.poison.add("second");
+    for (String note : List.of("first", "second")) {
+      send("x", "z", note);
+      rig.log.syncThrough(rig.log.length());
+      rig.settle();
+    }
+    rig.passMillis(3000);
+    rig.log.syncs = true;
+    send("x", "z", "third");
+    rig.poison.clear();
+    rig.log.confirms = true;
+    rig.passMillis(5000);
+
+    assertThat(rig.diary("z")).containsExactly("first", "second", "third");
+  }
+
+  /** Far more senders wait than there are lanes for, and one receiver after another is blocked. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void eachPairsMessagesArriveOnceAndInOrderPastBlockedReceivers(long seed) {
+    var random = new Random(seed);
+    var sent = new TreeMap<String, List<String>>();
+    Runnable worker = () -> {};
+    for (int step = 0; step < 1500; step++) {
+      if (step % 150 == 0) {
+        worker.run();
+        rig.log.syncs = true;
+        rig.settle();
+        rig.a.submit(rig.get("to" + random.nextInt(4), _ -> ""));
+        worker = rig.stallWorker();
+      }
+      String from = random.nextBoolean() ? "hot" : "from" + random.nextInt(30);
+      String to = "to" + random.nextInt(4);
+      String note = from + "/" + step;
+      rig.log.syncs = random.nextInt(3) == 0;
+      rig.log.folds = random.nextInt(3) == 0;
+      rig.log.confirms = random.nextInt(3) == 0;
+      send(from, to, note);
+      sent.computeIfAbsent(to, _ -> new ArrayList<>()).add(note);
+      rig.passMillis(10 * random.nextInt(5));
+    }
+    worker.run();
+    rig.log.syncs = true;
+    rig.log.folds = true;
+    rig.log.confirms = true;
+    rig.passMillis(60_000);
+
+    sent.forEach((to, notes) -> assertThat(bySender(rig.diary(to))).isEqualTo(bySender(notes)));
+    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+  }
+
+  private static Map<String, List<String>> bySender(List<String> notes) {
+    return notes.stream().collect(groupingBy(note -> note.substring(0, note.indexOf('/'))));
   }
 
   private void send(String from, String to, String... notes) {

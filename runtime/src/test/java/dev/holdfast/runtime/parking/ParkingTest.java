@@ -10,6 +10,7 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,24 @@ class ParkingTest {
     rig.retry("x");
     rig.retry("x");
     assertThat(rig.diary("x")).containsExactly("bad");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void timersWithUnprintableNamesAreParkedApartUnderNamesThatAnOperatorCanType() {
+    var names = List.of("a\ud83d", "a\ud83e", "a?", "a%20", "a ");
+    rig.poison.addAll(names);
+    rig.turn("x", x -> names.forEach(name -> x.timers.set(name, Duration.ZERO)));
+    rig.passMillis(14_000);
+
+    assertThat(rig.parked())
+        .map(it -> it.event().substring("timer alarm/".length()))
+        .containsExactlyInAnyOrder("a%ED%A0%BD", "a%ED%A0%BE", "a?", "a%2520", "a%20");
+
+    rig.poison.clear();
+    rig.tenant().drop(X, "timer alarm/a%20");
+    rig.retry("x");
+    assertThat(rig.diary("x")).containsExactlyInAnyOrderElementsOf(names.subList(0, 4));
     assertThat(rig.parked()).isEmpty();
   }
 

@@ -95,7 +95,8 @@ class RequestKeysTest {
     rig.takeOver(rig.b);
     rig.b.send(taken(234_567).withKey("b".repeat(32), true));
 
-    assertThat(rig.log.bytesOfLastEntry()).isLessThan(32 + 45);
+    assertThat(rig.log.bytesOfLastEntry())
+        .isLessThan(32 + 45 + Long.BYTES); // The entry has the hash once.
   }
 
   @Test
@@ -142,22 +143,24 @@ class RequestKeysTest {
     assertThat(rig.a.send(fragile.withKey("k", false)).status).isEqualTo(500);
   }
 
-  @Test
-  void aRepeatWhoseTurnFailsStillGetsTheFirstAnswerAndLeavesItInPlace() {
+  /** The first read is of the object's generation, and the second of the key. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRepeatWhoseTurnFailsStillGetsTheFirstAnswerAndLeavesItInPlace(int failingRead) {
     rig.a.send(increment.withKey("k", true));
     rig.takeOver(rig.b);
     var reads = new AtomicInteger();
     rig.store.beforeGet =
         key -> {
           if (key.isIn(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS.end())
-              && reads.incrementAndGet() == 1) {
+              && reads.incrementAndGet() == failingRead) {
             throw new OutOfMemoryError("while the kept answer is read");
           }
         };
 
     assertThat(rig.b.send(increment.withKey("k", true)).body).isEqualTo("1");
     assertThat(rig.b.send(increment.withKey("k", true)).body).isEqualTo("1");
-    assertThat(reads).hasValue(2);
+    assertThat(reads).as("both, and the one that failed again").hasValue(3);
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
   public final List<Key> scannedFrom = new ArrayList<>();
   public int gets;
   public int rowsScanned;
+  public int openSnapshots;
 
   /** The most bytes of values that any one scan has read. */
   public long scanBytesMax;
@@ -62,6 +63,29 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
         return;
       }
     }
+  }
+
+  @Override
+  public Snapshot snapshot(int shard) {
+    var copy = new MemoryStore();
+    copy.rows.putAll(rows);
+    openSnapshots++;
+    return new Snapshot() {
+      @Override
+      public byte[] get(byte[] key) {
+        return copy.get(shard, key);
+      }
+
+      @Override
+      public void scan(byte[] from, byte[] to, Cursor cursor) {
+        copy.scan(shard, from, to, cursor);
+      }
+
+      @Override
+      public void close() {
+        openSnapshots--;
+      }
+    };
   }
 
   @Override

@@ -18,8 +18,12 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.forward.Detours;
+import dev.holdfast.runtime.forward.Invocation;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.HeapGauge;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -27,6 +31,7 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.runtime.request.FrontDesk;
 import dev.holdfast.runtime.shard.ShardTenant;
@@ -45,6 +50,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The runtimes of three nodes and one shard of {@link Thing}s, on one thread. A test plays the part
@@ -86,6 +92,9 @@ public final class Rig implements Clock {
   /** Nothing, so that sizes do not depend on which classes the JVM has yet to load. */
   public LongSupplier allocatedBytes = () -> 0;
 
+  /** Whether code that fails under the time limit is taken to have been stopped for its memory. */
+  public boolean failuresFillHeap;
+
   public HandLog log;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
@@ -119,6 +128,9 @@ public final class Rig implements Clock {
   public static final class Answer {
     public int status;
     public String body;
+
+    /** Tells the node that the client has gone. */
+    public Runnable cancel = () -> {};
 
     void accept(Response response) {
       if (status != 0) {
@@ -248,6 +260,7 @@ public final class Rig implements Clock {
 
   /** Takes away the worker that was last asked for, as if its turn hung, and returns its task. */
   public Runnable stallWorker() {
+    sites.forEach(site -> site.shards.flush());
     return work.removeLast();
   }
 
@@ -338,9 +351,10 @@ public final class Rig implements Clock {
               random,
               new Outside(),
               RuntimeMetrics.NONE,
-              TimeLimit.NONE,
+              new Helpers(),
               () -> false,
-              () -> allocatedBytes.getAsLong());
+              () -> allocatedBytes.getAsLong(),
+              HeapGauge.NONE);
       var feeds =
           new Feeds(
               self.node(),
@@ -376,8 +390,15 @@ public final class Rig implements Clock {
     /** Submits a request, and runs nothing yet. */
     public Answer submit(ObjectRequest request) {
       var answer = new Answer();
-      desk.submit(request, answer::accept);
+      Invocation invocation = desk.prepare(request, answer::accept);
+      answer.cancel = () -> shards.forwarder().cancel(invocation);
+      shards.forwarder().carry(invocation);
       return answer;
+    }
+
+    /** Hears from the coordinator who owns the shard. */
+    public void learnRecord() {
+      map.learn(record);
     }
 
     @Override
@@ -393,6 +414,24 @@ public final class Rig implements Clock {
     @Override
     public boolean hasRoom(NodeId to) {
       return true;
+    }
+  }
+
+  private final class Helpers implements TimeLimit {
+    @Override
+    public <R> R call(ObjectAddress object, String name, Supplier<R> code)
+        throws ApplicationException {
+      return TimeLimit.NONE.call(object, name, code);
+    }
+
+    @Override
+    public boolean hasFilledHeap(ObjectAddress object, String name) {
+      return failuresFillHeap;
+    }
+
+    @Override
+    public List<StoppedObject> overdue() {
+      return List.of();
     }
   }
 

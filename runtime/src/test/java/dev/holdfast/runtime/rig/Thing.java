@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 /** An object with one of everything. Its handlers write what they are given into its diary. */
 public final class Thing {
   public static final Message<String> NOTE = new Message<>("thing", "note", String.class);
+  public static final Question<String, String> ECHO =
+      new Question<>("thing", "echo", String.class, String.class);
   public static final Question<String, Integer> LENGTH =
       new Question<>("thing", "length", String.class, Integer.class);
 
@@ -27,6 +29,7 @@ public final class Thing {
   public final Calls<String> calls;
   public final Sender<String> notes;
   public final Sender<String> lengths;
+  public final Sender<String> echoes;
   public int fieldInMemory;
 
   private final Counter lines;
@@ -45,6 +48,8 @@ public final class Thing {
     calls = self.calls("call", "service", String.class, String.class, (q, a) -> write(q + "=" + a));
     notes = self.sender(NOTE);
     lengths = self.asker("measured", LENGTH, (q, a) -> write(q + "=" + a));
+    echoes = self.asker("echoed", ECHO, (q, a) -> write(q.length() + "=" + a.length()));
+    self.on(ECHO, question -> question);
     self.on(NOTE, this::write);
     self.on(LENGTH, String::length);
   }

@@ -33,7 +33,8 @@ class DeletionTest {
 
       assertThat(contents()).isEqualTo(EMPTY);
       assertThat(storedKeys())
-          .containsExactly(Layout.Part.LIFE.of(new ObjectAddress("thing", "a")));
+          .containsExactly(
+              Layout.qualify(new ObjectAddress("thing", "a"), Layout.Part.LIFE.prefix()));
     }
     rig.passMillis(2_000);
     assertThat(rig.diary("a")).as("timers that fired").isEmpty();

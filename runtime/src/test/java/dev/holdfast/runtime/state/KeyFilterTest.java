@@ -22,7 +22,7 @@ class KeyFilterTest {
                 .allMatch(filter::mayHave))
         .isTrue();
     assertThat(new SplittableRandom(2).longs(SAMPLES).filter(filter::mayHave).count())
-        .isLessThan(SAMPLES / 10);
+        .isLessThan(SAMPLES / 40);
 
     new SplittableRandom(3).longs(KEYS / 5).forEach(filter::add);
     assertThat(filter.isFull()).isTrue();

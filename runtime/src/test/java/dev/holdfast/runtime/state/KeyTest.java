@@ -24,9 +24,10 @@ class KeyTest {
 
   @Test
   void noObjectsKeysLieAmongAnothers() {
-    Key map = Layout.Part.MAP.of(new ObjectAddress("t", "a")).name("m");
-    Key longerId = Layout.Part.MAP.of(new ObjectAddress("t", "am")).name("m");
-    Key longerName = Layout.Part.MAP.of(new ObjectAddress("t", "a")).name("mm");
+    Key map = Layout.qualify(new ObjectAddress("t", "a"), Layout.Part.MAP.prefix()).name("m");
+    Key longerId = Layout.qualify(new ObjectAddress("t", "am"), Layout.Part.MAP.prefix()).name("m");
+    Key longerName =
+        Layout.qualify(new ObjectAddress("t", "a"), Layout.Part.MAP.prefix()).name("mm");
 
     assertThat(List.of(longerId, longerName)).noneMatch(key -> key.isIn(map, map.end()));
   }

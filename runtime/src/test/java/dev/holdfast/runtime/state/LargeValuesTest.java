@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,14 +66,17 @@ class LargeValuesTest {
 
   @Test
   void readingEachByItsKeyFillsNoCacheThoughTheLastWriteIsNotFolded() {
-    var state = new ObjectState(new ShardStore(rig.store, 0), () -> false, new KeyHash(1));
-    state.begin(0, VALUE_BYTES);
+    ObjectStore store = new ShardStore(rig.store, 0).of(new ObjectAddress("thing", "a"));
+    var state = new ObjectState(store, () -> false, new KeyHash(1));
+    EntryBuilder entry = state.newEntryBuilder();
+    state.beginBatch(0, VALUE_BYTES);
     state.write(Layout.TIMERS, new byte[VALUE_BYTES]);
-    state.commit();
-    state.begin(0, VALUE_BYTES);
+    state.commitTo(entry);
+    entry.build();
+    state.endBatch(entry.takeBuilt());
+    state.beginBatch(0, VALUE_BYTES);
 
-    new ShardStore(rig.store, 0)
-        .scan(Layout.OBJECTS, Layout.OBJECTS.end(), (key, _) -> state.get(key) != null);
+    store.scan(Layout.OBJECTS, Layout.OBJECTS.end(), (key, _) -> state.get(key) != null);
 
     assertThat(state.weightBytes()).isLessThanOrEqualTo(2 * HELD_BYTES_MAX);
   }

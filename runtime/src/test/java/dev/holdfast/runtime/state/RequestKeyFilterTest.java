@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RequestKeyFilterTest {
+  private static final ObjectAddress OBJECT = new ObjectAddress("thing", "x");
   private static final Key PREFIX = Layout.REQUEST_KEYS.number(1);
   private static final Key NEW_KEY = PREFIX.number(-1);
 
@@ -45,7 +47,7 @@ class RequestKeyFilterTest {
   }
 
   private RequestKeyFilter inheriting(long keys) {
-    var store = new ShardStore(new NumberedKeys(keys), 0);
+    var store = new ShardStore(new NumberedKeys(keys), 0).of(OBJECT);
     return new RequestKeyFilter(store, tasks::add, new KeyHash(1), List.of(PREFIX));
   }
 
@@ -65,10 +67,16 @@ class RequestKeyFilterTest {
     }
 
     @Override
+    public Snapshot snapshot(int shard) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
       var start = new Key(from);
-      long next = start.equals(PREFIX) ? 0 : Key.readNumber(start.after(PREFIX)) + 1;
-      while (next < count && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
+      Key stored = Layout.qualify(OBJECT, PREFIX);
+      long next = start.equals(stored) ? 0 : Key.readNumber(start.after(stored)) + 1;
+      while (next < count && cursor.visit(stored.number(next).bytes(), VALUE)) {
         next++;
       }
     }

@@ -2,12 +2,14 @@ package dev.holdfast.runtime.timer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,38 @@ class TimersTest {
     assertThat(rig.diary("x")).isEmpty();
 
     rig.passMillis(10);
+    assertThat(rig.diary("x")).containsExactly("alarm");
+  }
+
+  @Test
+  void aTimerThatIsDueAtTheLastMillisecondThereIsCanBeCancelled() {
+    Duration longest = Duration.ofMillis(Long.MAX_VALUE - rig.wallMillis() - 1);
+    rig.turn("x", thing -> thing.timers.set("last", longest));
+    rig.turn("x", thing -> thing.timers.set("stale", SECOND));
+    rig.takeOver(rig.b);
+    rig.turn("x", thing -> thing.timers.set("stale", SECOND.multipliedBy(2)));
+    rig.passMillis(3000);
+
+    assertThat(rig.turn("x", thing -> thing.timers.cancel("last")).status).isEqualTo(200);
+    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+  }
+
+  @Test
+  void alarmsThatAreSetDuringASlowReadDoNotKeepEarlierOnesInTheStore() {
+    fillTheWindow("cancelled", timers -> timers.set("alarm", Duration.ZERO));
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    fillTheWindow("cancelled", timers -> timers.cancel("alarm"));
+    rig.a.shards.tick();
+    Runnable read = rig.stallWorker();
+    rig.log.confirms = false;
+    fillTheWindow("ringing", timers -> timers.set("alarm", Duration.ZERO));
+    rig.passMillis(10);
+    fillTheWindow("late", timers -> timers.set("alarm", Duration.ofDays(1)));
+    read.run();
+    rig.settle();
+    rig.log.confirms = true;
+    rig.passMillis(1100);
+
     assertThat(rig.diary("x")).containsExactly("alarm");
   }
 
@@ -137,6 +171,60 @@ class TimersTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theTimersOfFarMoreObjectsThanFitInMemoryFireOnceAndOnTime(long seed) {
+    var random = new Random(seed);
+    var due = new HashMap<String, Long>();
+    var firedAt = new HashMap<String, Long>();
+    rig.onLine = name -> assertThat(firedAt.put(name, rig.wallMillis())).isNull();
+    for (int step = 0; step < 2000; step++) {
+      rig.log.folds = step % 4 == 0;
+      String name = "t" + step;
+      long delay = random.nextLong(1, 20_000);
+      rig.turn(
+          "o" + random.nextInt(500), thing -> thing.timers.set(name, Duration.ofMillis(delay)));
+      due.put(name, rig.wallMillis() + delay);
+      if (random.nextInt(700) == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+      rig.passMillis(10);
+    }
+    rig.log.folds = true;
+    rig.passMillis(21_000);
+
+    assertThat(firedAt).hasSameSizeAs(due);
+    due.forEach((name, at) -> assertThat(firedAt.get(name)).isBetween(at, at + 100));
+    assertThat(rig.store.count(Layout.ALARMS)).isZero();
+  }
+
+  @Test
+  void theTimersOfManyObjectsThatAreDueTogetherAreNotAllTakenIntoMemory() {
+    for (int i = 0; i < 50; i++) {
+      rig.turn("o" + i, o -> IntStream.range(0, 256).forEach(t -> o.timers.set("t" + t, SECOND)));
+    }
+    int[] fired = {0};
+    rig.onLine = _ -> fired[0]++;
+    rig.log.confirms = false;
+    rig.store.rowsScanned = 0;
+    rig.passMillis(1100);
+    assertThat(rig.store.rowsScanned).isLessThan(1_000);
+
+    rig.log.confirms = true;
+    rig.passMillis(100);
+    assertThat(fired[0]).isEqualTo(50 * 256);
+  }
+
+  @Test
+  void anObjectWhoseTimersAreAllCancelledIsNotWokenForThem() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
+    rig.turn("x", thing -> thing.timers.cancel("alarm"));
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(rig.b.shards.stats().objects()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingFoldsAndTakeovers(long seed) {
     var random = new Random(seed);
@@ -163,6 +251,13 @@ class TimersTest {
       if (step % 100 == 99) {
         assertThat(rig.diary("x").stream().sorted()).isEqualTo(fired.stream().sorted().toList());
       }
+    }
+  }
+
+  /** Changes the timers of as many objects as the shard keeps alarms of. */
+  private void fillTheWindow(String name, Consumer<Timers> change) {
+    for (int n = 0; n < 64; n++) {
+      rig.turn(name + n, thing -> change.accept(thing.timers));
     }
   }
 }

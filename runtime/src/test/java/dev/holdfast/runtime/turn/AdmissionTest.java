@@ -14,10 +14,27 @@ class AdmissionTest {
   private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
 
   @Test
+  void objectsThatAreUsedOnceDoNotFillTheCacheAndOneThatComesBackStays() {
+    var small = new Rig(Rig.limits(16 << 10, 4 << 20), Rig.SERVICE);
+    for (int i = 0; i < 2_000; i++) {
+      small.turn("once" + i, thing -> thing.count.next());
+      small.passMillis(10);
+    }
+    assertThat(small.a.shards.stats().cachedBytes()).isLessThan(3 << 19);
+
+    int before = small.constructed;
+    for (int i = 0; i < 10; i++) {
+      small.turn("regular", thing -> thing.count.next());
+      small.passMillis(1_000);
+    }
+    assertThat(small.constructed - before).isEqualTo(2);
+  }
+
+  @Test
   void aRequestIsRefusedUnrunWhileTheLogIsFull() {
     rig.log.room = false;
-    assertThat(rig.turn("x", thing -> thing.count.next()).status).isEqualTo(429);
-
+    assertThat(rig.turn("x", thing -> thing.count.next()).body)
+        .contains("\"status\":429", "\"reason\":\"log_full\"");
     rig.log.room = true;
     assertThat(rig.a.send(rig.post("x", thing -> thing.count.next())).body).isEqualTo("1");
   }
@@ -41,6 +58,42 @@ class AdmissionTest {
     assertThat(rig.a.shards.hasCrowd()).isTrue();
     rig.passMillis(5000);
     assertThat(rig.a.shards.hasCrowd()).isFalse();
+  }
+
+  @Test
+  void aQueuedRequestWhoseClientHasGoneIsNotRun() {
+    rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Runnable worker = rig.stallWorker();
+    Answer local = rig.a.send(rig.post("x", thing -> thing.count.next()));
+    Answer remote = rig.b.send(rig.post("x", thing -> thing.count.next()));
+    Answer halfClosed = rig.b.send(rig.post("x", thing -> thing.count.next()));
+    halfClosed.cancel.run();
+    rig.passMillis(200);
+
+    local.cancel.run();
+    remote.cancel.run();
+    rig.settle();
+    worker.run();
+    rig.settle();
+
+    assertThat(List.of(local.body, remote.body)).allMatch(body -> body.contains("cancelled"));
+    assertThat(halfClosed.body).isEqualTo("2");
+  }
+
+  @Test
+  void aRequestWhoseClientHasGoneIsNotSentToTheNextOwnerNorSaidNotToHaveRun() {
+    rig.intercept = frame -> frame.from() == rig.outsider;
+    Answer gone = rig.outsider.send(rig.post("x", thing -> thing.count.next()));
+    rig.passMillis(200);
+    gone.cancel.run();
+    rig.settle();
+    rig.intercept = _ -> false;
+
+    rig.takeOver(rig.b);
+    rig.passMillis(500);
+
+    assertThat(gone.status).isEqualTo(503);
+    assertThat(rig.b.send(rig.post("x", thing -> thing.count.next())).body).isEqualTo("1");
   }
 
   @Test
@@ -144,6 +197,32 @@ class AdmissionTest {
     small.log.syncs = true;
     small.log.syncThrough(small.log.length());
     small.passMillis(2000);
+    for (int n = 0; n < objects; n++) {
+      assertThat(small.diary("o" + n)).hasSize(1);
+    }
+  }
+
+  /** The turn that finds an object's due timers runs no constructor, and so shows no size. */
+  @Test
+  void largeObjectsWhoseAlarmsHaveAllRungAreStillConstructedAFewAtATime() {
+    var small = new Rig(Rig.limits(4 << 20, 1 << 20), Rig.SERVICE);
+    int objects = 500;
+    for (int n = 0; n < objects; n++) {
+      small.turn("o" + n, thing -> thing.timers.set("t", Duration.ofSeconds(1)));
+    }
+    small.takeOver(small.b);
+    small.log.confirms = false;
+    small.passMillis(2000);
+    small.log.syncs = false;
+    small.constructed = 0;
+    small.allocatedBytes = () -> small.constructed * (1L << 20);
+
+    small.log.confirms = true;
+    small.passMillis(100);
+
+    assertThat(small.constructed).isBetween(1, 100);
+    small.log.syncs = true;
+    small.passMillis(5000);
     for (int n = 0; n < objects; n++) {
       assertThat(small.diary("o" + n)).hasSize(1);
     }

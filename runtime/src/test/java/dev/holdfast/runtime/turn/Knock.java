@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.Refusal;
 
 /** An arrival that does nothing. */
 record Knock() implements Arrival {
@@ -11,7 +12,7 @@ record Knock() implements Arrival {
   public void failed(Turn turn, ApplicationException failure) {}
 
   @Override
-  public void refused() {}
+  public void refused(Refusal reason) {}
 
   @Override
   public void abandoned() {}

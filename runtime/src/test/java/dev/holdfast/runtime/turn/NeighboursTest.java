@@ -35,6 +35,49 @@ class NeighboursTest {
   }
 
   @Test
+  void aHandlerThatBlocksWithLargeBodiesLeavesRoomForMoreOfThem() {
+    var waitingBytes = new ArrayList<Long>();
+
+    blockWithLargeBodies(0, waitingBytes);
+
+    assertThat(waitingBytes).isNotEmpty().allMatch(it -> it < limits().nodeWaitingBytes() * 3 / 8);
+  }
+
+  @Test
+  void aStuckObjectRefusesTheRequestsThatHaveWaitedBehindIt() {
+    long[] waitingBytes = {-1};
+
+    rig.turn(
+        "x",
+        _ -> {
+          var _ = rig.a.submit(large(rig.post("x", _ -> "late")));
+          rig.passMillis(11_000);
+          waitingBytes[0] = rig.a.shards.stats().waitingBytes();
+        });
+
+    assertThat(waitingBytes[0]).isBetween(0L, 10_000L);
+  }
+
+  /** Each turn sends the next request, and so has not ended when that one runs. */
+  private void blockWithLargeBodies(int object, List<Long> waitingBytes) {
+    ObjectRequest request =
+        rig.post(
+            "blocked" + object,
+            _ -> {
+              waitingBytes.add(rig.a.shards.stats().waitingBytes());
+              rig.passMillis(11_000);
+              blockWithLargeBodies(object + 1, waitingBytes);
+              return "done";
+            });
+    var _ = rig.a.send(large(request));
+  }
+
+  private static ObjectRequest large(ObjectRequest small) {
+    return new ObjectRequest(
+        small.object(), "POST", small.target(), new byte[900_000], null, false);
+  }
+
+  @Test
   void aFullBacklogOfMessagesIsChargedToItsSender() {
     rig.tenant().messages().hold();
     for (int i = 0; i < 4; i++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.api.Reply;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
+import dev.holdfast.runtime.rig.Thing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,60 @@ class OutputGateTest {
 
     assertThat(first.body).isEqualTo("1");
     assertThat(second.status).isZero();
+  }
+
+  @Test
+  void turnsThatRunBackToBackShareOneEntryAndOneThatThrowsLeavesNoTraceInIt() {
+    rig.log.syncs = false;
+    Answer first = rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Answer failed =
+        rig.a.submit(rig.post("x", thing -> Math.addExact(thing.count.next(), Long.MAX_VALUE)));
+    Answer last = rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    rig.settle();
+    assertThat(rig.log.length()).isOne();
+    assertThat(List.of(first.status, failed.status, last.status)).containsOnly(0);
+
+    rig.log.syncs = true;
+    rig.settle();
+    rig.takeOver(rig.b);
+    assertThat(List.of(first.body, failed.status, last.body)).containsExactly("1", 500, "2");
+    assertThat(rig.b.send(rig.get("x", thing -> thing.count.get())).body).isEqualTo("2");
+  }
+
+  @Test
+  void aReadInABatchThatWritesStillWaitsForItsRound() {
+    rig.log.confirms = false;
+    rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Answer read = rig.a.send(rig.get("x", thing -> thing.count.get()));
+    assertThat(read.status).isZero();
+
+    rig.log.confirmRoundsSoFar();
+    assertThat(read.body).isEqualTo("1");
+  }
+
+  @Test
+  void aReplyDoesNotWaitForALaterTurnOfItsBatchThatIsStuck() {
+    Answer first = rig.a.submit(rig.post("x", thing -> thing.count.next()));
+    Answer stuck =
+        rig.a.send(
+            rig.post(
+                "x",
+                thing -> {
+                  thing.count.add(10);
+                  rig.passMillis(10); // The loop goes on while this turn does not.
+                  return first.body;
+                }));
+
+    assertThat(stuck.body).as("what the first client had by then").isEqualTo("\"1\"");
+  }
+
+  @Test
+  void aTurnThatWouldOverfillTheEntryGetsOneOfItsOwn() {
+    Answer small = rig.a.submit(rig.post("x", thing -> put(thing, 200 << 10)));
+    Answer large = rig.a.send(rig.post("x", thing -> put(thing, (4 << 20) - (100 << 10))));
+
+    assertThat(List.of(small.status, large.status)).containsOnly(200);
+    assertThat(rig.log.length()).isEqualTo(2);
   }
 
   @Test
@@ -84,5 +139,10 @@ class OutputGateTest {
     assertThat(rig.a.shards.stats().objects()).isZero();
     assertThat(rig.a.shards.stats().cachedBytes()).isZero();
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  private static long put(Thing thing, int bytes) {
+    thing.items.put(thing.count.next(), "x".repeat(bytes));
+    return thing.count.get();
   }
 }

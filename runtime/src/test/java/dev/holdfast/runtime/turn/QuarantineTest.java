@@ -242,7 +242,7 @@ class QuarantineTest {
 
     assertThat(rig.diary("x")).containsExactly("a", "b", "c");
     assertThat(rig.parked()).isEmpty();
-    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
+    assertThat(rig.store.count(Layout.RETRIES)).isZero();
   }
 
   @Test

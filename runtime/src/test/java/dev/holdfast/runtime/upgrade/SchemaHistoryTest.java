@@ -163,6 +163,23 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void aRetiredRouteMayNotComeBackOverTheOneThatTookItsRequests() {
+    start(routes("a /buy/{id}/now"));
+    start(retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}")));
+
+    Application back = routes("a /buy/{id}/now", "b /buy/{id}/{how}");
+    assertRefused(back, "b/POST /buy/{}/{}");
+    start(retiring("b/POST /buy/{}/{}", back));
+  }
+
+  @Test
+  void aRouteThatWasRetiredAfterItHidAnotherTakesNothingFromThatOther() {
+    start(routes("a /buy/{id}/now", "b /buy/{id}/{how}"));
+
+    start(retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}", "c /buy/{id}/now")));
+  }
+
+  @Test
   void aReadMayMove() {
     for (String type : List.of("a", "b")) {
       start(app -> {

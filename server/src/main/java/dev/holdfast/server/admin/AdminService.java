@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
@@ -43,6 +44,8 @@ public final class AdminService implements Service {
       Problems.of(503, "unavailable", "The node is starting or stopping.");
   private static final Response CUT_OFF =
       Problems.of(503, "unavailable", "The node is cut off from most of its peers.");
+  private static final Response AUTHENTICATOR_BLOCKED =
+      Problems.of(503, "unavailable", "Too many calls of the authenticator have not returned.");
   private static final Response PRESSED =
       Problems.of(503, "unavailable", "The node has lately shed load or stalled. Prefer others.");
   private static final Response NO_ANSWER =
@@ -60,7 +63,8 @@ public final class AdminService implements Service {
   public enum Readiness {
     READY,
     STARTING_OR_STOPPING,
-    CUT_OFF
+    CUT_OFF,
+    AUTHENTICATOR_BLOCKED
   }
 
   private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {}
@@ -169,6 +173,7 @@ public final class AdminService implements Service {
       case READY -> pressed ? PRESSED : READY;
       case STARTING_OR_STOPPING -> NOT_READY;
       case CUT_OFF -> CUT_OFF;
+      case AUTHENTICATOR_BLOCKED -> AUTHENTICATOR_BLOCKED;
     };
   }
 
@@ -193,7 +198,7 @@ public final class AdminService implements Service {
       return;
     }
     if (!room.tryAcquire()) {
-      exchange.respond(Problems.OVERLOADED);
+      exchange.respond(Problems.overloaded(Refusal.NODE_FULL));
       return;
     }
     CompletableFuture.completedFuture(new Asked(path, exchange.body()))

@@ -2,6 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.server.loop.Loop;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Measures this node when it is asked to, and costs nothing otherwise. For the loop only. */
 final class VitalsMeter {
@@ -48,7 +50,8 @@ final class VitalsMeter {
   }
 
   private long refused() {
-    return metrics.total(Count.OVERLOADED_REQUESTS, Count.UNAVAILABLE_REQUESTS);
+    return Stream.of(Refusal.values()).mapToLong(metrics::refused).sum()
+        + metrics.total(Count.UNAVAILABLE_REQUESTS);
   }
 
   private final class Window {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.runtime.state.Layout;
 import java.util.List;
 
 /**
@@ -20,7 +21,7 @@ public record Manifest(
     String pinned,
     String schemas,
     List<Shard> shards) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = Layout.FORMAT;
 
   /**
    * One shard's file.

@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -18,6 +19,11 @@ final class Call {
   static final int HEADER_BYTES_MAX = 32 << 10;
 
   private static final byte[] EMPTY = {};
+
+  /** Its neighbours in {@link CallsByDeadline}. */
+  @Nullable Call earlier;
+
+  @Nullable Call later;
 
   private final Attempt attempt;
   private final Consumer<Outcome> done;
@@ -67,13 +73,21 @@ final class Call {
   }
 
   void receiveBody(ByteBuf part) {
+    if (outcome != null) {
+      return; // The room may belong to the call's next attempt by now.
+    }
     int length = part.readableBytes();
     if (length > RESPONSE_BYTES_MAX - bodyBytes) {
       fail("the response is larger than " + RESPONSE_BYTES_MAX + " bytes");
       return;
     }
     if (body.length - bodyBytes < length) {
-      body = Arrays.copyOf(body, Math.max(bodyBytes + length, 2 * body.length));
+      int capacity = Math.clamp(2L * body.length, bodyBytes + length, RESPONSE_BYTES_MAX);
+      if (capacity > CallTransport.UNCHARGED_BYTES && !attempt.room().tryHold(capacity)) {
+        fail("there is no room for the response");
+        return;
+      }
+      body = Arrays.copyOf(body, capacity);
     }
     part.getBytes(part.readerIndex(), body, bodyBytes, length);
     bodyBytes += length;
@@ -102,9 +116,9 @@ final class Call {
     return outcome instanceof Answered;
   }
 
-  /** Runs on the loop, once the call has ended. */
-  void report() {
-    done.accept(Objects.requireNonNull(outcome));
+  /** Only once the call has ended. */
+  Pool.Report report() {
+    return new Pool.Report(done, Objects.requireNonNull(outcome));
   }
 
   private boolean end(Outcome how) {
@@ -112,6 +126,8 @@ final class Call {
       return false;
     }
     outcome = how;
+    body = EMPTY;
+    bodyBytes = 0;
     onEnd.accept(this);
     return true;
   }

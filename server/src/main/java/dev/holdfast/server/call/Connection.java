@@ -11,6 +11,9 @@ interface Connection {
 
   boolean hasRoom();
 
+  /** Whether the server has sent anything on it. */
+  boolean hasHeard();
+
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
   void send(Call call);
 

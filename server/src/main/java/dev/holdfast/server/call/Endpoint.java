@@ -1,9 +1,7 @@
 package dev.holdfast.server.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.holdfast.replication.wire.PercentEncoding;
 import java.net.URI;
-import java.util.HexFormat;
 
 /**
  * A destination's URL, taken apart once.
@@ -13,8 +11,6 @@ import java.util.HexFormat;
  * @param basePath empty, or a path that does not end in a slash
  */
 record Endpoint(Scheme scheme, String host, int port, String authority, String basePath) {
-  private static final HexFormat HEX = HexFormat.of().withUpperCase();
-
   enum Scheme {
     HTTP,
     /** HTTP/2 if the server offers it in the handshake, and HTTP/1.1 if not. */
@@ -41,35 +37,11 @@ record Endpoint(Scheme scheme, String host, int port, String authority, String b
 
   /** The request's target. A path may be built from user input, and must not break the request. */
   String target(String path) {
-    return escape(basePath + path, '#');
+    return PercentEncoding.encode(basePath + path, '#');
   }
 
   /** {@code text} as a header's value. Different texts stay different. */
   static String headerValue(String text) {
-    return escape(text, '%');
-  }
-
-  /** Percent-encodes {@code also}, and all that is not visible ASCII. */
-  private static String escape(String text, char also) {
-    int plain = 0;
-    while (plain < text.length() && isPlain(text.charAt(plain), also)) {
-      plain++;
-    }
-    if (plain == text.length()) {
-      return text;
-    }
-    var escaped = new StringBuilder();
-    for (byte next : text.getBytes(UTF_8)) {
-      if (isPlain(next, also)) {
-        escaped.append((char) next);
-      } else {
-        escaped.append('%').append(HEX.toHexDigits(next));
-      }
-    }
-    return escaped.toString();
-  }
-
-  private static boolean isPlain(int character, char except) {
-    return character > ' ' && character < 0x7F && character != except;
+    return PercentEncoding.encode(text);
   }
 }

@@ -29,6 +29,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final Consumer<Connection> onRoom;
   private @Nullable Call call;
   private boolean reusable = true;
+  private boolean heard;
 
   Http1Connection(Channel channel, Endpoint endpoint, Consumer<Connection> onRoom) {
     this.channel = channel;
@@ -50,6 +51,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   @Override
   public boolean hasRoom() {
     return call == null && reusable && channel.isActive();
+  }
+
+  @Override
+  public boolean hasHeard() {
+    return heard;
   }
 
   @Override
@@ -163,6 +169,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
+      heard = true;
       if (call == null || call.wasAnswered()) {
         in.skipBytes(in.readableBytes());
         close();

@@ -1,20 +1,18 @@
 package dev.holdfast.server.call;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
+import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's calls and connections to one destination. A call takes whichever connection has room
@@ -24,10 +22,14 @@ import java.util.function.Consumer;
  * writes and outcomes, and means that no connection is called back from inside its own event.
  */
 final class Pool {
-  /** Shorter than the minute after which most load balancers drop a connection. */
-  private static final long IDLE_NANOS = Duration.ofSeconds(20).toNanos();
+  /** A connection goes after one to two of these unused. Most load balancers allow a minute. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(12).toNanos();
 
-  private static final long DIAL_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  /**
+   * Beyond the assured number, it goes after one to two of these. A service limits its connections,
+   * and another node may need these: the one whose object has just become the busy one.
+   */
+  private static final long SURPLUS_NANOS = Duration.ofMillis(500).toNanos();
 
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
@@ -35,122 +37,154 @@ final class Pool {
   /** So many may be open even when clients have spent the budget, or they could stop all calls. */
   static final int CONNECTIONS_ASSURED = 64;
 
-  private final EventLoop thread;
+  private final Loop thread;
   private final Dialer dialer;
+  private final DialLimit dialLimit;
   private final SocketBudget sockets;
   private final int connectionsMax;
-  private final Consumer<List<Call>> onEnded;
-
-  /** In the order of their deadlines, since all have the same time-out: one timer serves all. */
-  private final SequencedSet<Call> underWay = new LinkedHashSet<>();
-
+  private final long timeoutNanos;
+  private final Consumer<List<Report>> onEnded;
+  private final CallsByDeadline underWay = new CallsByDeadline();
   private final Deque<Call> unsent = new ArrayDeque<>();
 
-  /** With when each last made room. The latest is used first, so that a surplus falls idle. */
-  private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
+  /**
+   * The connections that have made room, of which some may have closed since. The latest is used
+   * first, so that a surplus falls idle.
+   */
+  private final Deque<Member> withRoom = new ArrayDeque<>();
 
-  private List<Call> ended = new ArrayList<>();
+  private List<Report> ended = new ArrayList<>();
   private int open;
+  private boolean watchingSurplus;
   private int dialing;
   private int expectedCapacity;
-  private boolean dialsPaused;
-  private boolean settling;
+  private int wanted;
   private boolean timerSet;
 
-  /** {@code onEnded} gets the calls that ended in a burst. */
+  /** An attempt as the node's loop hands it over. */
+  record Order(Attempt attempt, Consumer<Outcome> done) {}
+
+  /** How one ended. It is all that the node's loop must fetch from this thread's cache. */
+  record Report(Consumer<Outcome> done, Outcome outcome) {}
+
+  /** A connection's place in the pool. */
+  private final class Member {
+    @Nullable Connection connection;
+    boolean listed;
+    boolean usedSinceSweep;
+
+    void onRoom(Connection opened) {
+      connection = opened;
+      usedSinceSweep = true;
+      if (!listed && opened.hasRoom()) {
+        listed = true;
+        withRoom.addLast(this);
+      }
+    }
+  }
+
+  /** {@code onEnded} gets the reports of a burst. */
   Pool(
-      EventLoop thread,
+      Loop thread,
       Dialer dialer,
       SocketBudget sockets,
       int connectionsMax,
-      Consumer<List<Call>> onEnded) {
+      Duration timeout,
+      Consumer<List<Report>> onEnded) {
     this.thread = thread;
     this.dialer = dialer;
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
+    timeoutNanos = timeout.toNanos();
+    dialLimit = new DialLimit(task -> thread.after(DialLimit.INTERVAL_NANOS, task));
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
-    thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
+    thread.afterEachBurst(this::settle);
+    thread.every(IDLE_NANOS, () -> retireIdle(0));
   }
 
   /** The one method that is called from another thread. */
-  void submit(List<Call> calls) {
+  void submit(List<Order> orders) {
     thread.execute(() -> {
-      underWay.addAll(calls);
-      unsent.addAll(calls);
-      settleSoon();
+      long deadlineNanos = System.nanoTime() + timeoutNanos;
+      Consumer<Call> onEnd = this::onEnd;
+      for (Order order : orders) {
+        var call = new Call(order.attempt, order.done, deadlineNanos, onEnd);
+        underWay.add(call);
+        unsent.add(call);
+      }
     });
   }
 
-  void onEnd(Call call) {
+  private void onEnd(Call call) {
     underWay.remove(call);
-    ended.add(call);
-    settleSoon();
-  }
-
-  private void onRoom(Connection connection) {
-    if (connection.hasRoom()) {
-      withRoom.putLast(connection, System.nanoTime());
-      settleSoon();
-    }
-  }
-
-  private void settleSoon() {
-    if (!settling && !thread.isShuttingDown()) {
-      settling = true;
-      thread.execute(this::settle);
-    }
+    ended.add(call.report());
   }
 
   private void settle() {
-    settling = false;
+    watchSurplus();
+    if (thread.eventLoop().isShuttingDown()) {
+      return;
+    }
+    send();
+    dial();
+    reportWanted();
+    setTimer();
+    // Last, since sending and dialling can fail calls, and no further burst may come for long.
     if (!ended.isEmpty()) {
       onEnded.accept(ended);
       ended = new ArrayList<>();
     }
-    send();
-    dial();
-    setTimer();
   }
 
   private void send() {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
-      Connection connection = withRoom.lastEntry().getKey();
+      Member member = withRoom.removeLast();
+      Connection connection = Objects.requireNonNull(member.connection);
       while (!unsent.isEmpty() && connection.hasRoom()) {
         connection.send(unsent.remove());
       }
       connection.flush();
-      if (!connection.hasRoom()) {
-        withRoom.remove(connection);
-      }
+      member.listed = false;
+      member.onRoom(connection);
     }
   }
 
   private void dial() {
-    while (!dialsPaused
-        && (long) dialing * expectedCapacity < unsent.size()
+    while ((long) dialing * expectedCapacity < unsent.size()
         && dialing < DIALS_MAX
         && open + dialing < connectionsMax
-        && (open + dialing < CONNECTIONS_ASSURED || !sockets.isSpent())) {
+        && (open + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall())
+        && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
-      Future<Connection> opening = dialer.dial(this::onRoom);
-      opening.addListener(_ -> onDialed(opening));
+      var member = new Member();
+      Future<Connection> opening = dialer.dial(member::onRoom);
+      opening.addListener(_ -> onDialed(member, opening));
     }
   }
 
-  private void onDialed(Future<Connection> opening) {
+  /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
+  private void reportWanted() {
+    int needed = Math.ceilDiv(unsent.size(), Math.max(1, expectedCapacity));
+    int lacking = Math.max(0, Math.min(needed, connectionsMax - open) - dialing);
+    if (lacking != wanted) {
+      sockets.addWantedByCalls(lacking - wanted);
+      wanted = lacking;
+    }
+  }
+
+  private void onDialed(Member member, Future<Connection> opening) {
     dialing--;
     if (opening.isSuccess()) {
       Connection connection = opening.getNow();
       open++;
       expectedCapacity = connection.capacity();
-      onRoom(connection);
+      member.onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
     } else {
       onDialFailed(opening.cause());
     }
-    settleSoon();
   }
 
   private void onDialFailed(Throwable cause) {
@@ -159,51 +193,68 @@ final class Pool {
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
       }
-    } else if (!dialsPaused) {
+    } else {
       // Out of descriptors, perhaps, or at the server's limit. The open connections carry on.
-      dialsPaused = true;
-      thread.schedule(this::resumeDials, DIAL_PAUSE_NANOS, NANOSECONDS);
+      dialLimit.onRejected();
     }
-  }
-
-  private void resumeDials() {
-    dialsPaused = false;
-    settleSoon();
   }
 
   private void onClosed(Connection connection) {
     open--;
     sockets.giveBack();
-    withRoom.remove(connection);
-    settleSoon();
+    if (!connection.hasHeard()) {
+      dialLimit.onRejected();
+    }
   }
 
   private void setTimer() {
-    if (!timerSet && !underWay.isEmpty()) {
+    Call first = underWay.first();
+    if (!timerSet && first != null) {
       timerSet = true;
-      long delay = underWay.getFirst().deadlineNanos() - System.nanoTime();
-      thread.schedule(this::expire, delay, NANOSECONDS);
+      thread.after(first.deadlineNanos() - System.nanoTime(), this::expire);
     }
   }
 
   private void expire() {
     timerSet = false;
     long now = System.nanoTime();
-    while (!underWay.isEmpty() && underWay.getFirst().deadlineNanos() - now <= 0) {
-      Call call = underWay.getFirst();
+    for (Call call = underWay.first();
+        call != null && call.deadlineNanos() - now <= 0;
+        call = underWay.first()) {
       if (call.wasSent()) {
         call.fail("timed out waiting for the response");
       } else {
         unsent.remove().fail("timed out waiting for a connection");
       }
     }
-    setTimer();
   }
 
-  private void retireIdle() {
-    long now = System.nanoTime();
-    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > IDLE_NANOS) {
-      withRoom.pollFirstEntry().getKey().retire();
+  /** Its timer runs only while there is a surplus, so that an idle node is not woken for it. */
+  private void watchSurplus() {
+    if (!watchingSurplus && withRoom.size() > CONNECTIONS_ASSURED) {
+      watchingSurplus = true;
+      thread.after(
+          SURPLUS_NANOS,
+          () -> {
+            watchingSurplus = false;
+            retireIdle(CONNECTIONS_ASSURED);
+            watchSurplus();
+          });
+    }
+  }
+
+  /**
+   * Closes the connections that were not used since the last sweep, but for the last {@code kept}.
+   */
+  private void retireIdle(int kept) {
+    for (int left = withRoom.size(); left > 0; left--) {
+      Member member = withRoom.removeFirst();
+      if (member.usedSinceSweep || left <= kept) {
+        member.usedSinceSweep &= left <= kept;
+        withRoom.addLast(member);
+      } else {
+        Objects.requireNonNull(member.connection).retire();
+      }
     }
   }
 }

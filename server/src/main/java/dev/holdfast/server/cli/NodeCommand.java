@@ -8,6 +8,7 @@ import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
+import dev.holdfast.server.process.InterruptMonitor;
 import dev.holdfast.server.process.Logs;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
@@ -126,7 +127,10 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeServer.start(config(), NodeCommand::closeOnSignal).awaitStopped();
+    NodeServer node = NodeServer.start(config(), NodeCommand::closeOnSignal);
+    // Only now, because the node sizes its pools by the cores that the starting thread may use.
+    InterruptMonitor.start();
+    node.awaitStopped();
     return 0;
   }
 

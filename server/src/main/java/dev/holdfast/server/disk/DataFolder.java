@@ -35,6 +35,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final String STORE = "store";
   private static final String WAL = "wal";
+  private static final String ARCHIVE = "archive";
   private static final String SETTINGS = "settings";
   private static final String PROMISE = "promise";
   private static final String SET_ASIDE = "set-aside";
@@ -49,6 +50,7 @@ public final class DataFolder implements AutoCloseable {
   private final long disk;
   private final SegmentPool segments;
   private final RocksStore store;
+  private final FileArchive archive;
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
 
@@ -106,6 +108,7 @@ public final class DataFolder implements AutoCloseable {
           new FoundDisk(checkpoint, catalog.folded(), tail.records(), tail.end(), tail.damaged());
       segments = new SegmentPool(wal, files, reader.segments(), stopNode);
     }
+    archive = new FileArchive(folder.resolve(ARCHIVE), loop, stopNode);
     store = new RocksStore(catalog, salt, loop, stopNode);
   }
 
@@ -153,6 +156,10 @@ public final class DataFolder implements AutoCloseable {
     return store;
   }
 
+  public FileArchive archive() {
+    return archive;
+  }
+
   /** Begins this run's log. It blocks for one sync. */
   public SegmentedLog startLog(long run) throws IOException {
     Invariant.check(log == null, "a run has one log");
@@ -165,6 +172,7 @@ public final class DataFolder implements AutoCloseable {
   public void close() throws IOException {
     try (lock;
         segments;
+        archive;
         store) {
       if (log != null) {
         log.close();
@@ -177,7 +185,7 @@ public final class DataFolder implements AutoCloseable {
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
     }
-    loadNativeLibrary(folder.resolve("native"));
+    loadNativeLibraries(folder.resolve("native"));
     if (identity.isEmpty()) {
       setAside(folder, "its identity file is missing or unreadable");
     } else {
@@ -219,11 +227,15 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Left to itself, RocksDB would leave a copy in the temporary folder for each killed process. */
-  private static void loadNativeLibrary(Path scratch) throws IOException {
+  /**
+   * Left to themselves, the libraries would leave a copy in the temporary folder for each killed
+   * process.
+   */
+  private static void loadNativeLibraries(Path scratch) throws IOException {
     Files.createDirectories(scratch);
     try {
       Databases.loadLibrary(scratch);
+      StoredRecord.loadLibrary(scratch);
     } finally {
       Folders.deleteTree(scratch);
     }

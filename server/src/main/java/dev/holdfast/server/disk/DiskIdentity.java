@@ -3,6 +3,7 @@ package dev.holdfast.server.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.disk.DataFolder.RefusedException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.zip.CRC32C;
  * so that a flipped bit is not taken for another cluster, another disk or a newer format.
  */
 record DiskIdentity(String clusterId, NodeId node, long disk) {
-  private static final String FORMAT = "holdfast data folder, format 1\n";
+  private static final String FORMAT = "holdfast data folder, format " + Layout.FORMAT + "\n";
   private static final Pattern FIELDS =
       Pattern.compile(FORMAT + "cluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
   private static final int CHECKSUM_LINE_BYTES = checksumLine(new byte[0]).length();

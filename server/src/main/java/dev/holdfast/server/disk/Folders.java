@@ -34,18 +34,31 @@ public final class Folders {
     }
   }
 
+  /** Writes a new file's bytes. */
+  interface Contents {
+    void writeTo(FileChannel file) throws IOException;
+  }
+
   /** Makes {@code name} appear in {@code folder} whole, or not at all. */
   public static Path publish(Path folder, String name, ByteBuffer contents) throws IOException {
+    return publish(folder, name, file -> writeAll(file, contents));
+  }
+
+  static Path publish(Path folder, String name, Contents contents) throws IOException {
     Path draft = folder.resolve("draft");
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      while (contents.hasRemaining()) {
-        channel.write(contents);
-      }
+      contents.writeTo(channel);
       channel.force(true);
     }
     Path file = Files.move(draft, folder.resolve(name), ATOMIC_MOVE);
     sync(folder);
     return file;
+  }
+
+  static void writeAll(FileChannel file, ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
   }
 
   public static List<Path> list(Path folder) throws IOException {

@@ -44,9 +44,9 @@ final class LogReader {
   Tail read(long from) throws IOException {
     var records = new ArrayList<byte[]>();
     long end = from;
-    for (byte[] record = recordAt(end); record != null; record = recordAt(end)) {
-      records.add(record);
-      end += RecordHeader.BYTES + record.length;
+    for (StoredRecord record = recordAt(end); record != null; record = recordAt(end)) {
+      records.add(record.unpack());
+      end += RecordHeader.BYTES + record.bytes().length;
     }
     return new Tail(records, end, isMissing(from) || isCutAt(end) || wasSyncedPast(end));
   }
@@ -82,13 +82,15 @@ final class LogReader {
     return false;
   }
 
-  private byte @Nullable [] recordAt(long offset) throws IOException {
+  private @Nullable StoredRecord recordAt(long offset) throws IOException {
     RecordHeader header = headerAt(offset);
     if (header == null) {
       return null;
     }
     byte[] record = bytesAt(offset + RecordHeader.BYTES, header.length());
-    return record != null && header.describes(record) ? record : null;
+    return record != null && header.describes(record)
+        ? new StoredRecord(record, header.isCompressed())
+        : null;
   }
 
   private @Nullable RecordHeader headerAt(long offset) throws IOException {

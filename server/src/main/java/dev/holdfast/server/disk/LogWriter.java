@@ -37,12 +37,12 @@ final class LogWriter implements AutoCloseable {
   }
 
   /** Returns once all of {@code records} are on disk. */
-  void write(List<byte[]> records) throws IOException {
+  void write(List<StoredRecord> records) throws IOException {
     long synced = offset;
-    for (byte[] record : records) {
+    for (StoredRecord record : records) {
       RecordHeader.of(record, Math.toIntExact(offset - synced)).write(header.clear(), log, offset);
       put(header.array());
-      put(record);
+      put(record.bytes());
     }
     sync();
   }

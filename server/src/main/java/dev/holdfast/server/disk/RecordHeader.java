@@ -14,34 +14,43 @@ import org.jspecify.annotations.Nullable;
  * @param unsyncedBytes how much of the log before this header was written in the same sync. All
  *     before that was on disk already, which is how damage is told from a torn write (D5)
  */
-record RecordHeader(int length, int unsyncedBytes, int checksum) {
+record RecordHeader(int length, boolean isCompressed, int unsyncedBytes, int checksum) {
   static final int BYTES = 4 * Integer.BYTES;
 
-  static RecordHeader of(byte[] record, int unsyncedBytes) {
-    return new RecordHeader(record.length, unsyncedBytes, checksum(record));
+  /** This bit of the first field is no part of the length. */
+  private static final int COMPRESSED = 1 << 30;
+
+  static RecordHeader of(StoredRecord record, int unsyncedBytes) {
+    byte[] bytes = record.bytes();
+    return new RecordHeader(bytes.length, record.isCompressed(), unsyncedBytes, checksum(bytes));
   }
 
   /** The header at {@code in[at]}, if it is one that {@code log} wrote at {@code offset}. */
   static @Nullable RecordHeader read(ByteBuffer in, int at, LogId log, long offset) {
-    int length = in.getInt(at);
+    int length = in.getInt(at) & ~COMPRESSED;
     if (length < 0 || length > Network.FRAME_BYTES_MAX) {
       return null;
     }
-    var header = new RecordHeader(length, in.getInt(at + 4), in.getInt(at + 8));
+    var header =
+        new RecordHeader(length, length != in.getInt(at), in.getInt(at + 4), in.getInt(at + 8));
     return in.getInt(at + 12) == header.seal(log, offset) ? header : null;
   }
 
   void write(ByteBuffer out, LogId log, long offset) {
-    out.putInt(length).putInt(unsyncedBytes).putInt(checksum).putInt(seal(log, offset));
+    out.putInt(firstField()).putInt(unsyncedBytes).putInt(checksum).putInt(seal(log, offset));
   }
 
   boolean describes(byte[] record) {
     return record.length == length && checksum(record) == checksum;
   }
 
+  private int firstField() {
+    return isCompressed ? length | COMPRESSED : length;
+  }
+
   private int seal(LogId log, long offset) {
     long place = stir(stir(log.salt(), log.run()), offset);
-    long seal = stir(stir(place, (long) length << 32 | unsyncedBytes), checksum);
+    long seal = stir(stir(place, (long) firstField() << 32 | unsyncedBytes), checksum);
     // Never zero, or once in a long while a blank stretch would read as an empty record.
     return (int) seal | 1;
   }

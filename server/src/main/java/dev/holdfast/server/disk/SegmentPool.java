@@ -3,6 +3,7 @@ package dev.holdfast.server.disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,6 +25,8 @@ final class SegmentPool implements AutoCloseable {
 
   /** Enough for what a checkpoint frees, so that steady writing neither makes nor deletes files. */
   static final int SPARES_KEPT_MAX = 96;
+
+  private static final int PIECE_BYTES = 64 << 10;
 
   private final Path folder;
   private final Thread keeper;
@@ -107,7 +110,7 @@ final class SegmentPool implements AutoCloseable {
           Files.deleteIfExists(doomed);
         } else {
           String name = UUID.randomUUID() + Segment.SUFFIX;
-          addSpare(Folders.publish(folder, name, ByteBuffer.allocate(Segment.FILE_BYTES)));
+          addSpare(Folders.publish(folder, name, this::writeBlanks));
         }
       }
     } catch (Throwable failure) {
@@ -115,6 +118,24 @@ final class SegmentPool implements AutoCloseable {
     } finally {
       stopKeeping();
     }
+  }
+
+  /**
+   * The log's syncs queue behind this file's, so it is synced a piece at a time. All at once would
+   * hold up every write for a few milliseconds, but is quicker if the log is about to run out.
+   */
+  private void writeBlanks(FileChannel file) throws IOException {
+    var piece = ByteBuffer.allocate(PIECE_BYTES);
+    for (int written = 0; written < Segment.FILE_BYTES; written += PIECE_BYTES) {
+      Folders.writeAll(file, piece.clear());
+      if (hasTimeToSpare()) {
+        file.force(false);
+      }
+    }
+  }
+
+  private synchronized boolean hasTimeToSpare() {
+    return !closed && 2 * spares.size() >= sparesWanted();
   }
 
   private synchronized boolean awaitChore() throws IOException {

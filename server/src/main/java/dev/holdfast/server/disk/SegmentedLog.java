@@ -14,8 +14,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 
 /**
- * The write-ahead log on a real disk. The loop only collects records; one thread checksums, writes
- * and syncs them, and whatever arrives during a sync goes into the next.
+ * The write-ahead log on a real disk. The loop compresses and collects records; one thread
+ * checksums, writes and syncs them, and whatever arrives during a sync goes into the next.
  */
 public final class SegmentedLog implements WriteAheadLog {
   /** Replication's windows keep far below this. A disk that is so far behind has failed. */
@@ -31,14 +31,15 @@ public final class SegmentedLog implements WriteAheadLog {
   private final Thread thread;
 
   // The loop's.
-  private List<byte[]> appended = new ArrayList<>();
+  private final StoredRecord.Compressor compressor = new StoredRecord.Compressor();
+  private List<StoredRecord> appended = new ArrayList<>();
   private long end;
 
   // Written by the log's thread alone.
   private volatile Totals totals = new Totals(0, 0, 0, 0);
   private volatile long syncBeganNanos = IDLE;
 
-  private record Request(List<byte[]> records, Runnable synced) {}
+  private record Request(List<StoredRecord> records, Runnable synced) {}
 
   private record Totals(long syncs, long records, long bytes, long nanos) {}
 
@@ -53,8 +54,9 @@ public final class SegmentedLog implements WriteAheadLog {
   @Override
   public void append(byte[] record) {
     Invariant.check(record.length <= Network.FRAME_BYTES_MAX, "a log record is too large");
-    appended.add(record);
-    end += RecordHeader.BYTES + record.length;
+    StoredRecord stored = compressor.pack(record);
+    appended.add(stored);
+    end += RecordHeader.BYTES + stored.bytes().length;
     Invariant.check(end - totals.bytes() <= UNSYNCED_BYTES_MAX, "the disk has stopped syncing");
   }
 
@@ -120,7 +122,7 @@ public final class SegmentedLog implements WriteAheadLog {
   }
 
   private void write(List<Request> batch) throws IOException {
-    var records = new ArrayList<byte[]>();
+    var records = new ArrayList<StoredRecord>();
     batch.forEach(request -> records.addAll(request.records()));
     if (records.isEmpty()) {
       return;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Answer;
+import dev.holdfast.server.metrics.Refusals;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -52,7 +53,8 @@ record Handshake(String proof, boolean wantsHeartbeats) {
   }
 
   /** It does not wait for room to write, or a client that never reads would keep its socket. */
-  static void refuse(Channel channel, Response problem) {
+  static void refuse(Channel channel, Response problem, Refusals refusals) {
+    refusals.count(problem.status(), problem.body());
     channel.writeAndFlush(Answer.of(problem).encodeAsLast(channel.alloc()));
     channel.close();
   }

@@ -35,6 +35,9 @@ final class Pusher implements AutoCloseable {
    */
   private static final long TICK_NANOS_FOR_ONE = 5_000_000;
 
+  /** For this long after a newcomer was refused, watchers must show that they are still there. */
+  private static final long CROWDED_NANOS = 10_000_000_000L;
+
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
@@ -48,6 +51,7 @@ final class Pusher implements AutoCloseable {
   private final Allowance forWholeViews = new Allowance();
   private boolean running;
   private long lastSliceNanos;
+  private volatile long crowdedUntilNanos = System.nanoTime();
 
   /** It releases one of {@code places} for each channel that it has adopted and is done with. */
   Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, Semaphore places) {
@@ -75,13 +79,18 @@ final class Pusher implements AutoCloseable {
     loop.eventLoop().register(channel).addListener(_ -> relay.accept(joiner));
   }
 
+  /** Notes that a newcomer found no place. Any thread may call it. */
+  void onCrowded() {
+    crowdedUntilNanos = System.nanoTime() + CROWDED_NANOS;
+  }
+
   @Override
   public void close() {
     loop.close();
   }
 
   private void refuse(Channel channel, Response response) {
-    Handshake.refuse(channel, response);
+    Handshake.refuse(channel, response, counters.refusals());
     places.release();
   }
 
@@ -130,7 +139,10 @@ final class Pusher implements AutoCloseable {
     if (dismisses(watcher, now)) {
       return;
     }
-    watcher.answerPing(now);
+    if (isCrowded(now)) {
+      watcher.demandPong(now);
+    }
+    watcher.sendControlFrames(now);
     if (watcher.isBlocked()) {
       counters.skips().increment();
       watcher.isOutOfStep = true;
@@ -189,7 +201,8 @@ final class Pusher implements AutoCloseable {
   private boolean dismisses(Watcher watcher, long now) {
     if (watcher.watch.hasEnded()) {
       watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
-    } else if (watcher.isBlocked() && watcher.nanosSinceLastWrite(now) > stallNanosMax()) {
+    } else if ((watcher.isBlocked() && watcher.nanosSinceLastWrite(now) > stallNanosMax())
+        || (isCrowded(now) && watcher.owesPong(now))) {
       counters.evictions().increment();
       watcher.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
     } else if (watcher.isOpen()) {
@@ -205,6 +218,10 @@ final class Pusher implements AutoCloseable {
       return 0;
     }
     return (isUnderPressure() ? limits.stallUnderPressure() : limits.stall()).toNanos();
+  }
+
+  private boolean isCrowded(long now) {
+    return now - crowdedUntilNanos < 0;
   }
 
   private boolean isUnderPressure() {

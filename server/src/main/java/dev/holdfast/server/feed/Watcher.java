@@ -30,6 +30,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Clients count on this: they leave a node from which they have heard nothing for 7 seconds. */
   private static final long HEARTBEAT_NANOS = 2_500_000_000L;
 
+  /** How long a watcher has to answer a ping that was demanded, and how often one may be. */
+  private static final long PONG_NANOS = 3_000_000_000L;
+
   /** A watcher has nothing to say, beyond ping, pong and close. */
   private static final WebSocketDecoderConfig INPUT =
       WebSocketDecoderConfig.newBuilder()
@@ -48,6 +51,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final boolean encrypted;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
+  private long demandedAtNanos;
+  private boolean pongDemanded;
+  private boolean pingIsDue;
   private byte @Nullable [] unansweredPing;
 
   Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
@@ -58,6 +64,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.wantsHeartbeats = wantsHeartbeats;
     lastWrite = accepted;
     lastWriteNanos = nowNanos;
+    demandedAtNanos = nowNanos;
   }
 
   void open() {
@@ -115,7 +122,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /**
    * Keeps proxies from closing a quiet connection, and makes TCP notice a peer that is gone. No
-   * pong is demanded: a reader that has merely paused may come back.
+   * pong is demanded for it: a reader that has merely paused may come back.
    *
    * <p>A script in a browser cannot see pings, so a watcher may ask for heartbeats in their place.
    * A heartbeat is an empty text message, which no feed sends.
@@ -127,8 +134,29 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
-  /** Answers only the latest ping, as RFC 6455 allows, so that pings cannot pile up pongs. */
-  void answerPing(long nowNanos) {
+  /** Has a watcher pinged, unless it lately was. Every WebSocket client answers by itself. */
+  void demandPong(long nowNanos) {
+    if (!pongDemanded && nowNanos - demandedAtNanos > PONG_NANOS) {
+      pongDemanded = true;
+      pingIsDue = true;
+      demandedAtNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether the time for the pong that was demanded is over. */
+  boolean owesPong(long nowNanos) {
+    return pongDemanded && nowNanos - demandedAtNanos > PONG_NANOS;
+  }
+
+  /**
+   * Sends the ping and the pong that are due. Only the latest ping is answered, as RFC 6455 allows,
+   * so that pings cannot pile up pongs.
+   */
+  void sendControlFrames(long nowNanos) {
+    if (pingIsDue && !isBlocked()) {
+      write(Frames.frame(Frames.PING, new byte[0]), nowNanos);
+      pingIsDue = false;
+    }
     if (unansweredPing != null && !isBlocked()) {
       write(Frames.frame(Frames.PONG, unansweredPing), nowNanos);
       unansweredPing = null;
@@ -146,6 +174,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    pongDemanded = false;
     if (frame instanceof PingWebSocketFrame) {
       unansweredPing = ByteBufUtil.getBytes(frame.content());
     } else if (frame instanceof CloseWebSocketFrame) {

@@ -3,6 +3,7 @@ package dev.holdfast.server.http;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
 import dev.holdfast.server.turn.HelperThread.Outcome;
@@ -18,7 +19,9 @@ import java.util.function.BiConsumer;
  * spins costs its request and not the thread. A burst's requests share one trip to the {@link
  * HelperThread}, and keep their order.
  */
-final class Authentication {
+public final class Authentication {
+  private static final String USER = "The authenticator";
+
   /** A batch is cut short after this long, so that the time limit is in effect for each request. */
   private static final long BATCH_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -47,6 +50,11 @@ final class Authentication {
     this.next = next;
   }
 
+  /** Returns whether some thread refuses all its clients, because too many calls never returned. */
+  public static boolean isBlocked() {
+    return HelperThread.isBlockedBy(USER);
+  }
+
   void add(Exchange exchange, Routed routed) {
     waiting.add(new Caller(exchange, routed, System.nanoTime()));
     schedule();
@@ -73,18 +81,19 @@ final class Authentication {
   private void refuseOverdue() {
     long now = System.nanoTime();
     while (!waiting.isEmpty() && now - waiting.element().arrivedAtNanos >= WAIT_NANOS_MAX) {
-      waiting.remove().exchange.respond(Problems.OVERLOADED);
+      waiting.remove().exchange.respond(Problems.overloaded(Refusal.AUTHENTICATOR_BUSY));
     }
   }
 
   private void askAboutOldest() {
     List<Caller> batch = waiting.stream().limit(BATCH_MAX).toList();
     var verdicts = new ConcurrentLinkedQueue<Routed>();
-    Outcome outcome = HelperThread.run(() -> judge(batch, verdicts));
+    Outcome outcome = HelperThread.run(USER, () -> judge(batch, verdicts));
     List<Routed> reached = List.copyOf(verdicts);
     reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
     if (outcome == Outcome.REFUSED) {
-      batch.forEach(_ -> waiting.remove().exchange.respond(Problems.OVERLOADED));
+      batch.forEach(
+          _ -> waiting.remove().exchange.respond(Problems.overloaded(Refusal.AUTHENTICATOR_BUSY)));
     } else if (outcome == Outcome.LATE && reached.size() < batch.size()) {
       waiting.remove().exchange.respond(Problems.NODE_FAILED);
     }

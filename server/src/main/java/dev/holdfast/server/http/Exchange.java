@@ -29,6 +29,7 @@ public final class Exchange {
   private byte[] body;
   private @Nullable Answer answer;
   private @Nullable Consumer<Channel> successor;
+  private @Nullable Runnable onClientGone;
 
   Exchange(HttpConnection connection, HttpRequest head, byte[] body, int weightBytes) {
     this.connection = connection;
@@ -70,6 +71,7 @@ public final class Exchange {
   }
 
   public void respond(Answer given) {
+    onClientGone = null;
     if (connection != null) {
       answer = connection.onAnswered(given);
     }
@@ -88,12 +90,25 @@ public final class Exchange {
     }
   }
 
+  /** Has {@code action} run if the client closes its side of the connection before the answer. */
+  void onClientGone(Runnable action) {
+    onClientGone = action;
+  }
+
+  void clientClosed() {
+    if (onClientGone != null) {
+      onClientGone.run();
+      onClientGone = null;
+    }
+  }
+
   boolean isAbandoned() {
     return connection == null;
   }
 
   /** The service may keep this for seconds after its client has gone and its charge has ended. */
   void abandon() {
+    clientClosed();
     connection = null;
     head = NO_HEAD;
     body = RequestReader.NO_BODY;

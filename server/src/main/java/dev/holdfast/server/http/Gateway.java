@@ -5,13 +5,18 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.request.Submission;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Pace;
 import io.netty.util.AsciiString;
-import java.util.List;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +29,29 @@ public final class Gateway implements Service {
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
+  /**
+   * As in Nagle's algorithm, new requests wait for the answers to earlier ones, and are then read
+   * together. They wait at most this long, which is the rhythm in which a busy object answers.
+   */
+  private static final long NAP_NANOS = Duration.ofMillis(1).toNanos() / 2;
+
+  /** With fewer requests under way, a nap would gather too little to be worth its delay. */
+  private static final int TRIPS_FOR_NAP = 4;
+
   private final Router router;
   private final @Nullable Authentication authentication;
   private final Atlas atlas;
+  private final BiFunction<ObjectRequest, Consumer<Response>, Submission> node;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
-  private final Courier<Trip> outward;
+  private final Courier<Submission> outward;
+  private final Courier<Submission> cancellations;
   private final Courier<Trip> homeward;
   private final TripBudget budget;
+  private int trips;
 
   /**
-   * @param node takes a request on {@code nodeLoop}, and answers it there, once
+   * @param node prepares a request on the HTTP thread. What it returns is started on {@code
+   *     nodeLoop}, and answers there, once.
    * @param watchers answers or upgrades a request to watch a feed
    * @param tripBytesMax for the requests that are with the node, and half as much for their answers
    */
@@ -42,7 +60,7 @@ public final class Gateway implements Service {
       Loop nodeLoop,
       Blueprint application,
       Atlas atlas,
-      BiConsumer<ObjectRequest, Consumer<Response>> node,
+      BiFunction<ObjectRequest, Consumer<Response>, Submission> node,
       BiConsumer<Exchange, Routed.ToFeed> watchers,
       long tripBytesMax) {
     budget = new TripBudget(tripBytesMax);
@@ -53,9 +71,12 @@ public final class Gateway implements Service {
             .map(keeper -> new Authentication(httpLoop, keeper, this::dispatch))
             .orElse(null);
     this.atlas = atlas;
+    this.node = node;
     this.watchers = watchers;
-    outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
+    outward = new Courier<>(httpLoop, nodeLoop, Submission::start);
+    cancellations = new Courier<>(httpLoop, nodeLoop, Submission::cancel);
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
+    httpLoop.napUntilPost(new Pace(NAP_NANOS), () -> trips >= TRIPS_FOR_NAP);
   }
 
   @Override
@@ -83,8 +104,9 @@ public final class Gateway implements Service {
 
   /** Several headers are joined into a key that the router refuses, since none is the right one. */
   private static @Nullable String keyOf(Exchange exchange) {
-    List<String> keys = exchange.head().headers().getAll(IDEMPOTENCY_KEY);
-    return keys.isEmpty() ? null : keys.size() == 1 ? keys.getFirst() : String.join("\n", keys);
+    Iterator<String> keys = exchange.head().headers().valueStringIterator(IDEMPOTENCY_KEY);
+    String key = keys.hasNext() ? keys.next() : null;
+    return keys.hasNext() ? key + "\n" + keys.next() : key;
   }
 
   private static ObjectRequest traced(Exchange exchange, ObjectRequest request) {
@@ -96,9 +118,12 @@ public final class Gateway implements Service {
 
   private void submit(Exchange exchange, ObjectRequest request) {
     if (budget.takeRequest(request)) {
-      outward.send(new Trip(exchange, request));
+      trips++;
+      Submission submission = node.apply(request, new Trip(exchange, request));
+      exchange.onClientGone(() -> cancellations.send(submission));
+      outward.send(submission);
     } else {
-      exchange.respond(Problems.OVERLOADED);
+      exchange.respond(Problems.overloaded(Refusal.NODE_FULL));
     }
   }
 
@@ -120,6 +145,7 @@ public final class Gateway implements Service {
     }
 
     void end() {
+      trips--;
       budget.giveBack(request, response);
       exchange.respond(Answer.fromOwner(response));
     }

@@ -1,6 +1,7 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -56,7 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void onRequest(HttpRequest head, byte[] body, int weightBytes) {
     if (line.isFull(budget())) {
-      refuse(Problems.OVERLOADED);
+      refuse(Problems.overloaded(Refusal.NODE_FULL));
       return;
     }
     waitedNanos = 0;
@@ -94,6 +95,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   Answer onAnswered(Answer answer) {
     Answer kept = budget().allows(answer.body().length) ? answer : Answer.of(Problems.UNAVAILABLE);
     hold(kept.body().length);
+    thread.refusals().count(kept.status(), kept.body());
     flushLater();
     return kept;
   }
@@ -239,6 +241,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       readNoMore();
+      line.clientClosed();
       if (finished) {
         hangUp();
       }

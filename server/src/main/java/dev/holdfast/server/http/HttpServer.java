@@ -1,8 +1,10 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.metrics.Refusals;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -30,6 +32,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final List<HttpThread> threads = new ArrayList<>();
   private final AtomicInteger connections = new AtomicInteger();
+  private final Refusals refusals = new Refusals();
   private final SocketBudget sockets;
   private final Tls tls;
   private final Channel listener;
@@ -54,7 +57,8 @@ public final class HttpServer implements AutoCloseable {
     crew = new Crew(threadCount, System.nanoTime());
     for (int i = 0; i < threadCount; i++) {
       var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
-      threads.add(new HttpThread(new Loop(name), limits, budget, services, crew, this::homeOf));
+      threads.add(
+          new HttpThread(new Loop(name), limits, budget, services, crew, refusals, this::homeOf));
     }
     try {
       listener = Transport.listen(threads.getFirst().loop(), address, this::accept);
@@ -66,6 +70,10 @@ public final class HttpServer implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
+  }
+
+  public Refusals refusals() {
+    return refusals;
   }
 
   /** How many connections are open, upgraded ones included. */
@@ -149,7 +157,7 @@ public final class HttpServer implements AutoCloseable {
     tls.protect(channel);
     HttpConnection connection = thread.adopt(channel, serial);
     if (!hasRoom) {
-      connection.refuse(Problems.OVERLOADED);
+      connection.refuse(Problems.overloaded(Refusal.TOO_MANY_CONNECTIONS));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Refusals;
 import io.netty.channel.socket.SocketChannel;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -30,6 +31,7 @@ final class HttpThread {
   private final Connections connections = new Connections();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
   private final Crew crew;
+  private final Refusals refusals;
   private final IntFunction<HttpThread> homes;
   private long reportedAtNanos = System.nanoTime();
   private long reportedCpuNanos;
@@ -41,8 +43,10 @@ final class HttpThread {
       MemoryBudget budget,
       Function<Loop, Service> services,
       Crew crew,
+      Refusals refusals,
       IntFunction<HttpThread> homes) {
     this.crew = crew;
+    this.refusals = refusals;
     this.homes = homes;
     this.loop = loop;
     this.limits = limits;
@@ -62,6 +66,10 @@ final class HttpThread {
     connections.touch(connection);
     connection.open();
     return connection;
+  }
+
+  Refusals refusals() {
+    return refusals;
   }
 
   MemoryBudget budget() {

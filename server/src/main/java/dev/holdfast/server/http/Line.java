@@ -70,6 +70,13 @@ final class Line {
     }
   }
 
+  /** Tells the requests that the client will write no more, which mostly means that it has gone. */
+  void clientClosed() {
+    for (Exchange it = first; it != null; it = it.next) {
+      it.clientClosed();
+    }
+  }
+
   /** Empties the line, since its client has gone. */
   void abandon() {
     while (first != null) {

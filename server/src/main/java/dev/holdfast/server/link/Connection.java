@@ -1,10 +1,8 @@
 package dev.holdfast.server.link;
 
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.link.Packet.Kind;
-import dev.holdfast.server.loop.Tripwire;
 import dev.holdfast.server.process.Halt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -24,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One TCP connection to a peer. Both ends send on it, whichever of them dialled. */
+/**
+ * One TCP connection to a peer. Both ends send on it, whichever of them dialled. Neither does after
+ * the handshake if it is a {@link Sentinel}'s.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
@@ -39,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Known from the handshake. */
   private @Nullable Peer peer;
 
+  private boolean isSentinel;
   private int stagedBytes;
   private long unsentBytes;
   private boolean awaitingFlush;
@@ -47,7 +49,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int silentTicks;
   private int unusedTicks;
 
-  Connection(Links links, Channel channel, @Nullable Link dialledFor) {
+  Connection(Links links, Channel channel, @Nullable Link dialledFor, boolean isSentinel) {
+    this.isSentinel = isSentinel;
     this.links = links;
     this.channel = channel;
     this.link = dialledFor;
@@ -91,7 +94,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void tick(LinkTimings timings) {
-    if (++silentTicks > timings.silentTicks()) {
+    if (isSentinel && peer != null) {
+      if (!dialled && !Objects.requireNonNull(link).isWatchedBy(this)) {
+        drop();
+      }
+    } else if (++silentTicks > timings.silentTicks()) {
       drop();
     } else if (peer != null && !leaving) {
       if (++unusedTicks > timings.unusedTicks()) {
@@ -125,7 +132,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!channel.isOpen()) {
       return;
     }
-    if ((peer == null) != (packet.kind() == Kind.HELLO)) {
+    if (peer == null ? packet.kind() != Kind.HELLO : packet.kind() == Kind.HELLO || isSentinel) {
       throw new MalformedException("a packet out of turn: " + packet.kind());
     }
     switch (packet.kind()) {
@@ -170,7 +177,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** The channel has closed, or could not be opened. */
   void onClosed() {
-    if (link != null) {
+    if (link != null && isSentinel) {
+      link.onSentinelClosed(this);
+    } else if (link != null) {
       link.onClosed(this);
     }
   }
@@ -183,18 +192,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     link = links.admit(hello, link);
     peer = hello.from();
     links.onGreeted(this);
-    if (link.lane() == Lane.LIVE) {
-      Tripwire.set(channel);
-    }
     if (!dialled) {
+      isSentinel = hello.isSentinel();
       greet(link);
     }
-    link.onOpened(this);
+
+    if (!isSentinel) {
+      link.onOpened(this);
+    } else if (dialled) {
+      Sentinel.takeOver(channel);
+    } else {
+      link.onSentinelOpened(this);
+    }
   }
 
   private void greet(Link to) {
     channel.write(Packet.preamble(channel.alloc()));
-    write(new Packet(Kind.HELLO, List.of(links.helloTo(to).encode())));
+    write(new Packet(Kind.HELLO, List.of(links.helloTo(to, isSentinel).encode())));
     channel.flush();
   }
 

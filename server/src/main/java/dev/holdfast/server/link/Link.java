@@ -35,6 +35,13 @@ final class Link {
   private final List<byte[]> waiting = new ArrayList<>();
   private long waitingBytes;
   private @Nullable Connection best;
+
+  /** The connection that the other node's {@link Sentinel} holds. */
+  private @Nullable Connection sentinel;
+
+  /** The connection that was in use when this node last dialled for a sentinel of its own. */
+  private @Nullable Connection guarded;
+
   private boolean dialling;
   private long redialNanos;
 
@@ -66,6 +73,11 @@ final class Link {
         return false;
       }
       best.send(frame);
+      // Only nodes that share shards need to hear of a death at once, and only they replicate.
+      if (guarded != best && frame[0] == REPLICATION && lane == Lane.LIVE) {
+        guarded = best;
+        links.dialForSentinel(this);
+      }
       return true;
     }
     if (waitingBytes >= allowance * WAITING_BYTES_MAX) {
@@ -107,6 +119,25 @@ final class Link {
     onLeaving(connection);
     if (wasInUse) {
       links.reportClosed(this);
+    }
+  }
+
+  void onSentinelOpened(Connection connection) {
+    sentinel = connection;
+  }
+
+  /** Returns whether it is the latest sentinel of the run that this link leads to. */
+  boolean isWatchedBy(Connection connection) {
+    return connection == sentinel && best != null && best.peer().equals(connection.peer());
+  }
+
+  /** The node has died, and its other connections will close only once its memory is freed. */
+  void onSentinelClosed(Connection connection) {
+    if (isWatchedBy(connection)) {
+      List.copyOf(open).forEach(Connection::drop);
+    }
+    if (connection == sentinel) {
+      sentinel = null;
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
@@ -138,8 +139,8 @@ public final class Links implements Network {
     receiver.onFrame(from, frame);
   }
 
-  Hello helloTo(Link link) {
-    return new Hello(cluster, self, link.node(), link.lane());
+  Hello helloTo(Link link, boolean isSentinel) {
+    return new Hello(cluster, self, link.node(), link.lane(), isSentinel);
   }
 
   /** Checks a handshake, and returns the link that its connection serves. */
@@ -180,45 +181,51 @@ public final class Links implements Network {
    * Ends, always later, in the link's {@code onOpened}, {@code onClosed} or {@code onDialFailed}.
    */
   void dial(Link link, long delayNanos) {
-    loop.after(
-        delayNanos,
-        () -> {
-          InetSocketAddress address = directory.apply(link.node());
-          if (address == null) {
-            link.onDialFailed();
-          } else if (address.isUnresolved()) {
-            Thread.startVirtualThread(() -> resolveAndConnect(link, address));
-          } else {
-            connect(link, address);
-          }
-        });
+    loop.after(delayNanos, () -> dial(link.node(), initializer(link, false), link::onDialFailed));
+  }
+
+  /** If it fails, the link goes without one until it has another connection. */
+  void dialForSentinel(Link link) {
+    loop.execute(() -> dial(link.node(), initializer(link, true), () -> {}));
+  }
+
+  private void dial(NodeId node, ChannelHandler handler, Runnable onFailure) {
+    InetSocketAddress address = directory.apply(node);
+    if (address == null) {
+      onFailure.run();
+    } else if (address.isUnresolved()) {
+      Thread.startVirtualThread(() -> resolveAndConnect(address, handler, onFailure));
+    } else {
+      connect(address, handler, onFailure);
+    }
   }
 
   /** Looks the name up afresh for each dial, since a replaced host keeps its name. It blocks. */
-  private void resolveAndConnect(Link link, InetSocketAddress name) {
+  private void resolveAndConnect(
+      InetSocketAddress name, ChannelHandler handler, Runnable onFailure) {
     var address = new InetSocketAddress(name.getHostString(), name.getPort());
-    loop.execute(address.isUnresolved() ? link::onDialFailed : () -> connect(link, address));
+    loop.execute(address.isUnresolved() ? onFailure : () -> connect(address, handler, onFailure));
   }
 
-  private void connect(Link link, InetSocketAddress address) {
+  private void connect(InetSocketAddress address, ChannelHandler handler, Runnable onFailure) {
     ChannelFuture registered =
         new Bootstrap()
             .group(loop.eventLoop())
             .channel(Transport.client())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .handler(initializer(link))
+            .handler(handler)
             .register();
     if (registered.isSuccess()) {
       registered.channel().connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } else {
       // Registering on the loop's own thread ends at once. It fails when descriptors have run out.
-      link.onDialFailed();
+      onFailure.run();
     }
   }
 
   private void accept(SocketChannel channel) {
-    channel.pipeline().addLast(initializer(null));
+    channel.pipeline().addLast(initializer(null, false));
     loop.eventLoop().register(channel);
     if (connections.size() > CONNECTIONS_MAX) {
       channel.close();
@@ -228,11 +235,11 @@ public final class Links implements Network {
     }
   }
 
-  private ChannelInitializer<Channel> initializer(@Nullable Link dialledFor) {
+  private ChannelInitializer<Channel> initializer(@Nullable Link dialledFor, boolean isSentinel) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        var connection = new Connection(Links.this, channel, dialledFor);
+        var connection = new Connection(Links.this, channel, dialledFor, isSentinel);
         connections.add(connection);
         if (dialledFor == null) {
           strangers.add(connection);

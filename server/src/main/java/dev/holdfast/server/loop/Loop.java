@@ -1,6 +1,8 @@
 package dev.holdfast.server.loop;
 
 import dev.holdfast.server.process.Halt;
+import dev.holdfast.server.process.Kernel;
+import dev.holdfast.server.process.Migration;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -16,7 +18,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that never blocks. It works in bursts: it reads the sockets that are ready, runs what
@@ -35,9 +39,14 @@ public final class Loop implements Executor, AutoCloseable {
   private final String name;
   private final List<Runnable> flushes = new ArrayList<>();
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
+  private final Migration migration = new Migration(Kernel::sleeps);
   private final SingleThreadIoEventLoop thread;
 
   private volatile Pace pace = new Pace(0);
+  private volatile @Nullable BooleanSupplier postIsExpected;
+
+  /** The loop's thread, during a nap that a posted task ends. */
+  private volatile @Nullable Thread wokenByPost;
 
   public Loop(String name) {
     this.name = name;
@@ -59,17 +68,32 @@ public final class Loop implements Executor, AutoCloseable {
           @Override
           protected int runIo() {
             if (pace.isBrisk() && !hasTasks()) {
-              LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
+              nap();
             }
             int events = super.runIo();
             pace.began(System.nanoTime());
             return events;
           }
 
+          private void nap() {
+            BooleanSupplier expected = postIsExpected;
+            if (expected == null) {
+              LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
+            } else if (expected.getAsBoolean()) {
+              wokenByPost = Thread.currentThread();
+              // Asked again, since a task that was posted before that line woke nobody.
+              if (!hasTasks()) {
+                LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
+              }
+              wokenByPost = null;
+            }
+          }
+
           @Override
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
             runAll(flushes);
+            migration.moveIfBehind(System.nanoTime());
           }
         };
   }
@@ -82,6 +106,7 @@ public final class Loop implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       thread.execute(() -> guard(task));
+      LockSupport.unpark(wokenByPost);
     } catch (RejectedExecutionException closed) {
       // Disks and outside calls may still report while the node stops. Nobody waits for them.
     }
@@ -92,6 +117,17 @@ public final class Loop implements Executor, AutoCloseable {
    * nobody, and is taken together afterwards.
    */
   public void keepPace(Pace wanted) {
+    pace = wanted;
+  }
+
+  /**
+   * Like {@link #keepPace}, but it naps only while it expects a task to be posted soon, and any
+   * task ends the nap. So its sockets are read whenever it has to get up anyway.
+   *
+   * @param expected is asked on the loop
+   */
+  public void napUntilPost(Pace wanted, BooleanSupplier expected) {
+    postIsExpected = expected;
     pace = wanted;
   }
 

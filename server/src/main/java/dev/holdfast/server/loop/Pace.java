@@ -8,7 +8,7 @@ package dev.holdfast.server.loop;
  *
  * <p>One thread at a time reports to it, and any may ask.
  */
-public final class Pace {
+public final class Pace implements Pacing {
   private static final int HEAT_MAX = 32;
 
   /** Makes random arrivals brisk from about three in two beats. */
@@ -24,15 +24,18 @@ public final class Pace {
     this.beatNanos = beatNanos;
   }
 
+  @Override
   public long beatNanos() {
     return beatNanos;
   }
 
+  @Override
   public boolean isBrisk() {
     return brisk;
   }
 
   /** Work has begun after a wait. Work that each nap finds waiting keeps the pace as it is. */
+  @Override
   public void began(long nowNanos) {
     long gap = nowNanos - beganAtNanos;
     beganAtNanos = nowNanos;
@@ -44,6 +47,7 @@ public final class Pace {
   }
 
   /** More work was found waiting. Without this, a thread too busy to wait would look idle. */
+  @Override
   public void wentOn() {
     warm(1);
   }

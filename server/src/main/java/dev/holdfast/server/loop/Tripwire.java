@@ -12,12 +12,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Makes a socket one of the first to close when this process dies, which is how others learn of it.
+ * Makes a listener one of the first sockets to close when this process dies.
  *
- * <p>Linux releases a dead process's sockets one by one, from the highest descriptor down. Links
- * and listeners are opened first, so they would wait behind every client's: a tenth of a second for
+ * <p>Linux releases a dead process's sockets one by one, from the highest descriptor down.
+ * Listeners are opened first, so they would wait behind every client's: a tenth of a second for
  * 10,000 watchers. A second descriptor, above all of those, puts a socket at the front. Where none
- * can be had, the news only comes later.
+ * can be had, it only closes later.
  */
 public final class Tripwire extends ChannelOutboundHandlerAdapter {
   private static final int ABOVE_CLIENTS = SocketBudget.descriptorAboveAll();

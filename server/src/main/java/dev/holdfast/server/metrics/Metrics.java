@@ -1,5 +1,6 @@
 package dev.holdfast.server.metrics;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -15,7 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -32,6 +35,7 @@ public final class Metrics implements RuntimeMetrics {
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+  private final List<Refusals> refusals = new CopyOnWriteArrayList<>();
   private final WaitHistogram gateWait =
       new WaitHistogram(
           PREFIX + "gate_wait_seconds", "From the end of a turn to the release of its outputs.");
@@ -61,6 +65,13 @@ public final class Metrics implements RuntimeMetrics {
     process.accept(registry);
     registry.register(gateWait);
     registry.register(queueWait);
+    CounterWithCallback.builder()
+        .name(PREFIX + "overloaded_requests_total")
+        .help("Requests answered with 429, by the reason.")
+        .labelNames("reason")
+        .callback(sink ->
+            Stream.of(Refusal.values()).forEach(it -> sink.call((double) refused(it), it.label())))
+        .register(registry);
     for (Count count : Count.values()) {
       String name = count.name().toLowerCase(Locale.ROOT);
       String help = "The runtime's count of " + name.replace('_', ' ') + ".";
@@ -91,6 +102,16 @@ public final class Metrics implements RuntimeMetrics {
     return Stream.of(what).mapToLong(count -> counts.get(count.ordinal())).sum();
   }
 
+  /** Adds a source of 429s. */
+  public void include(Refusals source) {
+    refusals.add(source);
+  }
+
+  /** The 429s so far that had this reason. */
+  public long refused(Refusal reason) {
+    return refusals.stream().mapToLong(source -> source.of(reason)).sum();
+  }
+
   /** The waits at output gates, so far. */
   public Waits gateWaits() {
     return new Waits(Arrays.stream(gateWait.counts()).boxed().toList());
@@ -108,17 +129,17 @@ public final class Metrics implements RuntimeMetrics {
   }
 
   @Override
-  public void count(Count what) {
-    counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + 1);
+  public void count(Count what, int times) {
+    counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + times);
   }
 
   @Override
-  public void gateWait(long nanos) {
-    gateWait.record(nanos);
+  public void gateWait(long nanos, int turns) {
+    gateWait.record(nanos, turns);
   }
 
   @Override
-  public void queueWait(long nanos) {
-    queueWait.record(nanos);
+  public void queueWait(long nanos, int turns) {
+    queueWait.record(nanos, turns);
   }
 }

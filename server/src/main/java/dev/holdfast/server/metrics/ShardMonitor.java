@@ -2,6 +2,8 @@ package dev.holdfast.server.metrics;
 
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.health.Delays;
+import dev.holdfast.replication.health.Resource;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -27,6 +30,7 @@ public final class ShardMonitor {
   private final LongAdder takeovers = new LongAdder();
   private final Map<Event.Kind, Set<String>> unlogged = new LinkedHashMap<>();
   private volatile List<ShardStatus> replicas = List.of();
+  private Optional<Resource> loggedSlowness = Optional.empty();
 
   public ShardMonitor(Metrics metrics) {
     this(metrics, LoggerFactory.getLogger(ShardMonitor.class));
@@ -81,6 +85,17 @@ public final class ShardMonitor {
             .addKeyValue("shards", shards.size())
             .log("{} (shard@epoch): {}", tell(kind), shards));
     unlogged.clear();
+  }
+
+  /** Logs a change in the node's verdict on its own speed. Call it on the loop. */
+  public void onSlowness(Optional<Resource> slow, Delays delays) {
+    if (!slow.equals(loggedSlowness)) {
+      loggedSlowness = slow;
+      slow.ifPresentOrElse(
+          resource ->
+              log.warn("This node's {} is much slower than its peers': {}", resource, delays),
+          () -> log.info("This node is no longer much slower than its peers"));
+    }
   }
 
   /** Gives the gauges their values. */

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.DoubleStream;
 
 /**
- * A histogram of waits with a single writer. It is fed for every turn, on the loop, so recording is
- * two plain stores: no compare-and-set, and nothing that a scrape can hold up.
+ * A histogram of waits with a single writer. It is fed for every batch of turns, on the loop, so
+ * recording is two plain stores: no compare-and-set, and nothing that a scrape can hold up.
  */
 final class WaitHistogram implements Collector {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -59,13 +59,13 @@ final class WaitHistogram implements Collector {
     this.help = help;
   }
 
-  void record(long nanos) {
+  void record(long nanos, int times) {
     int bucket = 0;
     while (nanos > BOUNDS_NANOS[bucket]) {
       bucket++;
     }
-    cells.setOpaque(bucket, cells.getPlain(bucket) + 1);
-    cells.setOpaque(SUM, cells.getPlain(SUM) + Math.max(0, nanos + 500) / 1000);
+    cells.setOpaque(bucket, cells.getPlain(bucket) + times);
+    cells.setOpaque(SUM, cells.getPlain(SUM) + Math.max(0, nanos + 500) / 1000 * times);
   }
 
   long[] counts() {

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -31,9 +32,11 @@ import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Precedence;
+import dev.holdfast.server.process.SchedulerStats;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.turn.FeedTimeLimit;
+import dev.holdfast.server.turn.LeakDetector;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -54,16 +57,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Assembly {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
+
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
+
+  /** Like a turn, each may hold one answer of the largest size beyond its share of the heap. */
+  private static final int HTTP_THREADS = Math.min(Math.clamp(CORES / 4, 1, 8), TURNS_MAX);
+
   private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
 
   /** Under load, turns start this often, and so do appends, syncs and answers. */
   private static final long TURN_BEAT_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
   /**
-   * A request passes the loops and HTTP threads nine times, so only where cores are few, or work
-   * comes very fast, is their nap worth it.
+   * A request passes the loops five times, so only where cores are few, or work comes very fast, is
+   * their nap worth it.
    */
   private static final long LOOP_BEAT_NANOS = Duration.ofMillis(1).toNanos() / CORES;
 
@@ -125,6 +132,7 @@ final class Assembly {
     Registration registration = membership.join(applicant(folder.disk(), found));
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
+    instruments.watch(folder.archive());
     instruments.watch(folder.store());
     RuntimePorts runtime = runtimePorts();
     return loop.ask(() ->
@@ -140,7 +148,14 @@ final class Assembly {
                     new Node(
                         registration,
                         found,
-                        new Ports(network, wal, mark, folder.store(), membership),
+                        new Ports(
+                            network,
+                            wal,
+                            folder.archive(),
+                            mark,
+                            folder.store(),
+                            membership,
+                            new SchedulerStats()),
                         config.replication(),
                         blueprint,
                         runtime,
@@ -165,18 +180,19 @@ final class Assembly {
     var heap = HeapBudget.ofThisProcess();
     SocketBudget clients = sockets.part(heap.connectionsMax());
     var limits = HttpLimits.forClients(clients, heap.bytes(HeapBudget.Share.HTTP));
-    long tripBytesMax = heap.bytes(HeapBudget.Share.FORWARDED_REQUESTS);
+    // One thread may carry a steady load alone, so each has the share, or half of it among many.
+    long tripBytesMax =
+        heap.bytes(HeapBudget.Share.FORWARDED_REQUESTS) / Math.ceilDiv(HTTP_THREADS, 4);
     var watchers =
         keep(
             new Watchers(
                 FeedLimits.within(clients.max(), heap),
+                clients,
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
-        thread -> {
-          thread.keepPace(new Pace(LOOP_BEAT_NANOS));
-          return new Gateway(
-              thread, loop, blueprint, atlas, node::submit, watchers::accept, tripBytesMax);
-        };
+        thread ->
+            new Gateway(
+                thread, loop, blueprint, atlas, node::prepare, watchers::accept, tripBytesMax);
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);
@@ -205,7 +221,8 @@ final class Assembly {
         disk,
         found.lastRun(),
         config.addresses(),
-        found.shardsHeld());
+        found.shardsHeld(),
+        Remembered.on(found).records());
   }
 
   private RuntimePorts runtimePorts() {
@@ -223,7 +240,8 @@ final class Assembly {
         metrics,
         new FeedTimeLimit(),
         workers::areSpinning,
-        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes);
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
+        LeakDetector.INSTANCE);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

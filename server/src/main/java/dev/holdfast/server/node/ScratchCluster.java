@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Three whole nodes inside this process, which share nothing with the real one but its code. They
@@ -30,6 +33,18 @@ final class ScratchCluster {
 
   /** Each other node dials two lanes, and may dial again before its first tries have closed. */
   private static final int PEER_STRANGERS_MAX = 4 * (NODES - 1);
+
+  /**
+   * A real node checkpoints, reads its store and evicts only after more traffic than a rehearsal
+   * has. With these bounds, a throw-away node does all that within a second.
+   */
+  private static final long CHECKPOINT_BYTES = 1 << 20;
+
+  private static final long CACHE_BYTES = 2 << 20;
+  private static final long IDLE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Long enough for most clients to queue up, and far too short for a takeover. */
+  private static final long STALL_NANOS = Duration.ofMillis(15).toNanos();
 
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
@@ -58,6 +73,12 @@ final class ScratchCluster {
     }
     CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
     return starts.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Holds one node up for a moment, after which it meets queues and makes large batches. */
+  void stallOne() {
+    Assembly node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    node.loop().execute(() -> LockSupport.parkNanos(STALL_NANOS));
   }
 
   /** One node gives its shards away. */
@@ -118,8 +139,8 @@ final class ScratchCluster {
         real.security(),
         real.application(),
         Map.of(),
-        real.replication(),
-        real.limits(),
+        real.replication().withCheckpointBytes(CHECKPOINT_BYTES),
+        real.limits().withEviction(CACHE_BYTES, IDLE_NANOS),
         real.rehearsal());
   }
 }

@@ -6,8 +6,8 @@ import dev.holdfast.runtime.port.Limits;
 /**
  * Divides the heap among all that clients, watchers, peers and outside services can make a node
  * hold. Any of them may be full at once, so the shares are in one place, where they can be added
- * up. The rest, about a third, is for the node itself and for the collector to work in. Four shares
- * may be overdrawn, as {@code docs/security.md} says, and at worst over an eighth is left.
+ * up. The rest, about half, is for the node itself and for the collector to work in. Five shares
+ * may be overdrawn, as {@code docs/security.md} says, and at worst a quarter is left.
  */
 public record HeapBudget(long heapBytes) {
   private static final int PARTS = 32;
@@ -25,9 +25,7 @@ public record HeapBudget(long heapBytes) {
 
   /** What the heap is for, in parts of it. */
   public enum Share {
-    /** Folded entries for a replica that is away: of 2 GB, about 17 s of a hot show. */
-    RETAINED_ENTRIES(5),
-    /** Entries that the store does not have yet. */
+    /** Entries that the store does not have yet, and a few on their way to the log's archive. */
     UNFOLDED_ENTRIES(2),
     /** Folded changes that the store has yet to write out: a generation filling, one draining. */
     STORE_GENERATIONS(2),
@@ -43,7 +41,7 @@ public record HeapBudget(long heapBytes) {
     HTTP(2),
     /** The views of feeds that are being watched. */
     VIEWS(2),
-    /** The calls, messages and timers that are next in line. */
+    /** The calls, messages and timers that are next in line. Answers get half as much again. */
     INDEX_WINDOWS(2);
 
     private final int parts;
@@ -82,7 +80,7 @@ public record HeapBudget(long heapBytes) {
   }
 
   public Settings fit(Settings settings) {
-    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES), bytes(Share.RETAINED_ENTRIES));
+    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES));
   }
 
   public Limits fit(Limits limits) {

@@ -3,9 +3,6 @@ package dev.holdfast.server.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which threads get a core first, on Linux, where the JVM ignores {@link
@@ -13,16 +10,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Making the others nice is not enough. A thread that wakes is often put on a busy core though
  * others are idle, and waits there until a nicer one's time slice ends. So those that carry
- * requests ask for short slices, which lets them cut in, and bulk work keeps to a corner of a large
- * host.
+ * requests ask for short slices, which lets them cut in, and bulk work keeps to some of a large
+ * host's cores ({@link Affinity}).
  */
 public final class Precedence {
   /** Stands for the id of a thread, where there is none to be had. */
   public static final int UNKNOWN = -1;
 
-  private static final Logger log = LoggerFactory.getLogger(Precedence.class);
   private static final Path THREAD_SELF = Path.of("/proc/thread-self");
-  private static final Path THREADS = Path.of("/proc/self/task");
 
   private static final long SHORT_SLICE_NANOS = 200_000;
 
@@ -32,14 +27,11 @@ public final class Precedence {
   /** About a third of a normal share. */
   private static final int BULK = 5;
 
-  /** Enough for a node's feeds, which have the most threads. */
-  private static final int CORNER_CORES_MIN = 4;
-
   private Precedence() {}
 
   public static int currentThreadId() {
     try {
-      return idOf(Files.readSymbolicLink(THREAD_SELF));
+      return Kernel.idOf(Files.readSymbolicLink(THREAD_SELF));
     } catch (IOException | UnsupportedOperationException notLinux) {
       return UNKNOWN;
     }
@@ -68,44 +60,27 @@ public final class Precedence {
     retire(Kernel.THIS_THREAD);
   }
 
-  /** The same for RocksDB's own workers, which can be found only by their names. */
-  public static void retireRocksThreads() {
-    try (var threads = Files.newDirectoryStream(THREADS)) {
-      for (Path thread : threads) {
-        if (nameOf(thread).startsWith("rocksdb:")) {
-          retire(idOf(thread));
-        }
-      }
-    } catch (IOException notLinux) {
-      log.debug("Cannot list this process's threads", notLinux);
-    }
+  /**
+   * For the calling thread, whose work is heavy and must keep up with the requests, or they will be
+   * refused. It shares the cores of bulk work, but is not nice, and so outweighs the feeds there.
+   */
+  public static void keepUpInBulk() {
+    Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
+    Affinity.keepToBulkCores(Kernel.THIS_THREAD);
   }
 
-  /** Returns the last three eighths of the cores, or all where there are too few to part. */
-  static BitSet cornerOf(BitSet allowed) {
-    int cores = allowed.cardinality();
-    int kept = cores < 2 * CORNER_CORES_MIN ? cores : Math.max(CORNER_CORES_MIN, cores * 3 / 8);
-    var corner = new BitSet();
-    allowed.stream().skip(cores - kept).forEach(corner::set);
-    return corner;
+  /** As {@link #workInBulk}, for RocksDB's own workers, which can be found only by their names. */
+  public static void retireRocksThreads() {
+    for (int threadId : Kernel.threadIds()) {
+      if (Kernel.nameOf(threadId).startsWith("rocksdb:")) {
+        retire(threadId);
+      }
+    }
   }
 
   private static void retire(int threadId) {
     Kernel.setNice(threadId, BULK);
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
-    int firstThreadId = (int) ProcessHandle.current().pid();
-    Kernel.setCores(threadId, cornerOf(Kernel.coresOf(firstThreadId)));
-  }
-
-  private static int idOf(Path thread) {
-    return Integer.parseInt(thread.getFileName().toString());
-  }
-
-  private static String nameOf(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm"));
-    } catch (IOException ended) {
-      return "";
-    }
+    Affinity.keepToBulkCores(threadId);
   }
 }

@@ -3,27 +3,39 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB, for any thread. Its errors are noted for the next start, and thrown unchecked. */
 final class Database implements AutoCloseable {
+  /** Ends the name of a table while it is being written, before RocksDB links to it. */
+  static final String NEW_TABLE_SUFFIX = ".new";
+
+  static final String NEW_TABLE = "table" + NEW_TABLE_SUFFIX;
+
   private static final long CLOSE_PATIENCE_SECONDS = 10;
 
+  private final Path folder;
   private final Tuning tuning;
   private final RocksDB rocks;
   private final Diagnosis diagnosis;
@@ -36,18 +48,12 @@ final class Database implements AutoCloseable {
   private volatile Consumer<Throwable> onFailure = _ -> {};
   private boolean closed;
 
-  /** How a scan went. */
-  enum Scan {
-    NOT_BEGUN,
-    CUT_SHORT,
-    ENDED
-  }
-
   private interface Operation<T extends @Nullable Object> {
-    T run() throws RocksDBException;
+    T run() throws RocksDBException, IOException;
   }
 
-  Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
+  Database(Path folder, Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
+    this.folder = folder;
     this.tuning = tuning;
     this.rocks = rocks;
     this.diagnosis = diagnosis;
@@ -62,8 +68,16 @@ final class Database implements AutoCloseable {
     return diagnosis.wasFoundCorrupt();
   }
 
-  byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>use(() -> rocks.get(key));
+  /** Reads a key as of a pin, if one is given. */
+  byte @Nullable [] get(byte[] key, @Nullable Snapshot pin) {
+    return this.<byte @Nullable []>use(() -> {
+      if (pin == null) {
+        return rocks.get(key);
+      }
+      try (var options = new ReadOptions().setSnapshot(pin)) {
+        return rocks.get(options, key);
+      }
+    });
   }
 
   /**
@@ -77,35 +91,31 @@ final class Database implements AutoCloseable {
 
   /** As the other {@code scan}, but as of a pin, if one is given. */
   boolean scan(byte[] from, byte[] to, boolean bulk, @Nullable Snapshot pin, Cursor cursor) {
-    return scanIf(() -> true, from, to, bulk, pin, cursor) == Scan.CUT_SHORT;
+    return iterate(from, to, bulk, pin, at -> cursor.visit(at.key(), at.value()));
   }
 
-  /** Scans only if {@code wanted} holds just after the moment that the scan would show. */
-  Scan scanIf(
-      BooleanSupplier wanted,
+  /** As {@code scan}, for a visitor that reads each row from the iterator, and does not move it. */
+  boolean iterate(
       byte[] from,
       byte[] to,
       boolean bulk,
       @Nullable Snapshot pin,
-      Cursor cursor) {
+      Predicate<RocksIterator> visitor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
-      return Scan.ENDED;
+      return false;
     }
     return use(() -> {
       try (var bound = new Slice(to);
           var options =
               new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk).setSnapshot(pin);
           var keys = rocks.newIterator(options)) {
-        if (!wanted.getAsBoolean()) {
-          return Scan.NOT_BEGUN;
-        }
         for (keys.seek(from); keys.isValid(); keys.next()) {
-          if (!cursor.visit(keys.key(), keys.value())) {
-            return Scan.CUT_SHORT;
+          if (!visitor.test(keys)) {
+            return true;
           }
         }
         keys.status();
-        return Scan.ENDED;
+        return false;
       }
     });
   }
@@ -149,6 +159,59 @@ final class Database implements AutoCloseable {
         rocks.write(unlogged, writes);
         return batch;
       }
+    });
+  }
+
+  /** RocksDB slows writes down while its compactions are behind, but not tables that it ingests. */
+  boolean hasRoomForTable() {
+    String tables = use(() -> rocks.getProperty("rocksdb.num-files-at-level0"));
+    return Integer.parseInt(tables) < tuning.options().level0SlowdownWritesTrigger();
+  }
+
+  /** Adds the rows that {@code fill} writes, after all earlier writes, and waits for the disk. */
+  void ingest(Consumer<Table> fill) {
+    Table table = newTable(NEW_TABLE);
+    try {
+      fill.accept(table);
+      table.finish();
+      use(() -> {
+        table.readIntoPageCache();
+        return table;
+      });
+      // Or else a crash could keep this table, and lose an earlier batch.
+      flush();
+      ingest(table);
+    } finally {
+      discard(table);
+    }
+  }
+
+  /** Begins a table, which the caller must {@link #discard} in the end, ingested or not. */
+  Table newTable(String name) {
+    Path path = folder.resolve(name);
+    return use(() -> {
+      // A crash can leave this name linked to a table that is in use, which must not be truncated.
+      Files.deleteIfExists(path);
+      SstFileWriter file = tuning.newTableWriter();
+      file.open(path.toString());
+      return new Table(path, file, this::fail);
+    });
+  }
+
+  /** Adds a finished table's rows, and returns once they are on disk. */
+  void ingest(Table table) {
+    use(() -> {
+      try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+        rocks.ingestExternalFile(List.of(table.path().toString()), options);
+        return table;
+      }
+    });
+  }
+
+  void discard(Table table) {
+    use(() -> {
+      table.delete();
+      return table;
     });
   }
 
@@ -209,13 +272,23 @@ final class Database implements AutoCloseable {
       }
       return operation.run();
     } catch (RocksDBException e) {
-      diagnosis.record(e);
-      var failure = new IOException("the store has failed: " + e.getMessage(), e);
-      onFailure.accept(failure);
-      throw new UncheckedIOException(failure);
+      throw fail(e);
+    } catch (IOException e) {
+      throw stop(e);
     } finally {
       life.readLock().unlock();
     }
+  }
+
+  private UncheckedIOException fail(RocksDBException cause) {
+    diagnosis.record(cause);
+    return stop(cause);
+  }
+
+  private UncheckedIOException stop(Exception cause) {
+    var failure = new IOException("the store has failed: " + cause.getMessage(), cause);
+    onFailure.accept(failure);
+    return new UncheckedIOException(failure);
   }
 
   static long tableBytes(RocksDB rocks) throws RocksDBException {

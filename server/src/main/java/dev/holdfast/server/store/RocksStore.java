@@ -4,7 +4,6 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.Precedence;
@@ -17,11 +16,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 
 /**
  * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
  * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
- * all who are waiting share one.
+ * all who are waiting share one. A fourth reads and stages snapshots, and yields to all else.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /** Replication has a few operations under way for each shard at most. */
@@ -37,6 +37,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Executor loop;
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
+  private final BlockingQueue<Runnable> repairs = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final List<Thread> threads;
   private volatile boolean closed;
 
@@ -54,9 +55,10 @@ public final class RocksStore implements Store, AutoCloseable {
     spaces = new Spaces(catalog, writeBack);
     threads =
         List.of(
-            repeat("store", this::operate, stopNode),
-            repeat("store-drain", this::drain, stopNode),
-            repeat("store-flush", this::flush, stopNode));
+            repeat("store", Precedence::keepUpInBulk, this::operate, stopNode),
+            repeat("store-drain", Precedence::keepUpInBulk, this::drain, stopNode),
+            repeat("store-flush", Precedence::keepUpInBulk, this::flush, stopNode),
+            repeat("store-repair", Precedence::workInBulk, () -> repairs.take().run(), stopNode));
   }
 
   @Override
@@ -70,6 +72,11 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public Snapshot snapshot(int shard) {
+    return spaces.snapshot(shard);
+  }
+
+  @Override
   public void fold(List<Fold> folds, Runnable done) {
     submit(() -> spaces.fold(folds), done);
   }
@@ -77,27 +84,45 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void checkpoint(Checkpoint checkpoint, Runnable done) {
     submit(() -> {
-      writeBack.filling().beginWith(batch -> Catalog.putCheckpoint(batch, checkpoint, logSalt));
+      writeBack.filling().catalog().putCheckpoint(checkpoint, logSalt);
       afterFlush(done);
     });
   }
 
   @Override
-  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
-    submit(() -> {
-      Chunk chunk = spaces.readChunk(shard, from, bytesMax);
-      loop.execute(() -> done.accept(chunk));
-    });
+  public void export(int shard, Consumer<Export> done) {
+    // A pin of the database alone keeps none of the write-back's memory alive.
+    Runnable open =
+        () -> {
+          var export = new PinnedShard(new PinnedStore(database), shard);
+          loop.execute(() -> done.accept(export));
+        };
+    submit(() -> writeBack.filling().whenDrained(() -> submitRepair(open)));
   }
 
   @Override
   public void clearStaging(int shard) {
-    submit(() -> spaces.clearStaging(shard));
+    submit(() -> {
+      Staging staging = spaces.takeStaging(shard);
+      if (staging != null) {
+        // Behind the parts that are still being added, or their rows would outlast the deletion.
+        submitRepair(() -> {
+          staging.closeTable();
+          submit(() -> spaces.retire(staging.space()));
+        });
+      }
+    });
   }
 
   @Override
-  public void stage(int shard, List<byte[]> changes, Runnable done) {
-    submit(() -> spaces.stage(shard, changes), done);
+  public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
+    submit(() -> {
+      Staging staging = spaces.staging(shard);
+      submitRepair(() -> {
+        staging.add(rows, isLast);
+        loop.execute(done);
+      });
+    });
   }
 
   @Override
@@ -111,6 +136,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void drop(int shard) {
     submit(() -> spaces.drop(shard));
+    clearStaging(shard);
   }
 
   /** Any thread but the loop may call it. It shows every fold that has called back. */
@@ -135,6 +161,7 @@ public final class RocksStore implements Store, AutoCloseable {
       for (Thread thread : threads) {
         thread.join();
       }
+      spaces.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -149,6 +176,10 @@ public final class RocksStore implements Store, AutoCloseable {
       operation.run();
       loop.execute(done);
     });
+  }
+
+  private void submitRepair(Runnable operation) {
+    Invariant.check(repairs.offer(operation), "the store has stopped repairing");
   }
 
   private void afterFlush(Runnable done) {
@@ -179,10 +210,11 @@ public final class RocksStore implements Store, AutoCloseable {
     callbacks.forEach(loop::execute);
   }
 
-  private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {
+  private Thread repeat(
+      String name, Runnable setPrecedence, Step step, Consumer<Throwable> stopNode) {
     Runnable body =
         () -> {
-          Precedence.workInBulk();
+          setPrecedence.run();
           try {
             while (!closed) {
               step.run();
@@ -194,5 +226,36 @@ public final class RocksStore implements Store, AutoCloseable {
           }
         };
     return Thread.ofPlatform().name(name).daemon().start(body);
+  }
+
+  /** An export, which the thread for repairs reads and closes. */
+  private final class PinnedShard implements Export {
+    private final PinnedStore pinned;
+    private final LogPoint through;
+    private final SpaceReader reader;
+
+    PinnedShard(PinnedStore pinned, int shard) {
+      this.pinned = pinned;
+      through = pinned.folded(shard);
+      reader = pinned.reader(shard);
+    }
+
+    @Override
+    public LogPoint through() {
+      return through;
+    }
+
+    @Override
+    public void read(int bytesMax, Consumer<Part> done) {
+      submitRepair(() -> {
+        Part part = reader.read(bytesMax);
+        loop.execute(() -> done.accept(part));
+      });
+    }
+
+    @Override
+    public void close() {
+      submitRepair(pinned::close);
+    }
   }
 }

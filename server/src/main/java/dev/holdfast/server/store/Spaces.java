@@ -1,10 +1,10 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.store.buffer.ChangeSorter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Spaces implements StoreReader {
   private final Database database;
   private final WriteBack writeBack;
+  private final ChangeSorter sorter = new ChangeSorter();
   private final Map<Integer, Space> live;
-  private final Map<Integer, Space> staged = new HashMap<>();
+  private final Map<Integer, Staging> staged = new HashMap<>();
   private final LongAdder folds = new LongAdder();
   private final LongAdder changes = new LongAdder();
   private final LongAdder foldNanos = new LongAdder();
@@ -51,47 +52,68 @@ final class Spaces implements StoreReader {
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
-    visit(shard, from, to, cursor);
+    try (SpaceSnapshot snapshot = snapshot(shard)) {
+      snapshot.scan(from, to, cursor);
+    }
+  }
+
+  @Override
+  public SpaceSnapshot snapshot(int shard) {
+    while (true) {
+      Space space = live.getOrDefault(shard, Space.UNUSED);
+      SpaceSnapshot snapshot = writeBack.snapshot(space);
+      if (live.getOrDefault(shard, Space.UNUSED).equals(space)) {
+        return snapshot;
+      }
+      snapshot.close();
+    }
   }
 
   void fold(List<Fold> shardFolds) {
     long began = System.nanoTime();
     for (Fold fold : shardFolds) {
       Space space = live.computeIfAbsent(fold.shard(), _ -> newSpace());
-      changes.add(writeBack.filling().fold(space, fold));
+      long before = sorter.changes();
+      writeBack.filling().write(space, fold.changes(), sorter);
+      changes.add(sorter.changes() - before);
+      writeBack.filling().catalog().putShard(fold.shard(), space, fold.through());
     }
     folds.increment();
     foldNanos.add(System.nanoTime() - began);
   }
 
-  Chunk readChunk(int shard, byte[] from, int bytesMax) {
-    var chunk = new ChunkBuilder(bytesMax);
-    visit(shard, from, null, chunk);
-    return chunk.build();
+  /** Returns the shard's staging area, which is begun if there is none. */
+  Staging staging(int shard) {
+    return staged.computeIfAbsent(shard, _ -> new Staging(database, newSpace()));
   }
 
-  void clearStaging(int shard) {
-    Space space = staged.remove(shard);
-    if (space != null) {
-      database.write(new Batch().deleteSpaces(space, space.next()));
-    }
-  }
-
-  void stage(int shard, List<byte[]> stagedChanges) {
-    Space space = staged.computeIfAbsent(shard, _ -> newSpace());
-    database.write(new Batch().addAll(space, stagedChanges));
+  /** Forgets the shard's staging area. The caller must {@link #retire} its space. */
+  @Nullable Staging takeStaging(int shard) {
+    return staged.remove(shard);
   }
 
   void install(int shard, LogPoint through) {
-    Space space = staged.containsKey(shard) ? staged.remove(shard) : newSpace();
-    writeBack.filling().fold(space, new Fold(shard, List.of(), through));
+    Staging staging = staged.remove(shard);
+    Space space = staging == null ? newSpace() : staging.space();
+    writeBack.filling().catalog().putShard(shard, space, through);
     retire(live.put(shard, space));
   }
 
   void drop(int shard) {
-    writeBack.filling().beginWith(batch -> Catalog.deleteShard(batch, shard));
+    writeBack.filling().catalog().deleteShard(shard);
     retire(live.remove(shard));
-    clearStaging(shard);
+  }
+
+  /** Deletes all of a space that nothing points to, and that nothing writes to any more. */
+  void retire(@Nullable Space space) {
+    if (space != null) {
+      writeBack.filling().empty(space);
+    }
+  }
+
+  /** Lets go of the tables that are being staged. All of the store's threads must have ended. */
+  void close() {
+    staged.values().forEach(Staging::closeTable);
   }
 
   StoreCounters counters() {
@@ -104,24 +126,8 @@ final class Spaces implements StoreReader {
         database.memoryBytes() + writeBack.memoryBytes());
   }
 
-  private void visit(int shard, byte[] from, byte @Nullable [] to, Cursor cursor) {
-    while (true) {
-      Space space = live.get(shard);
-      if (space == null
-          || writeBack.tryScan(space, from, to, () -> live.get(shard) == space, cursor)) {
-        return;
-      }
-    }
-  }
-
   private Space newSpace() {
     newest = newest.next();
     return newest;
-  }
-
-  private void retire(@Nullable Space space) {
-    if (space != null) {
-      writeBack.filling().empty(space);
-    }
   }
 }

@@ -5,6 +5,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -12,11 +13,16 @@ import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileWriter;
 
 /** RocksDB's options, and the native objects that must live as long as the database does. */
 final class Tuning implements AutoCloseable {
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
+
+  /** The most that the store asks of the disk at once. */
+  static final int SIP_BYTES = 256 << 10;
+
   private static final long MEMTABLE_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 128 * MIB;
   private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB;
@@ -32,6 +38,7 @@ final class Tuning implements AutoCloseable {
       new RateLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_REFILL_MICROS);
   private final SstFileManager tables = slowDeleter();
   private final Options options = new Options();
+  private final EnvOptions tableWriting = new EnvOptions();
 
   Tuning(boolean create) {
     options.setCreateIfMissing(create).setErrorIfExists(create);
@@ -44,6 +51,11 @@ final class Tuning implements AutoCloseable {
 
   Options options() {
     return options;
+  }
+
+  /** Returns a writer of tables like RocksDB's own, which the caller must close. */
+  SstFileWriter newTableWriter() {
+    return new SstFileWriter(tableWriting, options);
   }
 
   long cachedBytes() {
@@ -84,7 +96,11 @@ final class Tuning implements AutoCloseable {
   /** A sync of the log waits behind whatever the disk has queued, so tables go out in sips. */
   private void yieldToTheLog() {
     options.setRateLimiter(limiter).setSstFileManager(tables);
-    options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
+    options.setBytesPerSync(SIP_BYTES).setWritableFileMaxBufferSize(SIP_BYTES);
+    tableWriting
+        .setBytesPerSync(SIP_BYTES)
+        .setWritableFileMaxBufferSize(SIP_BYTES)
+        .setAllowFallocate(false);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
   }
 
@@ -114,6 +130,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    tableWriting.close();
     tables.close();
     limiter.close();
     filter.close();

@@ -1,11 +1,10 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.store.buffer.WriteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,36 +28,28 @@ final class WriteBack {
 
   byte @Nullable [] get(Space space, byte[] key) {
     Layers seen = layers;
-    byte[] value = seen.filling.get(space, key);
-    if (value == Sieve.UNKNOWN) {
-      value = seen.draining.get(space, key);
+    byte[] value = seen.filling.buffer(space).get(key);
+    if (value == WriteBuffer.UNKNOWN) {
+      value = seen.draining.buffer(space).get(key);
     }
-    return value == Sieve.UNKNOWN ? database.get(space.qualify(key)) : value;
+    return value == WriteBuffer.UNKNOWN ? database.get(space.qualify(key), null) : value;
   }
 
   /**
-   * Visits a range as it was at one moment. Returns false, having visited nothing, if the layers
-   * moved before it could begin, or if the space is no longer live.
-   *
-   * @param to null for the end of the space, which is read in bulk
+   * Returns a space as it is now. The database may or may not have the draining generation yet,
+   * which makes no difference under its buffer. But it must have nothing of the filling one, which
+   * is so if that is still filling once the database has been pinned.
    */
-  boolean tryScan(
-      Space space, byte[] from, byte @Nullable [] to, BooleanSupplier isLive, Cursor cursor) {
-    Layers seen = layers;
-    Merge upper = seen.filling.layOver(space, from, to, cursor);
-    Merge lower = seen.draining.layOver(space, from, to, upper);
-    Database.Scan outcome =
-        database.scanIf(
-            () -> layers == seen && isLive.getAsBoolean(),
-            space.qualify(from),
-            to == null ? space.end() : space.qualify(to),
-            to == null,
-            null,
-            (key, value) -> lower.visit(Space.unqualify(key), value));
-    if (outcome == Database.Scan.ENDED && lower.finish()) {
-      upper.finish();
+  SpaceSnapshot snapshot(Space space) {
+    while (true) {
+      Layers seen = layers;
+      WriteBuffer buffer = seen.filling.buffer(space).after(seen.draining.buffer(space));
+      var snapshot = new SpaceSnapshot(space, buffer, database);
+      if (layers.filling == seen.filling) {
+        return snapshot;
+      }
+      snapshot.close();
     }
-    return outcome != Database.Scan.NOT_BEGUN;
   }
 
   /** For the store's thread. */
@@ -84,7 +75,7 @@ final class WriteBack {
   /** For the draining thread. */
   void drainNext() throws InterruptedException {
     Generation generation = drains.take();
-    keysWritten.add(generation.drainInto(database));
+    generation.drainInto(database, keysWritten);
     layers = new Layers(layers.filling, new Generation());
     drained.release();
     generation.drained();

@@ -14,14 +14,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs feeds' code on {@link HelperThread}s. A feed that has taken too long fails at once for as
- * long as that call runs and for a while after, or each watcher that came back would stall the
- * others again and cost one more thread.
+ * Runs feeds' code on {@link HelperThread}s. A feed that has taken too long, or too much memory,
+ * fails at once for as long as that call runs and for a while after, or each watcher that came back
+ * would stall the others again and cost one more thread.
  */
 public final class FeedTimeLimit implements TimeLimit {
   private static final long BARRED_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** It grows by at most one entry in each {@link HelperThread#PATIENCE} for each feed thread. */
+  /** Each entry is of a feed that has been watched, and goes half a minute after its call ends. */
   private final Map<Feed, Call<?>> late = new ConcurrentHashMap<>();
 
   private record Feed(ObjectAddress object, String name) {}
@@ -35,16 +35,28 @@ public final class FeedTimeLimit implements TimeLimit {
     }
     if (!late.containsKey(feed)) {
       var call = new Call<>(code);
-      switch (HelperThread.run(call)) {
+      switch (HelperThread.run(feed, call)) {
         case ENDED -> {
           return call.result();
         }
         case LATE -> late.put(feed, call);
+        case OUT_OF_MEMORY -> {
+          call.filledHeap = true;
+          late.put(feed, call);
+        }
         case REFUSED -> throw ApplicationException.of("Too many other feeds have not returned.");
       }
     }
     throw ApplicationException.of(
-        "It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+        "It has taken longer than "
+            + HelperThread.PATIENCE.toSeconds()
+            + " s, or too much memory.");
+  }
+
+  @Override
+  public boolean hasFilledHeap(ObjectAddress object, String name) {
+    Call<?> call = late.get(new Feed(object, name));
+    return call != null && call.filledHeap;
   }
 
   @Override
@@ -66,6 +78,7 @@ public final class FeedTimeLimit implements TimeLimit {
     private final long beganAtNanos = System.nanoTime();
     private @Nullable R returned;
     private @Nullable ApplicationException thrown;
+    private boolean filledHeap;
     private long endedAtNanos;
     private volatile boolean ended;
 

@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -46,11 +47,26 @@ class HttpCallsTest {
 
   @ParameterizedTest
   @EnumSource
+  void aResponseIsReadOnlyAsFarAsThereIsRoomForIt(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      byte[] size = "900000".getBytes(UTF_8);
+      var cramped =
+          new Attempt(provider.destination(), "/size", "key", size, null, it -> it < 100_000);
+
+      assertThat(caller.start(cramped).join()).startsWith("failed: there is no room");
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void onlyATracedCallHasTraceHeaders(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
         var caller = caller()) {
       var trace = new Trace(1, 2, 3, (byte) 1, "a=1");
-      var traced = new Attempt(provider.destination(), "/trace", "key", new byte[0], trace);
+      var traced =
+          new Attempt(provider.destination(), "/trace", "key", new byte[0], trace, _ -> true);
 
       assertThat(caller.start(traced).join()).isEqualTo("200 " + trace.parent() + " a=1");
       assertThat(caller.call(provider.destination(), "/trace")).isEqualTo("200 null null");
@@ -74,6 +90,20 @@ class HttpCallsTest {
   }
 
   @Test
+  void connectionsThatARushLeftIdleAreClosedButForAFew() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 10_000, Caller.LOOPBACK, new OutsideTls(null))) {
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 300);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 300);
+      provider.release();
+      assertEachEchoes(calls);
+
+      // The sweep of all idle connections would go straight from 300 to none.
+      await().atMost(PATIENCE).until(() -> provider.connected() == Pool.CONNECTIONS_ASSURED);
+    }
+  }
+
+  @Test
   void pastTheBoundOnConnectionsCallsWaitForOne() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller(1, 5, Caller.LOOPBACK, new OutsideTls(null))) {
@@ -92,7 +122,7 @@ class HttpCallsTest {
   void callsKeepToTheSocketsThatClientsHaveLeftButAlwaysGetAFew() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {
-      while (!caller.sockets.isSpent()) {
+      while (caller.sockets.hasRoomForCall()) {
         caller.sockets.take();
       }
       int few = Pool.CONNECTIONS_ASSURED;
@@ -104,6 +134,37 @@ class HttpCallsTest {
 
       assertEachEchoes(calls);
       assertThat(provider.accepted).hasValue(few);
+    }
+  }
+
+  @Test
+  void aServerThatAcceptsAndClosesIsNotDialledAgainAtOnce() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      provider.full = true;
+      Destination destination = provider.destination().withTimeout(Duration.ofMillis(500));
+      long start = System.nanoTime();
+
+      var calls = startHeld(caller, destination, 200);
+
+      assertThat(calls).allSatisfy(call -> assertThat(call.join()).startsWith("failed"));
+      // A slow machine may take long to close each, but can then only dial less often.
+      long pauses = (System.nanoTime() - start) / DialLimit.INTERVAL_NANOS;
+      assertThat(provider.accepted.longValue()).isBetween(1L, pauses + 2);
+    }
+  }
+
+  @Test
+  void watchersLeaveRoomForTheConnectionsThatCallsAreWaitingFor() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      IntStream.range(0, caller.sockets.max() - 1000).forEach(_ -> caller.sockets.take());
+      provider.full = true;
+      assertThat(caller.sockets.hasRoomForWatcher(0)).isTrue();
+
+      startHeld(caller, provider.destination().withConcurrency(5000).withTimeout(PATIENCE), 5000);
+
+      await().until(() -> caller.sockets.excess() < -900 && !caller.sockets.hasRoomForWatcher(0));
     }
   }
 

@@ -163,8 +163,12 @@ class ResponseDecodingTest {
   }
 
   private Call call() {
-    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null);
-    return new Call(attempt, outcome -> outcomes.add(tell(outcome)), 0, Call::report);
+    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
+    return new Call(
+        attempt,
+        outcome -> outcomes.add(tell(outcome)),
+        0,
+        ended -> ended.report().done().accept(ended.report().outcome()));
   }
 
   private void receiveInTwo(byte[] bytes, Random random) {

@@ -208,6 +208,7 @@ class RebuildingTest extends CoordinatorFixture {
   private static SchemaHistory historyOf(List<String> jars) {
     var out = new Encoder();
     out.list(jars, (jar, _) -> out.text(jar)).list(List.<String>of(), (_, _) -> {});
+    out.list(List.<String>of(), (_, _) -> {}); // Nor have they any routes.
     return SchemaHistory.decode(out.toBytes());
   }
 

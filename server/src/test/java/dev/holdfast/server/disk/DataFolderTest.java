@@ -12,6 +12,7 @@ import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.disk.DataFolder.RefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,15 +58,16 @@ class DataFolderTest {
     assertSameDisk();
   }
 
-  @Test
-  void aFolderOfANewerFormatIsRefused() throws IOException {
-    String newer = "holdfast data folder, format 2\n";
+  @ParameterizedTest
+  @ValueSource(ints = {1, Layout.FORMAT + 1})
+  void aFolderOfAnotherFormatIsRefused(int format) throws IOException {
+    String other = "holdfast data folder, format " + format + "\n";
     Files.writeString(
-        data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
+        data.resolve("identity"), other + DiskIdentity.checksumLine(other.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
         .isInstanceOf(RefusedException.class)
-        .hasMessageContaining("format 2");
+        .hasMessageContaining("format " + format);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -48,6 +49,21 @@ class SegmentedLogTest {
     assertThat(found.records()).containsExactly(B, new byte[0], largest, C);
     assertThat(found.logEnd()).isEqualTo(end);
     assertThat(found.damaged()).isFalse();
+  }
+
+  @Test
+  void aRecordThatRepeatsItselfTakesLittleOfTheLogAndReadsBackWhole() throws IOException {
+    byte[] repetitive = "a hold and its charge, ".repeat(1_000).getBytes(StandardCharsets.UTF_8);
+    long end;
+    try (var run = new Run(data, 1).checkpoint()) {
+      run.write(A, repetitive, C);
+      end = run.log.end();
+    }
+
+    var found = Run.inspect(data);
+    assertThat(end).isLessThan(repetitive.length / 10);
+    assertThat(found.records()).containsExactly(A, repetitive, C);
+    assertThat(found.logEnd()).isEqualTo(end);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.ReadOnlyMap;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -62,6 +63,8 @@ class WatchersTest {
   private final Loop loop = new Loop("node");
   private ObjectFeed<String, String> sign;
   private String shown = "";
+  private final SocketBudget allSockets = new SocketBudget(2000);
+  private final SocketBudget sockets = allSockets.part(2000);
   private Watchers watchers;
   private HttpServer server;
 
@@ -134,6 +137,39 @@ class WatchersTest {
     first.socket.close();
 
     await().until(() -> watchers.connected() == 0);
+    watching();
+  }
+
+  @Test
+  void aWatcherIsRefusedWhileCallsHaveNearlyAllSocketsButNotWhileIdleClientsHave()
+      throws Exception {
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    while (allSockets.hasRoomForCall()) {
+      allSockets.take();
+    }
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+
+    for (int i = 0; i < allSockets.max() / 2; i++) {
+      allSockets.giveBack();
+      sockets.take();
+    }
+    watching();
+  }
+
+  @Test
+  void aWatcherThatAnswersNoPingLosesItsPlaceOnceOthersAreRefused() throws Exception {
+    start(new FeedLimits(2, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    Client silent = watching();
+    Client alive = watching();
+
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+    alive.read(Frames.PING);
+    alive.send(0x80 | Frames.PONG, 0x80, 0, 0, 0, 0);
+    silent.read(Frames.PING);
+    silent.read(Frames.CLOSE);
+
+    alive.read(Frames.PING); // It is asked again, where the other was closed.
+    await().until(() -> watchers.connected() < 2);
     watching();
   }
 
@@ -218,7 +254,9 @@ class WatchersTest {
     loop.every(Settings.TICK_NANOS, feeds::tick);
     watchers =
         new Watchers(
-            limits, (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
+            limits,
+            sockets,
+            (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
     opened.push(watchers);
     server =
         new HttpServer(
@@ -226,7 +264,7 @@ class WatchersTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Tls.OFF,
             1,
-            HttpLimits.forClients(SocketBudget.ofThisProcess(), 256 << 20),
+            HttpLimits.forClients(sockets, 256 << 20),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
     opened.push(server);
   }
@@ -277,6 +315,11 @@ class WatchersTest {
     @Override
     public List<Map.Entry<Integer, Run>> after(Integer key, int limit) {
       return List.of();
+    }
+
+    @Override
+    public ReadOnlyMap<Integer, Run> snapshot() {
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
+import dev.holdfast.server.metrics.Refusals;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -36,6 +37,7 @@ class ResettlingTest {
               new MemoryBudget(1 << 20),
               loop -> exchange -> echo(loop, exchange),
               new Crew(3, System.nanoTime()),
+              new Refusals(),
               _ -> threads.get(ThreadLocalRandom.current().nextInt(3))));
     }
     HttpThread first = threads.getFirst();

@@ -3,12 +3,15 @@ package dev.holdfast.server.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.server.security.Authority;
 import dev.holdfast.server.security.Security;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -104,6 +109,28 @@ class LinksTest {
     a.knows(again);
     a.send("b", "second");
     assertThat(again.nextText()).isEqualTo("second");
+  }
+
+  @Test
+  void aSentinelIsAloneOnAThreadAndItsClosingIsReportedThoughTheLinkLooksOpen() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    Wiretap tap = tap(a, b);
+    Set<Path> earlier = threadsApart();
+    for (int i = 0; i < 3; i++) {
+      a.send("b", Lane.LIVE, new byte[] {Replicator.PROTOCOL});
+      b.next();
+    }
+    await().until(() -> !earlier.containsAll(threadsApart()));
+    assertThat(tap.accepted).hasValue(2);
+    assertThat(b.closed).isEmpty();
+
+    tap.silence();
+    tap.breakLatest();
+
+    assertThat(b.nextClosed()).isEqualTo("a");
+    await().until(() -> earlier.containsAll(threadsApart()));
   }
 
   @Test
@@ -304,6 +331,16 @@ class LinksTest {
 
   private TestNode node(String name, LinkTimings timings) throws IOException {
     return keep(new TestNode(TestNode.CLUSTER, name, 1, timings));
+  }
+
+  /** The threads that have far fewer descriptors than the process. */
+  private static Set<Path> threadsApart() throws IOException {
+    try (var threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads
+          .filter(thread ->
+              thread.resolve("fd").toFile().list() instanceof String[] open && open.length < 8)
+          .collect(Collectors.toSet());
+    }
   }
 
   private Wiretap tap(TestNode from, TestNode to) throws IOException {

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class WireVersionTest {
   /** One for each version, from the second. Add to these, and change none. */
-  private static final List<String> FINGERPRINTS = List.of("d9666743", "4203c645");
+  private static final List<String> FINGERPRINTS = List.of("d9666743", "4203c645", "272c2940");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
@@ -98,6 +98,7 @@ class WireVersionTest {
   private static Object sampleOf(Type type, int number) throws ReflectiveOperationException {
     return switch (type) {
       case ParameterizedType list -> List.of(sampleOf(list.getActualTypeArguments()[0], number));
+      case Class<?> kind when kind == boolean.class -> true;
       case Class<?> kind when kind == int.class || kind == long.class -> number;
       case Class<?> kind when kind == byte[].class -> new byte[] {(byte) number};
       case Class<?> kind when kind == String.class -> "n" + number;

@@ -31,6 +31,13 @@ final class Wiretap implements AutoCloseable {
     silencedThrough = accepted.get();
   }
 
+  /** Closes the latest connection, even if it has been silenced. */
+  void breakLatest() throws IOException {
+    for (Socket end : sockets.subList(sockets.size() - 2, sockets.size())) {
+      end.close();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();

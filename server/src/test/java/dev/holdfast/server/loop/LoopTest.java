@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.process.Halt;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +42,36 @@ class LoopTest {
       sent.forEach(item -> from.execute(() -> courier.send(item)));
 
       await().untilAsserted(() -> assertThat(received).isEqualTo(sent));
+    }
+  }
+
+  @Test
+  void aPostEndsANapThatWaitsForOne() throws Exception {
+    try (var loop = new Loop("test-loop")) {
+      var pace = new Pace(Duration.ofHours(1).toNanos());
+      var expected = new AtomicBoolean(true);
+      loop.napUntilPost(pace, expected::get);
+
+      for (int i = 0; i < 2000; i++) {
+        assertThat(loop.ask(() -> "awake").get()).isEqualTo("awake");
+      }
+
+      assertThat(pace.isBrisk()).isTrue();
+      loop.execute(() -> expected.set(false));
+    }
+  }
+
+  @Test
+  void aLoopThatExpectsNoPostDoesNotNap() throws Exception {
+    try (var loop = new Loop("test-loop")) {
+      var pace = new Pace(Duration.ofHours(1).toNanos());
+      loop.napUntilPost(pace, () -> false);
+      var ticks = new CountDownLatch(100);
+
+      loop.every(100_000, ticks::countDown);
+
+      ticks.await();
+      assertThat(pace.isBrisk()).isTrue();
     }
   }
 

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Event;
-import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,10 +14,10 @@ class MetricsTest {
 
   @Test
   void aGateWaitOnABoundFallsInThatBucket() {
-    metrics.gateWait(3_000_000);
-    metrics.gateWait(10_000_000);
-    metrics.gateWait(10_000_001);
-    metrics.gateWait(60_000_000_000L);
+    metrics.gateWait(3_000_000, 1);
+    metrics.gateWait(10_000_000, 1);
+    metrics.gateWait(10_000_001, 1);
+    metrics.gateWait(60_000_000_000L, 1);
 
     assertThat(lines())
         .contains(
@@ -33,10 +34,14 @@ class MetricsTest {
     var shards = new ShardMonitor(metrics);
     shards.onEvent(new Event(Event.Kind.SERVING, 1, 1));
     shards.onEvent(new Event(Event.Kind.SERVING, 2, 2));
-    metrics.count(RuntimeMetrics.Count.OVERLOADED_REQUESTS);
+    var refusals = new Refusals();
+    metrics.include(refusals);
+    refusals.count(429, Problems.overloaded(Refusal.THROTTLED).body());
 
     assertThat(lines())
-        .contains("holdfast_takeovers_total 1.0", "holdfast_overloaded_requests_total 1.0");
+        .contains(
+            "holdfast_takeovers_total 1.0",
+            "holdfast_overloaded_requests_total{reason=\"throttled\"} 1.0");
   }
 
   private List<String> lines() {

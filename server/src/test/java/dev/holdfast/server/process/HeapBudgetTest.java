@@ -17,8 +17,7 @@ class HeapBudgetTest {
     Limits limits = heap.fit(Limits.DEFAULTS);
 
     long bounds =
-        settings.retainedBytesMax()
-            + Settings.FULL_SHARDS_MAX * settings.unfoldedBytesMax()
+        Settings.FULL_SHARDS_MAX * settings.unfoldedBytesMax()
             + limits.nodeCacheBytes()
             + 2 * limits.nodeWaitingBytes()
             + limits.nodeWindowBytes()
@@ -27,14 +26,15 @@ class HeapBudgetTest {
             + heap.bytes(HeapBudget.Share.HTTP)
             + heap.bytes(HeapBudget.Share.CONNECTIONS);
 
-    assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);
+    assertThat(bounds).isBetween(heap.heapBytes() * 2 / 5, heap.heapBytes() * 2 / 3);
 
     // What docs/security.md allows beyond the shares.
     long views = limits.nodeViewBytes();
     long busyObjects = 2 * limits.nodeWaitingBytes();
     long repliesBesideFullMailboxes = limits.nodeWaitingBytes();
+    long answers = limits.nodeAnswerBytes();
     long tls = heap.bytes(HeapBudget.Share.CONNECTIONS);
-    assertThat(bounds + views + busyObjects + repliesBesideFullMailboxes + tls)
+    assertThat(bounds + views + busyObjects + repliesBesideFullMailboxes + answers + tls)
         .isLessThanOrEqualTo(heap.heapBytes() * 7 / 8);
   }
 

@@ -30,8 +30,8 @@ class PrecedenceTest {
   }
 
   @Test
-  void bulkWorkIsNiceAndKeepsToTheCornerEvenIfItBeganThere() throws Exception {
-    BitSet corner = Precedence.cornerOf(Kernel.coresOf(Kernel.THIS_THREAD));
+  void bulkWorkIsNiceAndKeepsToItsCoresEvenIfItBeganThere() throws Exception {
+    BitSet bulk = Affinity.bulkCoresOf(Kernel.coresOf(Kernel.THIS_THREAD));
     var task =
         new FutureTask<>(() -> {
           Precedence.carryRequests();
@@ -43,21 +43,7 @@ class PrecedenceTest {
 
     Thread.ofPlatform().start(task);
 
-    assertThat(task.get()).isEqualTo(corner).isNotEqualTo(new BitSet());
-  }
-
-  @Test
-  void theCornerIsTheLastOfTheAllowedCoresAndOnASmallHostAllOfThem() {
-    assertThat(Precedence.cornerOf(cores(0, 32))).isEqualTo(cores(20, 32));
-    assertThat(Precedence.cornerOf(cores(64, 80))).isEqualTo(cores(74, 80));
-    assertThat(Precedence.cornerOf(cores(0, 8))).isEqualTo(cores(4, 8));
-    assertThat(Precedence.cornerOf(cores(0, 7))).isEqualTo(cores(0, 7));
-  }
-
-  private static BitSet cores(int from, int to) {
-    var cores = new BitSet();
-    cores.set(from, to);
-    return cores;
+    assertThat(task.get()).isEqualTo(bulk).isNotEqualTo(new BitSet());
   }
 
   private static int nice() throws IOException {

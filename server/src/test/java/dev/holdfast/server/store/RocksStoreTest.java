@@ -2,14 +2,19 @@ package dev.holdfast.server.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Chunk;
+import dev.holdfast.replication.port.Store.Export;
 import dev.holdfast.replication.port.Store.Fold;
+import dev.holdfast.replication.port.Store.Part;
+import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.replication.port.StoreReader.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +41,7 @@ class RocksStoreTest {
   private static final byte[] KEY = {1};
   private static final byte[] PAST_ALL_KEYS = {-1, -1, -1, -1, -1};
 
+  private static final int TABLE_BYTES = 5 << 20;
   private static final LogPoint POINT = new LogPoint(1, 1);
 
   @TempDir Path folder;
@@ -80,7 +85,10 @@ class RocksStoreTest {
         assertThat(value == null ? null : HEX.formatHex(value))
             .isEqualTo(expected.get(HEX.formatHex(key)));
         assertThat(scan(other)).isEqualTo(expected);
-        assertThat(readInChunks(other, random.nextInt(100))).isEqualTo(expected);
+        // An export drains the write-back, and the reads above must also meet one that is full.
+        if (position % 20 == 0) {
+          assertThat(readInParts(export(other), random.nextInt(100))).isEqualTo(expected);
+        }
       }
     }
   }
@@ -92,17 +100,6 @@ class RocksStoreTest {
       fold(0, put(position), position);
       Thread.sleep(100);
     }
-  }
-
-  @Test
-  void aGenerationIsDueOnceDeletedRangesSlowEveryRead() {
-    var generation = new Generation();
-    var ranges = new Changes();
-    IntStream.range(0, 1_000).forEach(i -> ranges.deleteRange(value(2 * i), value(2 * i + 1)));
-
-    generation.fold(new Space(1), new Fold(0, List.of(ranges.toBytes()), POINT));
-
-    assertThat(generation.isDue()).isTrue();
   }
 
   @Test
@@ -151,6 +148,96 @@ class RocksStoreTest {
     restart();
 
     assertThat(scan(0)).isEmpty();
+  }
+
+  @Test
+  void rowsThatComeAndGoNeverReachTheDatabaseThoughSomeAmongThemStay() {
+    var changes = new Changes();
+    for (int row = 0; row < 1000; row++) {
+      changes.put(value(row), value(row));
+      if (row % 10 != 0) {
+        changes.delete(value(row));
+      }
+    }
+    fold(0, changes.toBytes(), 1);
+    checkpoint();
+
+    assertThat(scan(0)).hasSize(100);
+    assertThat(store.counters().keysWritten()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeGenerationsAndSmallOnesBetweenThemLeaveWhatTheyWouldInASortedMap(boolean withRanges)
+      throws IOException {
+    var random = new Random(1);
+    var model = new Model();
+    for (int position = 1; position <= 6; position++) {
+      var changes = new Changes();
+      for (int i = 0; i < 2000; i++) {
+        changes.put(value(random.nextInt(3000)), randomKey(random));
+        changes.delete(value(random.nextInt(3000)));
+      }
+      if (withRanges) {
+        changes.deleteRange(value(300 * position), value(300 * position + 100));
+      }
+      Changes.read(changes.toBytes(), model);
+      fold(0, changes.toBytes(), position);
+      if (position % 3 != 0) {
+        fold(1, enoughForATable(), position);
+      }
+      drainWithoutFlush();
+      assertThat(scan(0)).isEqualTo(model.contents);
+    }
+    checkpoint();
+    restart();
+
+    assertThat(scan(0)).isEqualTo(model.contents);
+    assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(1, 6), 1, new LogPoint(1, 5)));
+  }
+
+  @Test
+  void aCrashThatKeepsATableKeepsTheSmallWritesBeforeIt() throws IOException {
+    fold(1, put(1), 1);
+    checkpoint();
+    // Staged rows come with no row of the catalog, so they lie outside the keys of the next table.
+    stage(0, put(9));
+    drainWithoutFlush();
+    fold(1, enoughForATable(), 2);
+    drainWithoutFlush();
+    store.close();
+
+    try (var database = Databases.open(folder)) {
+      assertThat(database.get(new Space(1).qualify(KEY), null)).hasSize(TABLE_BYTES);
+      assertThat(database.get(new Space(2).qualify(KEY), null)).isEqualTo(value(9));
+    }
+  }
+
+  @Test
+  void aNewTableDoesNotOverwriteOneThatACrashLeftLinkedToItsName() throws IOException {
+    fold(0, put(1), 1);
+    checkpoint();
+    try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
+      Files.createLink(folder.resolve(Database.NEW_TABLE), tables.iterator().next());
+    }
+
+    fold(1, enoughForATable(), 1);
+    checkpoint();
+    restart();
+
+    assertThat(store.get(0, KEY)).isEqualTo(value(1));
+  }
+
+  @Test
+  void theInterruptThatClosesTheStoreDoesNotFailATable() {
+    try {
+      Thread.currentThread().interrupt();
+      catalog.database().ingest(table -> table.write(new Space(1), KEY, value(1)));
+    } finally {
+      Thread.interrupted();
+    }
+
+    assertThat(stops).isEmpty();
   }
 
   @Test
@@ -227,6 +314,84 @@ class RocksStoreTest {
   }
 
   @Test
+  void aScanThatStopsAnywhereHasSeenTheStoredAndTheBufferedRowsInOrder() {
+    var model = new Model();
+    for (int stride : new int[] {2, 3}) {
+      checkpoint();
+      var changes = new Changes();
+      for (int row = 0; row < 6_000; row += stride) {
+        changes.put(value(row), value(stride)).delete(value(5 * row));
+      }
+      Changes.read(changes.toBytes(), model);
+      fold(0, changes.toBytes(), stride);
+    }
+    List<Map.Entry<String, String>> expected = List.copyOf(model.contents.entrySet());
+
+    for (int rows = 1; rows < expected.size(); rows += 1 + rows / 100) {
+      var seen = new Model();
+      int limit = rows;
+      store.scan(
+          0,
+          new byte[0],
+          PAST_ALL_KEYS,
+          (key, value) -> {
+            assertThat(seen.contents.put(HEX.formatHex(key), HEX.formatHex(value))).isNull();
+            return seen.contents.size() < limit;
+          });
+      assertThat(List.copyOf(seen.contents.entrySet())).isEqualTo(expected.subList(0, rows));
+    }
+    assertThat(scan(0)).isEqualTo(model.contents);
+  }
+
+  @Test
+  void aSnapshotIsUntouchedByLaterFoldsDrainsInstallsAndDrops() {
+    fold(0, new Changes().put(value(1), value(1)).toBytes(), 1);
+    checkpoint();
+    fold(0, put(1), 2);
+    Map<String, String> before = scan(0);
+    List<Runnable> later =
+        List.of(
+            () -> fold(0, new Changes().delete(value(1)).put(value(2), value(2)).toBytes(), 3),
+            () -> fold(0, new Changes().deleteRange(new byte[0], PAST_ALL_KEYS).toBytes(), 4),
+            () -> fold(0, enoughForATable(), 5),
+            () -> stage(0, put(9)),
+            () -> await(done -> store.install(0, new LogPoint(2, 50), done)),
+            () -> store.drop(0));
+
+    try (Snapshot snapshot = store.snapshot(0)) {
+      for (Runnable operation : later) {
+        operation.run();
+        checkpoint();
+
+        assertThat(scan(snapshot)).hasSize(2).isEqualTo(before);
+        assertThat(snapshot.get(KEY)).isEqualTo(value(1));
+        assertThat(snapshot.get(value(1))).isEqualTo(value(1));
+        assertThat(snapshot.get(value(2))).isNull();
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotOfAShardThatTheStoreLacksStaysEmpty() {
+    try (Snapshot snapshot = store.snapshot(0)) {
+      fold(0, put(1), 1);
+      checkpoint();
+
+      assertThat(scan(snapshot)).isEmpty();
+    }
+  }
+
+  @Test
+  void aClosedSnapshotRefusesToBeRead() {
+    Snapshot snapshot = store.snapshot(0);
+    snapshot.close();
+    snapshot.close();
+
+    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(KEY));
+    assertThatIllegalStateException().isThrownBy(() -> scan(snapshot));
+  }
+
+  @Test
   void aStagedCopyIsUnseenUntilItReplacesTheShardForGood() throws IOException {
     fold(0, new Changes().put(KEY, value(1)).put(new byte[] {2}, value(1)).toBytes(), 1);
     stage(0, new Changes().put(new byte[] {3}, value(0)).toBytes());
@@ -240,6 +405,70 @@ class RocksStoreTest {
     assertThat(scan(0)).containsOnlyKeys("01");
     assertThat(store.get(0, KEY)).isEqualTo(value(9));
     assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(2, 50)));
+  }
+
+  @Test
+  void anExportShowsOneFoldWhateverFollows() {
+    fold(0, put(1), 1);
+    Export export = export(0);
+    fold(0, new Changes().put(KEY, value(2)).put(value(2), value(2)).toBytes(), 2);
+    store.drop(0);
+    checkpoint();
+
+    assertThat(export.through()).isEqualTo(POINT);
+    assertThat(readInParts(export, 100)).isEqualTo(Map.of("01", HEX.formatHex(value(1))));
+    assertThat(readInParts(export(0), 100)).isEmpty();
+  }
+
+  @Test
+  void aLargeCopyIsStagedAsTablesAndSurvivesARestart() throws IOException {
+    var random = new Random(1);
+    var changes = new Changes();
+    for (int row = 0; row < 20_000; row++) {
+      byte[] value = new byte[row % 1_000 == 0 ? 50_000 : random.nextInt(20)];
+      random.nextBytes(value);
+      changes.put(Arrays.copyOf(value(row), row % 999 == 0 ? 5_000 : 4 + row % 3), value);
+    }
+    fold(0, changes.toBytes(), 1);
+    Export export = export(0);
+    long keysWritten = store.counters().keysWritten();
+
+    copy(export, 16 << 10, 1);
+    await(done -> store.install(1, POINT, done));
+
+    assertThat(store.counters().keysWritten())
+        .as("rows that went through the write-back")
+        .isEqualTo(keysWritten);
+    assertThat(unfinishedTables()).isEmpty();
+    restart();
+    assertThat(scan(1)).hasSize(20_000).isEqualTo(scan(0));
+  }
+
+  @Test
+  void aCopyThatIsCutShortLeavesNoFileAndNoRowForTheNextOne() throws IOException {
+    byte[] first = pack(new Changes().put(value(1), value(1)).toBytes());
+    await(done -> store.stage(0, first, false, done));
+    assertThat(unfinishedTables()).hasSize(1);
+    store.clearStaging(0);
+    await(done -> store.stage(0, first, false, done));
+    stage(0, put(2));
+    assertThat(unfinishedTables()).isEmpty();
+    checkpoint();
+    Files.createFile(folder.resolve(9 + Database.NEW_TABLE_SUFFIX));
+    restart();
+    assertThat(unfinishedTables()).isEmpty();
+
+    // The new run uses the same spaces again, while their deletion is only in the memtable.
+    for (int shard = 0; shard < 2; shard++) {
+      int staged = shard;
+      await(done ->
+          store.stage(staged, pack(new Changes().put(value(3), value(3)).toBytes()), false, done));
+      stage(staged, put(4));
+      await(done -> store.install(staged, POINT, done));
+    }
+    restart();
+
+    assertThat(scan(0)).containsOnlyKeys("00000003", "01").isEqualTo(scan(1));
   }
 
   @Test
@@ -283,7 +512,7 @@ class RocksStoreTest {
         });
 
     for (int round = 1; round <= 3_000; round++) {
-      store.stage(0, List.of(put(round)), () -> {});
+      stage(0, put(round));
       store.install(0, new LogPoint(1, round), () -> {});
     }
     checkpoint();
@@ -317,38 +546,79 @@ class RocksStoreTest {
   }
 
   private void stage(int shard, byte[] changes) {
-    await(done -> store.stage(shard, List.of(changes), done));
+    await(done -> store.stage(shard, pack(changes), true, done));
+  }
+
+  private static byte[] pack(byte[] changes) {
+    var model = new Model();
+    Changes.read(changes, model);
+    var rows = new PackedRows(0);
+    model.contents.forEach((key, value) ->
+        rows.add(HEX.parseHex(key), 0, key.length() / 2, HEX.parseHex(value), value.length() / 2));
+    return rows.pack();
+  }
+
+  private Export export(int shard) {
+    return answer(done -> store.export(shard, done));
+  }
+
+  /** Stages all of an export as another shard. */
+  private void copy(Export export, int bytesMax, int shard) {
+    for (boolean more = true; more; ) {
+      Part part = answer(done -> export.read(bytesMax, done));
+      await(done -> store.stage(shard, part.rows(), part.isLast(), done));
+      more = !part.isLast();
+    }
+    export.close();
+  }
+
+  private List<Path> unfinishedTables() throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(Database.NEW_TABLE_SUFFIX)).toList();
+    }
   }
 
   private void checkpoint() {
     await(done -> store.checkpoint(new Checkpoint(3, 1000), done));
   }
 
+  private void drainWithoutFlush() {
+    store.pin().close();
+  }
+
   private Map<String, String> scan(int shard) {
+    return collect(cursor -> store.scan(shard, new byte[0], PAST_ALL_KEYS, cursor));
+  }
+
+  private static Map<String, String> scan(Snapshot snapshot) {
+    return collect(cursor -> snapshot.scan(new byte[0], PAST_ALL_KEYS, cursor));
+  }
+
+  private static Map<String, String> collect(Consumer<Cursor> scan) {
     var seen = new Model();
-    store.scan(
-        shard,
-        new byte[0],
-        PAST_ALL_KEYS,
-        (key, value) -> {
-          seen.put(key, value);
-          return true;
-        });
+    scan.accept((key, value) -> {
+      seen.put(key, value);
+      return true;
+    });
     return seen.contents;
   }
 
-  private Map<String, String> readInChunks(int shard, int bytesMax) {
+  private static Map<String, String> readInParts(Export export, int bytesMax) {
     var seen = new Model();
-    byte[] from = new byte[0];
-    while (from != null) {
-      var read = new CompletableFuture<Chunk>();
-      store.readChunk(shard, from, bytesMax, read::complete);
-      Chunk chunk = read.orTimeout(60, SECONDS).join();
-      assertThat(chunk.changes().length).isLessThan(bytesMax + 20);
-      Changes.read(chunk.changes(), seen);
-      from = chunk.next();
+    for (boolean more = true; more; ) {
+      Part part = answer(done -> export.read(bytesMax, done));
+      assertThat(part.rows().length).isLessThan(bytesMax + 20);
+      PackedRows.unpack(part.rows(), row -> seen.put(row.key(), row.value()));
+      more = !part.isLast();
     }
+    export.close();
     return seen.contents;
+  }
+
+  private static <T> T answer(Consumer<Consumer<T>> operation) {
+    var answer = new CompletableFuture<T>();
+    operation.accept(answer::complete);
+    return answer.orTimeout(60, SECONDS).join();
   }
 
   private static void await(Consumer<Runnable> operation) {
@@ -359,6 +629,10 @@ class RocksStoreTest {
 
   private static byte[] put(int number) {
     return new Changes().put(KEY, value(number)).toBytes();
+  }
+
+  private static byte[] enoughForATable() {
+    return new Changes().put(KEY, new byte[TABLE_BYTES]).toBytes();
   }
 
   private static byte[] comingAndGoing(int from, int to) {

@@ -16,22 +16,27 @@ class HelperThreadTest {
     var release = new CompletableFuture<Boolean>();
     for (int i = 0; i < 100; i++) {
       var _ =
-          HelperThread.run(() -> {
-            started.incrementAndGet();
-            waiter.interrupt(); // It gives up at once, and not after two seconds.
-            release.join();
-          });
+          HelperThread.run(
+              "stuck",
+              () -> {
+                started.incrementAndGet();
+                waiter.interrupt(); // It gives up at once, and not after two seconds.
+                release.join();
+              });
       var _ = Thread.interrupted();
     }
+    assertThat(HelperThread.isBlockedBy("stuck")).isTrue();
+    assertThat(HelperThread.isBlockedBy("quick")).isFalse();
     release.complete(true);
 
     var ran = new AtomicBoolean();
     await()
         .pollInSameThread()
         .until(() -> {
-          var _ = HelperThread.run(() -> ran.set(true));
+          var _ = HelperThread.run("quick", () -> ran.set(true));
           return ran.get();
         });
     assertThat(started).hasValue(64);
+    assertThat(HelperThread.isBlockedBy("stuck")).isFalse();
   }
 }

@@ -3,16 +3,20 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.runtime.port.ObjectTask;
 import dev.holdfast.server.loop.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +163,114 @@ class WorkersTest {
           Stream.generate(posted::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
           return delivered.getCount() == 0;
         });
+  }
+
+  @Test
+  void aHotObjectKeepsOneThreadWhichRunsNoOtherObject() throws Exception {
+    var hot = new FakeObject(50_000);
+    var cold = new FakeObject(10);
+
+    for (int i = 0; i < 1_000; i++) {
+      runOnce(cold);
+      runOnce(hot);
+    }
+
+    assertThat(hot.threads).hasSize(1).doesNotContainAnyElementsOf(cold.threads);
+  }
+
+  @Test
+  void aHotObjectDoesNotWaitWhileEverySharedThreadIsBlocked() throws Exception {
+    for (int i = 0; i < 10; i++) {
+      start(testIsOver::join);
+    }
+
+    runOnce(new FakeObject(50_000));
+  }
+
+  @Test
+  void aClientThatSendsOneRequestAtATimeIsNeverHeldToTheBeat() throws Exception {
+    var slowBeat = new Pace(Duration.ofHours(1).toNanos());
+    var object = new FakeObject(6_000);
+    try (var patient = new Workers(2, 64, getClass().getClassLoader(), posted::add, slowBeat)) {
+      for (int i = 0; i < 1_000; i++) {
+        patient.execute(object);
+        patient.flush();
+
+        assertThat(object.runs.tryAcquire(30, TimeUnit.SECONDS)).as("request %d", i).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aMuchHotterObjectTakesTheDedicatedThreadButALikeOneDoesNot() throws Exception {
+    var first = new FakeObject(5_000);
+    var like = new FakeObject(6_000);
+    var hotter = new FakeObject(50_000);
+
+    runOnce(first);
+    runOnce(like);
+    await()
+        .until(() -> {
+          runOnce(hotter);
+          return hotter.threads.containsAll(first.threads);
+        });
+
+    assertThat(like.threads).doesNotContainAnyElementsOf(first.threads);
+  }
+
+  @Test
+  void anObjectThatTurnsHotInTheMiddleOfItsWorkGoesOnWithoutAFlush() throws Exception {
+    var hot = new FakeObject(50_000);
+
+    start(() -> workers.execute(hot));
+
+    hot.runs.acquire();
+  }
+
+  @Test
+  void aHotObjectThatIsStuckIsCountedAndHoldsUpNoHotterOne() throws Exception {
+    var blocked = new CountDownLatch(1);
+    start(
+        new FakeObject(5_000) {
+          @Override
+          public void run() {
+            blocked.countDown();
+            testIsOver.join();
+          }
+        });
+    blocked.await();
+
+    runOnce(new FakeObject(50_000));
+    workers.inspect();
+    workers.inspect();
+
+    assertThat(workers.stuck()).isPositive();
+  }
+
+  private static class FakeObject implements ObjectTask {
+    final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    final Semaphore runs = new Semaphore(0);
+    private final long turnsPerSecond;
+
+    FakeObject(long turnsPerSecond) {
+      this.turnsPerSecond = turnsPerSecond;
+    }
+
+    @Override
+    public long turnsPerSecond() {
+      return turnsPerSecond;
+    }
+
+    @Override
+    public void run() {
+      threads.add(Thread.currentThread());
+      runs.release();
+    }
+  }
+
+  private void runOnce(FakeObject object) throws InterruptedException {
+    start(object);
+    assertThat(object.runs.tryAcquire(30, TimeUnit.SECONDS)).as("it ran").isTrue();
   }
 
   private void start(Runnable task) {

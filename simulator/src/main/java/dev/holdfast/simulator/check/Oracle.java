@@ -127,16 +127,16 @@ public final class Oracle implements Insight {
 
   @Override
   public void released(ObjectAddress object, String counter, long value) {
-    requireDurable(object, Layout.Part.CELL.of(object), counter, value);
+    requireDurable(object, Layout.Part.CELL.prefix(), counter, value);
   }
 
   @Override
   public void releasedVersion(ObjectAddress object, String feed, long version) {
-    requireDurable(object, new Life(object, 0, 0).feedVersions(), feed, version);
+    requireDurable(object, new Life(0, 0).feedVersions(), feed, version);
   }
 
   private void requireDurable(ObjectAddress object, Key prefix, String counter, long value) {
-    byte[] key = prefix.name(counter).bytes();
+    byte[] key = Layout.qualify(object, prefix.name(counter)).bytes();
     byte[] stored = logs.get(cluster.shardOf(object)).state().get(key);
     long durable = stored == null ? 0 : StoredCounter.valueOf(stored);
     RELEASED_MEANS_SYNCED.check(

@@ -13,6 +13,8 @@ public final class Loop {
 
   private final Scheduler scheduler;
   private final Dice dice;
+  private final Core core;
+  private final long eventNanos;
   private final List<Source> waiting = new ArrayList<>();
   private final List<Runnable> frozen = new ArrayList<>();
   private Runnable flush = () -> {};
@@ -22,9 +24,12 @@ public final class Loop {
   private long pausedAt;
   private boolean dead;
 
-  public Loop(Scheduler scheduler, Dice dice) {
+  /** Each event is charged {@code eventNanos} on {@code core}. */
+  public Loop(Scheduler scheduler, Dice dice, Core core, long eventNanos) {
     this.scheduler = scheduler;
     this.dice = dice;
+    this.core = core;
+    this.eventNanos = eventNanos;
   }
 
   /** A socket, or another thread of the process. */
@@ -98,7 +103,8 @@ public final class Loop {
   private void wake() {
     if (!awake && !paused) {
       awake = true;
-      scheduler.after(dice.between(Time.micros(1), Time.micros(60)), this::burst);
+      long delay = core.nanosUntilFree() + dice.between(Time.micros(1), Time.micros(60));
+      scheduler.after(delay, this::burst);
     }
   }
 
@@ -114,6 +120,7 @@ public final class Loop {
       if (source.events.isEmpty()) {
         waiting.remove(chosen);
       }
+      core.charge(eventNanos);
       event.run();
     }
     // A burst takes time too, so a pause or a crash can fall between an event and its flush.

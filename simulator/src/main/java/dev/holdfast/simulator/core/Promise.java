@@ -35,6 +35,8 @@ public enum Promise {
   WATCHERS_FOLLOW,
   /** Nothing of a deleted object reaches its successor, and nothing that it sent is lost. */
   DELETED_MEANS_GONE,
+  /** Each request, timer, answer and message takes effect once, however many objects wait. */
+  EACH_EVENT_ONCE,
 
   /** After an accepted loss, all that objects send each other arrives once and in order. */
   MESSAGES_OUTLIVE_A_LOSS,
@@ -42,6 +44,11 @@ public enum Promise {
   NODES_STAY_SOUND,
   /** Requests are answered during a fault that the promises say does not stop them. */
   SERVICE_GOES_ON,
+  /**
+   * Once a fault or a surge has ended, the work that it left behind is done, under the usual load.
+   */
+  BACKLOG_DRAINS,
+
   /** Once the faults stop, requests are answered and every shard returns to full strength. */
   PROGRESS;
 

@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store whose operations take effect late, and reach the disk only when they are said to. */
@@ -35,6 +37,7 @@ public final class FakeStore implements Store {
   private final StoreContents visible;
   private final Map<Integer, ShardState> staging = new HashMap<>();
   private boolean checkpointed;
+  private int openExports;
 
   public FakeStore(
       NodeId node,
@@ -55,24 +58,48 @@ public final class FakeStore implements Store {
     visible = folder.readStore();
   }
 
+  public int openExports() {
+    return openExports;
+  }
+
   @Override
   public byte @Nullable [] get(int shard, byte[] key) {
-    aroundReads.run();
-    byte[] value = values(shard).get(key);
-    aroundReads.run();
-    return value == null ? null : value.clone();
+    return read(() -> values(shard), key);
   }
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    read(() -> values(shard), from, to, cursor);
+  }
+
+  @Override
+  public Snapshot snapshot(int shard) {
     aroundReads.run();
-    for (var entry : values(shard).tailMap(from, true).entrySet()) {
-      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
-          || !cursor.visit(entry.getKey().clone(), entry.getValue().clone())) {
-        break;
+    var copy = new TreeMap<>(values(shard));
+    aroundReads.run();
+    return new Snapshot() {
+      private boolean closed;
+
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return read(this::rows, key);
       }
-    }
-    aroundReads.run();
+
+      @Override
+      public void scan(byte[] from, byte[] to, Cursor cursor) {
+        read(this::rows, from, to, cursor);
+      }
+
+      @Override
+      public void close() {
+        closed = true;
+      }
+
+      private NavigableMap<byte[], byte[]> rows() {
+        NODES_STAY_SOUND.check(!closed, () -> node + " read a snapshot that it had closed");
+        return copy;
+      }
+    };
   }
 
   @Override
@@ -97,13 +124,13 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
+  public void export(int shard, Consumer<Export> done) {
     worker.submit(
         1,
         () -> {
-          Chunk chunk = chunk(shard, from, bytesMax);
-          story.reach(Moment.SNAPSHOT_READ, node, () -> "a part of shard " + shard);
-          callbacks.post(() -> done.accept(chunk));
+          ShardState state = visible.shard(shard);
+          var export = new FakeExport(shard, state == null ? new ShardState() : state.copy());
+          callbacks.post(() -> done.accept(export));
         });
   }
 
@@ -113,11 +140,11 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void stage(int shard, List<byte[]> changes, Runnable done) {
+  public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
     worker.submit(
         1,
         () -> {
-          changes.forEach(staging.computeIfAbsent(shard, _ -> new ShardState())::apply);
+          staging.computeIfAbsent(shard, _ -> new ShardState()).apply(rows);
           story.reach(Moment.SNAPSHOT_STAGED, node, () -> "a part of shard " + shard);
           callbacks.post(done);
         });
@@ -152,6 +179,25 @@ public final class FakeStore implements Store {
         });
   }
 
+  private byte @Nullable [] read(Supplier<NavigableMap<byte[], byte[]>> rows, byte[] key) {
+    aroundReads.run();
+    byte[] value = rows.get().get(key);
+    aroundReads.run();
+    return value == null ? null : value.clone();
+  }
+
+  private void read(
+      Supplier<NavigableMap<byte[], byte[]>> rows, byte[] from, byte[] to, Cursor cursor) {
+    aroundReads.run();
+    for (var entry : rows.get().tailMap(from, true).entrySet()) {
+      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
+          || !cursor.visit(entry.getKey().clone(), entry.getValue().clone())) {
+        break;
+      }
+    }
+    aroundReads.run();
+  }
+
   private void write(Consumer<StoreContents> operation) {
     operation.accept(visible);
     folder.writeStore(operation);
@@ -178,19 +224,51 @@ public final class FakeStore implements Store {
     }
   }
 
-  private Chunk chunk(int shard, byte[] from, int bytesMax) {
-    var changes = new Changes();
-    for (var entry : values(shard).tailMap(from, true).entrySet()) {
-      if (changes.sizeBytes() >= Math.max(1, bytesMax)) {
-        return new Chunk(changes.toBytes(), entry.getKey().clone());
-      }
-      changes.put(entry.getKey(), entry.getValue());
-    }
-    return new Chunk(changes.toBytes(), null);
-  }
-
   private NavigableMap<byte[], byte[]> values(int shard) {
     ShardState state = visible.shard(shard);
     return (state == null ? new ShardState() : state).values();
+  }
+
+  /** Its parts are encoded {@link Changes}. */
+  private final class FakeExport implements Export {
+    private final int shard;
+    private final ShardState unread;
+    private boolean closed;
+
+    FakeExport(int shard, ShardState state) {
+      this.shard = shard;
+      unread = state;
+      openExports++;
+    }
+
+    @Override
+    public LogPoint through() {
+      return unread.through();
+    }
+
+    @Override
+    public void read(int bytesMax, Consumer<Part> done) {
+      NODES_STAY_SOUND.check(!closed, () -> node + " read an export that it had closed");
+      worker.submit(
+          1,
+          () -> {
+            var puts = new Changes();
+            NavigableMap<byte[], byte[]> rows = unread.values();
+            while (!rows.isEmpty() && puts.sizeBytes() < Math.max(1, bytesMax)) {
+              var row = rows.pollFirstEntry();
+              puts.put(row.getKey(), row.getValue());
+            }
+            var part = new Part(puts.toBytes(), puts.sizeBytes(), rows.isEmpty());
+            story.reach(Moment.SNAPSHOT_READ, node, () -> "a part of shard " + shard);
+            callbacks.post(() -> done.accept(part));
+          });
+    }
+
+    @Override
+    public void close() {
+      NODES_STAY_SOUND.check(!closed, () -> node + " closed an export twice");
+      closed = true;
+      openExports--;
+    }
   }
 }

@@ -49,6 +49,12 @@ public final class Errand {
     return this;
   }
 
+  /** Makes one more attempt at any node, and then tells {@code answered} of its answer, if any. */
+  void attempt(Consumer<Answer> answered) {
+    Consumer<Answer> judged = this::onAnswer;
+    internet.send(internet.anyMachine(), request, ++attempts, judged.andThen(answered));
+  }
+
   /** The first answer that an object gave. */
   public Optional<Answer> outcome() {
     return Optional.ofNullable(definite);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FakeNetwork {
   private static final int HELD_FRAMES_MAX = 512;
+  private static final long RETRANSMISSION_NANOS = millis(200);
 
   /** A frame on its way. */
   public record Frame(Peer from, NodeId to, Lane lane, byte[] bytes, long sentAt) {}
@@ -47,6 +48,8 @@ public final class FakeNetwork {
     final Map<NodeId, Link> linksOut = new LinkedHashMap<>();
     @Nullable Listener listener;
     boolean powered = true;
+    long delayNanos;
+    double packetLoss;
   }
 
   private static final class Link {
@@ -85,6 +88,15 @@ public final class FakeNetwork {
   /** Takes the frames that {@code interceptor} accepts off the wire as they are sent. */
   public void intercept(Predicate<Frame> interceptor) {
     this.interceptor = interceptor;
+  }
+
+  /**
+   * Delays all that a node sends, and loses some of its packets. As with TCP, a lost one is sent
+   * again later, and holds up those behind it. Two zeros mend the node's network.
+   */
+  public void impair(NodeId node, long delayNanos, double packetLoss) {
+    host(node).delayNanos = delayNanos;
+    host(node).packetLoss = packetLoss;
   }
 
   /** Cuts one direction. */
@@ -171,6 +183,8 @@ public final class FakeNetwork {
         dice.chance(weather.congestion())
             ? dice.scaled(millis(2), millis(400))
             : dice.around(latencyNanos);
+    Host sender = host(frame.from().node());
+    delay += sender.delayNanos + (dice.chance(sender.packetLoss) ? RETRANSMISSION_NANOS : 0);
     int lane = frame.lane().ordinal();
     link.lastArrival[lane] = Math.max(link.lastArrival[lane], scheduler.now() + delay);
     scheduler.at(link.lastArrival[lane], () -> arrive(link, frame));

@@ -9,6 +9,8 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.simulator.core.Core;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** One computer, and all that can be done to it. Asking for what is already so does nothing. */
 public final class Machine {
   final FakeMarkFile mark = new FakeMarkFile();
+  final Core loopCore;
+  final Core workerCore;
 
   private final NodeId id;
   private final String zone;
@@ -45,6 +49,8 @@ public final class Machine {
     this.zone = zone;
     this.cluster = cluster;
     this.dice = dice;
+    loopCore = new Core(cluster.scheduler);
+    workerCore = new Core(cluster.scheduler);
     drive = new Drive(dice.fork(), cluster.layout.syncNanos());
     folders.add(new DataFolder(cluster.newDiskId()));
   }
@@ -92,7 +98,7 @@ public final class Machine {
       return;
     }
     tell("starts");
-    var started = new Loop(cluster.scheduler, dice.fork());
+    var started = new Loop(cluster.scheduler, dice.fork(), loopCore, cluster.costs.eventNanos());
     loop = started;
     cluster.network().setPowered(id, true);
     FoundDisk found = folder().open();
@@ -120,6 +126,10 @@ public final class Machine {
     if (!coordinator.generation().mayFollow(folder().promised())) {
       tell("refuses a coordinator that has been replaced");
       kill();
+    } else if (coordinator.isFoundRolledBack(id, Remembered.on(found).records())) {
+      tell("refuses a coordinator that has been rolled back");
+      kill();
+      cluster.machines().stream().filter(Machine::hasJoined).forEach(Machine::kill);
     } else if (found.lastRun() > 0 && !coordinator.roster().members().containsKey(id)) {
       tell("took no part in the rebuild, and must start empty");
       wipeDisk();
@@ -200,6 +210,15 @@ public final class Machine {
     var starvation = new Starvation(this, cluster.scheduler, dice.fork(), stallNanos);
     starvation.stall();
     return starvation::end;
+  }
+
+  /**
+   * Leaves the node one part in so many of each core. It matters only if work has {@link Costs}.
+   */
+  public void shareCores(int parts) {
+    tell("has 1/" + parts + " of its cores");
+    loopCore.share(parts);
+    workerCore.share(parts);
   }
 
   public void wipeDisk() {

@@ -15,12 +15,15 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.HeapGauge;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Time;
+import dev.holdfast.simulator.disk.FakeArchive;
 import dev.holdfast.simulator.disk.FakeLog;
 import dev.holdfast.simulator.disk.FakeStore;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
@@ -45,9 +48,12 @@ public final class NodeProcess {
   private final Dice dice;
   private final long origin;
   private final Workers workers;
+  private final FakeArchive archive;
+  private final FakeStore store;
   private final Node node;
   private final Reporter reporter;
   private final Loop.Source ticks;
+  private final Loop.Source requests;
   private final Map<Socket, Loop.Source> sockets = new HashMap<>();
   private boolean ready;
   private long restNanos;
@@ -71,6 +77,18 @@ public final class NodeProcess {
     origin = dice.between(-Time.seconds(1_000_000), Time.seconds(1_000_000));
     workers = new Workers(cluster, machine, loop, dice.fork());
     ticks = loop.newSource();
+    requests = loop.newSource();
+    NodeId id = machine.id();
+    archive = new FakeArchive(id, machine.drive(), loop, cluster.story);
+    store =
+        new FakeStore(
+            id,
+            machine.folder(),
+            machine.drive(),
+            loop,
+            cluster.story,
+            cluster.witness,
+            workers::onRead);
     node =
         new Node(
             registration,
@@ -94,7 +112,10 @@ public final class NodeProcess {
 
   /** Runs {@code action} on the loop, as something from a connection of its own would. */
   public void post(Consumer<Node> action) {
-    loop.newSource().post(() -> action.accept(node));
+    // A loop that can fall behind has one queue for them, as the server's has. Or else thousands of
+    // waiting requests would each get as large a share of it as all of the acknowledgments.
+    Loop.Source source = cluster.costs.equals(Costs.NONE) ? loop.newSource() : requests;
+    source.post(() -> action.accept(node));
   }
 
   /** Each process counts from somewhere else, so that no one gets away with comparing counts. */
@@ -119,6 +140,11 @@ public final class NodeProcess {
     return ticksCutOff;
   }
 
+  /** Returns how much the runtime holds now. */
+  public RuntimeStats stats() {
+    return node.stats();
+  }
+
   /** For looking at, between steps. To act on it, {@link #post}. */
   public Replicator replicator() {
     return node.replicator();
@@ -132,6 +158,14 @@ public final class NodeProcess {
     return replicator().status().stream().filter(s -> s.record().shard() == shard).findFirst();
   }
 
+  public FakeArchive archive() {
+    return archive;
+  }
+
+  public FakeStore store() {
+    return store;
+  }
+
   void died() {
     reporter.died();
   }
@@ -141,16 +175,11 @@ public final class NodeProcess {
     return new Ports(
         cluster.network().listen(self, new Inbound()),
         new FakeLog(folder, self.run(), machine.drive(), loop),
+        archive,
         machine.mark,
-        new FakeStore(
-            self.node(),
-            folder,
-            machine.drive(),
-            loop,
-            cluster.story,
-            cluster.witness,
-            workers::onRead),
-        cluster.coordinator().connect(self, loop, new Inbound()));
+        store,
+        cluster.coordinator().connect(self, loop, new Inbound()),
+        machine.loopCore::takeUsage);
   }
 
   private RuntimePorts runtimePorts() {
@@ -158,16 +187,24 @@ public final class NodeProcess {
         new Clock() {
           @Override
           public long nanos() {
-            return NodeProcess.this.nanos();
+            return NodeProcess.this.nanos() + workers.leadNanos();
           }
 
           @Override
           public long wallMillis() {
-            workers.mayBlock();
+            workers.onWallClock();
             return cluster.wallMillis() + machine.clockErrorMillis();
           }
         };
-    Executor toLoop = loop.newSource()::post;
+    Loop.Source posted = loop.newSource();
+    Executor toLoop =
+        task -> {
+          if (workers.leadNanos() == 0) {
+            posted.post(task);
+          } else {
+            loop.offLoop(workers.leadNanos(), () -> posted.post(task));
+          }
+        };
     CallTransport calls =
         (attempt, done) ->
             cluster.outside.send(
@@ -182,7 +219,8 @@ public final class NodeProcess {
         Reporter.metrics(cluster, machine),
         TimeLimit.NONE,
         () -> false,
-        () -> 0);
+        () -> 0,
+        HeapGauge.NONE);
   }
 
   private void scheduleTick() {
@@ -233,6 +271,7 @@ public final class NodeProcess {
           .post(() -> {
             cluster.story.whisper(
                 machine, () -> "from " + frame.from().node() + ": " + Words.ofFrame(frame.bytes()));
+            machine.loopCore.charge(frame.bytes().length * cluster.costs.byteNanos());
             cluster.witness.received(frame);
             heardAt.put(frame.from().node(), cluster.scheduler.now());
             node.onFrame(frame.from(), frame.bytes());

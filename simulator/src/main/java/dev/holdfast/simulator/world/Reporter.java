@@ -33,13 +33,26 @@ final class Reporter {
   static RuntimeMetrics metrics(Cluster cluster, Machine machine) {
     return new RuntimeMetrics() {
       @Override
-      public void count(Count what) {
-        switch (what) {
-          case WRITE_TURNS -> cluster.story.note(Moment.ENTRY_WRITTEN, machine.id());
-          case REPLAYED_REQUESTS -> cluster.story.count(Moment.ANSWER_REPLAYED);
-          case RESENT_REQUESTS -> cluster.story.count(Moment.REQUEST_CARRIED_OVER);
+      public void count(Count what, int times) {
+        for (int i = 0; i < times; i++) {
+          switch (what) {
+            case WRITE_TURNS -> cluster.story.note(Moment.ENTRY_WRITTEN, machine.id());
+            case REPLAYED_REQUESTS -> cluster.story.count(Moment.ANSWER_REPLAYED);
+            case RESENT_REQUESTS -> cluster.story.count(Moment.REQUEST_CARRIED_OVER);
+            case OVERDUE_BATCHES -> cluster.story.count(Moment.BATCH_SEALED_BY_LOOP);
+            case PAGED_ROWS -> cluster.story.count(Moment.ROW_PAGED);
+            case ROWS_SET_ASIDE -> cluster.story.count(Moment.ROW_SET_ASIDE);
+            case REPEATED_SWEEPS -> cluster.story.count(Moment.SWEEP_REPEATED);
+            case PARTIAL_ALARM_READS -> cluster.story.count(Moment.ALARMS_LEFT_IN_STORE);
+            default -> {}
+          }
+        }
+      }
 
-          default -> {}
+      @Override
+      public void queueWait(long nanos, int turns) {
+        if (turns > 1) {
+          cluster.story.count(Moment.BATCH_OF_SEVERAL);
         }
       }
     };

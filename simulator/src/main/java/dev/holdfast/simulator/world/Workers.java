@@ -31,18 +31,51 @@ final class Workers implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    loop.offLoop(
-        dice.around(machine.turnNanos()),
-        () -> {
-          working = true;
-          task.run();
-          working = false;
-        });
+    loop.offLoop(dice.around(machine.turnNanos()), () -> runWhenFree(task));
+  }
+
+  /**
+   * A task runs at one instant of the simulation, and pays afterwards. So its thread's time is
+   * ahead of everyone else's by what it has been charged so far. On any other thread this is zero.
+   */
+  long leadNanos() {
+    return working ? machine.workerCore.nanosUntilFree() : 0;
+  }
+
+  /** Runs when the wall clock is read, which a worker does as each turn begins. */
+  void onWallClock() {
+    if (working) {
+      machine.workerCore.charge(cluster.costs.turnNanos());
+    }
+    mayBlock();
+  }
+
+  /** Runs before and after each read of the store. */
+  void onRead() {
+    NODES_STAY_SOUND.check(working, () -> machine + " read its store on the loop");
+    machine.workerCore.charge(cluster.costs.readNanos() / 2);
+    mayBlock();
+  }
+
+  private void runWhenFree(Runnable task) {
+    long wait = machine.workerCore.nanosUntilFree();
+    if (wait > 0) {
+      loop.offLoop(wait, () -> runWhenFree(task));
+      return;
+    }
+    working = true;
+    task.run();
+    working = false;
   }
 
   /** Called wherever a real worker could lose its processor or wait for the disk. */
-  void mayBlock() {
-    if (working && !blocked && cluster.workersBlocked < BLOCKED_MAX && dice.chance(0.1)) {
+  private void mayBlock() {
+    boolean isAhead = leadNanos() > 0;
+    if (working
+        && !blocked
+        && !isAhead
+        && cluster.workersBlocked < BLOCKED_MAX
+        && dice.chance(0.1)) {
       cluster.story.count(Moment.TURN_OVERTAKEN);
       working = false;
       blocked = true;
@@ -52,11 +85,5 @@ final class Workers implements Executor {
       blocked = false;
       working = true;
     }
-  }
-
-  /** Runs before and after each read of the store. */
-  void onRead() {
-    NODES_STAY_SOUND.check(working, () -> machine + " read its store on the loop");
-    mayBlock();
   }
 }

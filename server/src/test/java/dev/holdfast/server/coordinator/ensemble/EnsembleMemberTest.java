@@ -1,6 +1,7 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
@@ -137,6 +138,53 @@ class EnsembleMemberTest {
     ensemble.start(1);
 
     assertThat(ensemble.failureOf(1)).hasMessageContaining("undamaged copy");
+  }
+
+  @Test
+  void aLoneMemberWhoseDiskWentBackRefusesEachTimeUntilItIsEmptied() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    rollBack(1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ensemble.start(1);
+      assertThatThrownBy(ensemble::awaitServing)
+          .cause()
+          .hasMessageContaining("rebuild-coordinator");
+      ensemble.stop(1);
+    }
+
+    ensemble.wipe(1);
+    ensemble.start(1);
+    ensemble.awaitServing();
+  }
+
+  @Test
+  void aWholeEnsembleWhoseDisksWentBackFormsNoQuorumUntilItIsEmptied() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    rollBack(1, 2, 3);
+
+    ensemble.start(1, 2, 3);
+    assertNoQuorumForms();
+
+    ensemble.close();
+    for (int id = 1; id <= 3; id++) {
+      ensemble.wipe(id);
+    }
+    ensemble.start(1, 2, 3);
+    ensemble.awaitServing();
+  }
+
+  /** Stops these members, and gives them disks that lack a write. */
+  private void rollBack(int... ids) throws Exception {
+    write("early");
+    for (int id : ids) {
+      ensemble.backUp(id);
+    }
+    write("late");
+    ensemble.close();
+    for (int id : ids) {
+      ensemble.restore(id);
+    }
   }
 
   private void assertNoQuorumForms() {

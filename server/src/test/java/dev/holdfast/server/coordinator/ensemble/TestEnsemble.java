@@ -105,7 +105,7 @@ public final class TestEnsemble implements AutoCloseable {
     Folders.deleteTree(data(id));
   }
 
-  void reboot(int... ids) throws IOException {
+  public void reboot(int... ids) throws IOException {
     for (int id : ids) {
       Folders.deleteTree(runFolder(id));
     }
