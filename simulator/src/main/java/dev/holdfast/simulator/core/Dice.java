@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** The only source of chance. */
+/**
+ * The only source of chance. The system property {@value #SALT} gives every seed other draws, which
+ * shows whether a test passes only by the luck of its seed.
+ */
 public final class Dice {
+  private static final String SALT = "holdfast.salt";
+
   private final SplittableRandom random;
 
   public Dice(long seed) {
-    this(new SplittableRandom(seed));
+    this(new SplittableRandom(seed + (Long.parseLong(System.getProperty(SALT, "0")) << 32)));
   }
 
   private Dice(SplittableRandom random) {
