@@ -62,6 +62,7 @@ class DetourStoriesTest extends Stories {
       long before = watcher.version();
       hold(a, seat);
       pass(millis(700));
+      watcher.lookNow();
 
       assertThat(watcher.version()).isGreaterThan(before).isEqualTo(show.show().newest());
     }

@@ -60,7 +60,9 @@ class LostViewStoryTest {
     submit(survivor, "PUT", "/shows/s", "{\"seats\":100}");
     Watch stayer = watch(relay);
     survivor.kill();
-    submit(relay, "POST", "/shows/s/holds", "{\"buyer\":\"ann\",\"seats\":[3]}");
+    send(relay, "POST", "/shows/s/holds", "{\"buyer\":\"ann\",\"seats\":[3]}");
+    // After two seconds without the survivor, the relay could rightly wake up as cut off.
+    scheduler.runFor(seconds(1));
     Watch.Message lost = stayer.next(0);
 
     relay.pause();
@@ -82,10 +84,14 @@ class LostViewStoryTest {
   }
 
   private void submit(Machine door, String method, String path, String body) {
+    send(door, method, path, body);
+    scheduler.runFor(seconds(2));
+  }
+
+  private void send(Machine door, String method, String path, String body) {
     var routed =
         (Routed.ToObject) larkfield.router().route(method, path, body.getBytes(UTF_8), null);
     door.node().orElseThrow().post(node -> node.submit(routed.request(), _ -> {}));
-    scheduler.runFor(seconds(2));
   }
 
   private Watch watch(Machine relay) {

@@ -121,10 +121,12 @@ class ReplicaStoriesTest extends Stories {
   void aNewcomerThatIsWipedWhileItsPromotionIsOnItsWayDoesNotCount() {
     givenReplicasAndSpares(3, 1);
     String hold = hold(a, 14);
+    Withheld seed = withhold(to(d).and(any(Message.SnapshotPart.class)));
     beginMove(a, b, d);
     awaitNext(Moment.CHANGE_PLANNED);
-    pass(millis(5));
+    pass(millis(500)); // The owner hears that its plan was written, and can propose the next step.
     loseCoordinator(a);
+    seed.release();
     pass(seconds(1));
     d.wipeDisk();
     withhold(to(d).and(any(Message.SnapshotPart.class)));

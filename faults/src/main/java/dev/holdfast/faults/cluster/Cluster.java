@@ -64,7 +64,7 @@ public final class Cluster implements AutoCloseable {
     command.addAll(List.of("--dir", folder.toString(), "--base-port", Integer.toString(basePort)));
     command.addAll(options);
     Path description = folder.resolve("cluster.json");
-    Path log = folder.resolveSibling(folder.getFileName() + ".log");
+    Path log = logOf(folder);
     try {
       Files.createDirectories(folder);
       String stale = readIfThere(description);
@@ -207,6 +207,11 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** The launcher's output, which also says how each process exited. */
+  static Path logOf(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".log");
+  }
+
   private void killForGood() {
     members().forEach(Member::retire);
     killAll();
@@ -223,7 +228,7 @@ public final class Cluster implements AutoCloseable {
     return !description.isEmpty() && !description.equals(stale);
   }
 
-  private static String readIfThere(Path file) {
+  static String readIfThere(Path file) {
     try {
       return Files.readString(file);
     } catch (IOException absent) {

@@ -23,6 +23,7 @@ public sealed class Member permits Node {
   private final Path run;
   private volatile List<String> command;
   private final Path log;
+  private final Obituaries obituaries;
   private volatile Map<String, String> environment = Map.of();
   private volatile Optional<ProcessHandle> process;
   private boolean retired;
@@ -33,6 +34,7 @@ public sealed class Member permits Node {
     run = Path.of(Json.text(description, "run"));
     command = description.required("command").valueStream().map(JsonNode::stringValue).toList();
     log = logs.resolve(name + ".log");
+    obituaries = new Obituaries(Cluster.logOf(logs));
     process =
         description.has("pid")
             ? ProcessHandle.of(Json.integer(description, "pid"))
@@ -60,6 +62,14 @@ public sealed class Member permits Node {
     return process.filter(ProcessHandle::isAlive).isPresent();
   }
 
+  /** Says how the last run exited. It must have ended. */
+  public String howItExited() {
+    return process
+        .flatMap(ended -> obituaries.statusOf(name, ended.pid()))
+        .map(Obituaries::explain)
+        .orElse("an unknown status");
+  }
+
   /** Runs the member's command, from another folder and with a bare environment. */
   public synchronized void start() {
     if (retired || isRunning()) {
@@ -75,6 +85,7 @@ public sealed class Member permits Node {
     try {
       Process started = builder.start();
       process = Optional.of(started.toHandle());
+      obituaries.follow(name, started);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -45,7 +45,7 @@ final class Ward {
   /** Records it if a process that should be running is not. */
   void examine(Member member) {
     if (!member.isRunning() && !excused.contains(member) && !damaged.contains(member)) {
-      accuse(member, "stopped by itself; see " + member.log());
+      accuse(member, "stopped by itself, with " + member.howItExited() + "; see " + member.log());
     }
   }
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever is thrown at a node, it goes on, and its show stays as it was. */
 class BadInputIT {
-  @AutoClose private static final Site SITE = new Site("bad-input", "--nodes=3");
+  @AutoClose private static final Site SITE = new Site("bad-input", "--nodes=3", Site.NO_BALANCER);
 
   @TempDir Path scratch;
 

@@ -45,7 +45,7 @@ class HealingIT {
     assertThat(operator.expect(0, "drain", "n3")).contains("can be switched off");
     assertThat(operator.replicasOn(site.node(2))).isZero();
     site.node(2).kill();
-    operator.expect(0, "status");
+    operator.cleanStatus();
     stock.checkAndAdd(fourth);
 
     site.node(2).start();

@@ -17,7 +17,8 @@ final class Jars {
 
   static Path of(Class<? extends Application> application) throws IOException {
     Path classes = Cluster.checkout().resolve("faults/target/test-classes");
-    Path jar = classes.resolveSibling(application.getSimpleName() + ".jar");
+    // A file of its own, since another test may be running the same application.
+    Path jar = Files.createTempFile(classes.getParent(), application.getSimpleName(), ".jar");
     try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
       for (Path file :
           Folders.tree(classes.resolve(application.getPackageName().replace('.', '/')))) {

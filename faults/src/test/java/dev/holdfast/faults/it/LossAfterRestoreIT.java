@@ -63,9 +63,7 @@ class LossAfterRestoreIT {
     awaitTickets(keptAccount, soldByLostShow);
     awaitTickets(lostAccount, sell(keptShow, lostAccount));
 
-    assertThat(operator.expect(0, "status"))
-        .contains("A loss was accepted")
-        .doesNotContain("restore");
+    assertThat(operator.cleanStatus()).contains("A loss was accepted").doesNotContain("restore");
     assertThat(operator.expect(0, "inspect", "show/lost")).contains("A loss was accepted");
     assertThat(site.node(0).askAdmin("/metrics").body())
         .containsPattern("holdfast_accepted_losses_total [1-9]");

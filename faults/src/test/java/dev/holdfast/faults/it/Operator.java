@@ -17,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs the operator's commands, as real processes, against one node's admin port. */
 record Operator(Node informant) {
+  private static final int SHORT = 3;
+
   record Outcome(int exit, String output) {}
 
   Outcome run(String... arguments) {
@@ -45,6 +47,23 @@ record Operator(Node informant) {
   String expect(int exit, String... arguments) {
     Outcome outcome = run(arguments);
     assertThat(outcome.exit()).as(outcome.output()).isEqualTo(exit);
+    return outcome.output();
+  }
+
+  /**
+   * Returns what {@code status} prints once it exits with 0. The balancer may begin a move at any
+   * time, so those are waited for. Any other trouble fails at once.
+   */
+  String cleanStatus() {
+    long deadline = Time.after(Site.LIMIT);
+    Outcome outcome = run("status");
+    while (outcome.exit() == SHORT && Time.now() < deadline) {
+      assertThat(health().path("troubles").valueStream().map(it -> Json.text(it, "condition")))
+          .as(outcome.output())
+          .isSubsetOf("moving", "catching_up", "changing_owner");
+      outcome = run("status");
+    }
+    assertThat(outcome.exit()).as(outcome.output()).isZero();
     return outcome.output();
   }
 

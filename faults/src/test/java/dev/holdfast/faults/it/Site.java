@@ -41,6 +41,12 @@ final class Site implements AutoCloseable {
   /** A rehearsal would add seconds to each start of a node, and these tests time nothing. */
   static final String NO_REHEARSAL = "--node-option=--rehearsal=0s";
 
+  /**
+   * The balancer waits a third of the grace before its first move. So with this, only a fault
+   * changes a shard's owner.
+   */
+  static final String NO_BALANCER = "--node-option=--repair-grace=1h";
+
   final PortBlock ports = PortBlock.reserve();
   final Provider provider;
   final Cluster cluster;

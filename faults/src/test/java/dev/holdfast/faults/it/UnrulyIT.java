@@ -48,7 +48,7 @@ class UnrulyIT {
 
   @BeforeAll
   static void start() throws IOException {
-    site = new Site("unruly", "--nodes=3", "--app=" + Jars.of(Unruly.class));
+    site = new Site("unruly", "--nodes=3", Site.NO_BALANCER, "--app=" + Jars.of(Unruly.class));
   }
 
   @BeforeEach

@@ -34,6 +34,7 @@ final class Claimant implements Role {
   private int copiesGivenUp;
 
   private @Nullable Borrower borrower;
+  private @Nullable NodeId lastLender;
 
   private record Answer(Peer from, Message.Promise promise) {
     Report report() {
@@ -140,6 +141,7 @@ final class Claimant implements Role {
   /** The log has come nearer to the best one. It counts once it is synced. */
   void onBorrowed() {
     if (replica.hasRole(this)) {
+      lastLender = borrower == null ? null : borrower.lender();
       stopBorrowing();
       progressAt = host.now();
       synced = false;
@@ -187,9 +189,16 @@ final class Claimant implements Role {
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
     } else if (borrower == null && Takeover.allows(best.end(), record, reports, host.roster())) {
-      borrower = new Borrower(replica, this, best.from().node());
+      borrower = new Borrower(replica, this, lenderOf(best));
       borrower.begin();
     }
+  }
+
+  /** Only the last lender has kept the entries after its snapshot. Another would send a second. */
+  private NodeId lenderOf(Report best) {
+    Answer last = lastLender == null ? null : answers.get(lastLender);
+    boolean asGood = last != null && last.report().end().equals(best.end());
+    return last != null && asGood ? last.from().node() : best.from().node();
   }
 
   private List<Report> reports() {

@@ -74,10 +74,15 @@ public final class Watcher {
     connection = machine.node().map(Connection::new).orElse(null);
   }
 
-  private void look() {
+  /** Reads what has been pushed to it. By itself it may not do that for a second. */
+  public void lookNow() {
     if (connection == null || !connection.read()) {
       connect(onlyMachine != null ? onlyMachine : internet.anyMachine());
     }
+  }
+
+  private void look() {
+    lookNow();
     internet.scheduler().after(dice.between(0, 2 * paceNanos), this::look);
   }
 

@@ -1,0 +1,22 @@
+# Tests that passed by luck
+
+Eight simulated tests held only for the draws of their one seed. One cause was a fault of the system, and the rest were mistakes in the tests.
+The property `holdfast.salt` now gives every seed other draws ([how to use it](../../docs/simulator.md#stories-and-plants)).
+
+| test | cause | mend |
+|---|---|---|
+| `TestClusterTest.aRequestTakesEffectOnceWheneverTheCrashComes` | After quick takeovers a turn waits for a durable accusation, so the crash nearly always came before it. | Two tests, for a settled owner and a young one. Each failed under the plant `forgotten-key` with all 31 salts that we tried. |
+| `ReplicaStoriesTest.aPowerCutInTheMiddleOfATruncationLeavesNoMixedLog` | The simulator took the owner's word for a voter that had just rebooted. | It asks each voter. The real `/cluster` already did (`ShardHealth`). |
+| `HandoverStoriesTest`, two stories | **The system.** A claimant that had installed one voter's snapshot asked another voter for the entries after it. That one had not kept them, and sent a whole second snapshot. | Of equal logs, the claimant prefers its last lender (`Claimant`). Salts 9 and 114 showed it. |
+| `ReplicaStoriesTest.aNewcomerThatIsWipedWhileItsPromotionIsOnItsWayDoesNotCount` | In 5 ms the owner had not always heard that its plan was written, and then no promotion was on its way. | The seed is withheld until it has. |
+| `DetourStoriesTest.aRelayThatCannotProbeIsPushed...` | A simulated watcher may look only once a second, and the story gave it 700 ms. | It looks when the 700 ms are over. |
+| `LostViewStoryTest` | The relay had missed the only surviving voter for two seconds. If it heard first that the others were barred, it was rightly cut off. | It misses that voter for one second. |
+| `TestClusterTest.aCallWaitsForItsServiceThroughACrash` | It counted the attempts at the moment when the cluster was whole again, by which time two had not always arrived. | It demands an attempt before the crash, and another after it. |
+
+Some tests with real processes could have failed by chance too. We found these by reading, and saw none of them fail.
+
+- `ConsoleIT` and `UnrulyIT` wrote the same jar while they ran side by side. Each now gets a file of its own.
+- `UnrulyIT` and `BadInputIT` demand an unchanged epoch, which a handover by the balancer would have broken. Their balancer now waits 20 minutes.
+- `HealingIT` and `LossAfterRestoreIT` demanded a clean `status` while a replica might be moving. They wait for moves, and fail at once on a node that is missed.
+
+`holdfast check` also records how each process exited, in the launcher's log, and names the status when one stops by itself (`Obituaries`).
