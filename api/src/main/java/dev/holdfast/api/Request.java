@@ -6,8 +6,9 @@ import java.util.Optional;
  * The HTTP request that a turn is handling.
  *
  * <p>Where a method finds the request malformed, it ends the turn by throwing, and the client gets
- * 400 {@code bad_request} with the reason. The turn's changes are dropped, but the instance is kept
- * if there were none: read the request before touching the object's own fields.
+ * 400 {@code bad_request} with the reason. As after any throw, the turn's changes are dropped and
+ * the instance is constructed again. A route that declares its body's type is spared that: its
+ * handler does not run for a malformed body.
  */
 public interface Request {
   /** Returns whom the {@link Authenticator} took the client for, if the application has one. */

@@ -4,7 +4,8 @@ package dev.holdfast.api;
  * Sends a {@link Message} or a {@link Question} to other objects, on any node.
  *
  * <p>A message is saved with its turn and sent only after that. It is handled exactly once, and all
- * that one object sends to another is handled in the order of sending.
+ * that one object sends to another is handled in the order of sending. A message, a question and
+ * its answer may each have 1 MiB.
  *
  * <p>A message whose handler keeps throwing is <em>parked</em> at its receiver until an operator
  * has it tried again. It is never dropped. Later messages from the same sender wait behind it, to

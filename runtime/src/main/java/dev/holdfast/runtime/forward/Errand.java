@@ -34,7 +34,7 @@ public sealed interface Errand {
   static Errand read(Decoder in, @Nullable Errand before) {
     return in.flag()
         ? Request.read(in, before instanceof Request(var like) ? like : null)
-        : new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in), in.flag());
+        : new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in));
   }
 
   /** A client's request. If it may write, it has a key. */
@@ -96,10 +96,8 @@ public sealed interface Errand {
    *
    * @param predecessor the last earlier message between the same two objects for which the sender
    *     has no receipt as it makes this attempt, or {@link MessageNumber#NONE}
-   * @param lastChance whether the receiver should park it if its handler throws again
    */
-  record Delivery(Envelope envelope, MessageNumber predecessor, boolean lastChance)
-      implements Errand {
+  record Delivery(Envelope envelope, MessageNumber predecessor) implements Errand {
     @Override
     public ObjectAddress object() {
       return envelope.receiver();
@@ -117,7 +115,7 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      predecessor.write(out.flag(false).bytes(envelope.encode())).flag(lastChance);
+      predecessor.write(out.flag(false).bytes(envelope.encode()));
     }
   }
 }

@@ -103,7 +103,8 @@ class RouterTest {
   @Test
   void aBodyMayHaveUnknownFieldsAndIsValidatedByItsRecord() {
     assertThat(call("POST", "/shows/s/orders", "{\"count\":2,\"more\":[]}")).isEqualTo("201 2");
-    assertThat(call("POST", "/shows/s/orders", "{\"count\":17}")).isEqualTo("400 At most 16.");
+    assertThat(call("POST", "/shows/s/orders", "{\"count\":17}"))
+        .isEqualTo("400 {\"status\":400,\"code\":\"bad_request\",\"detail\":\"At most 16.\"}");
   }
 
   @ParameterizedTest

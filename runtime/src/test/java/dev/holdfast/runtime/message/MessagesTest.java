@@ -2,10 +2,13 @@ package dev.holdfast.runtime.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Sender;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -42,6 +45,25 @@ class MessagesTest {
   }
 
   @Test
+  void aQuestionAndAnAnswerThatEachFitAreHandled() {
+    var echo = new Question<>("thing", "echo", String.class, String.class);
+    var askers = new ArrayList<Sender<String>>();
+    var lengths = new ArrayList<Integer>();
+    rig.declarations =
+        self -> {
+          self.on(echo, text -> text);
+          askers.add(self.asker("echoed", echo, (_, answer) -> lengths.add(answer.length())));
+        };
+
+    rig.turn("x", _ -> askers.getFirst().send("y", "q".repeat(1_000_000)));
+    rig.passMillis(100);
+
+    assertThat(lengths).containsExactly(1_000_000);
+    assertThat(rig.turn("x", _ -> askers.getFirst().send("y", "q".repeat(1 << 20))).status)
+        .isEqualTo(500);
+  }
+
+  @Test
   void aMessageThatWasHandledButNotAcknowledgedIsNotHandledAgain() {
     rig.log.syncs = false;
     send("x", "y", "hello");
@@ -70,7 +92,10 @@ class MessagesTest {
     assertThat(rig.parked())
         .containsExactly(
             new ParkedEvent(
-                Y, "message from " + X, 2, "java.lang.IllegalStateException: cannot stand bad"));
+                Y,
+                "message from " + X + " 1.2",
+                2,
+                "java.lang.IllegalStateException: cannot stand bad"));
 
     assertThat(rig.a.shards.tenantOf(Y)).isEmpty();
     rig.retry("y");

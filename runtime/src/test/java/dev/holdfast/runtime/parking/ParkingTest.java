@@ -10,6 +10,8 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,11 +133,53 @@ class ParkingTest {
     rig.turn("y", y -> y.notes.send("x", "good"));
     rig.passMillis(3000);
 
-    rig.tenant().drop(X, "message from thing/y");
+    rig.tenant().drop(X, rig.parked().getFirst().event());
     rig.settle();
 
     assertThat(rig.diary("x")).containsExactly("good");
     assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aDropThatIsRepeatedDeletesOneMessage() {
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.turn("y", y -> List.of("1", "2", "3").forEach(it -> y.notes.send("x", it)));
+    String first = rig.parked().getFirst().event();
+
+    for (int i = 0; i < 2; i++) {
+      rig.tenant().drop(X, first);
+      rig.settle();
+    }
+    rig.retry("x");
+
+    assertThat(rig.diary("x")).containsExactly("2", "3");
+  }
+
+  @Test
+  void timersWhoseNamesDifferInHalfASurrogatePairAreParkedApart() {
+    var fired = new ArrayList<String>();
+    rig.onLine = fired::add;
+    List<String> names = List.of("c\uD83D", "c\uD83E");
+    rig.turn("x", x -> names.forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.passMillis(1100);
+
+    rig.retry("x");
+
+    assertThat(fired).isEqualTo(names);
+  }
+
+  @Test
+  void aMessageWhoseHandlerThrowsAfterItsSendersDeadlineIsParked() {
+    int[] tries = {0};
+    rig.poison.add("slow");
+    rig.onLine = _ -> rig.passMillis(++tries[0] < 10 ? 11_000 : 0);
+
+    rig.turn("y", y -> y.notes.send("x", "slow"));
+    rig.passMillis(60_000);
+
+    assertThat(rig.parked()).hasSize(1);
+    assertThat(tries[0]).isEqualTo(4);
   }
 
   private void parkTimer() {

@@ -6,6 +6,7 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
@@ -87,6 +88,7 @@ public final class Rig implements Clock {
   public LongSupplier allocatedBytes = () -> 0;
 
   public HandLog log;
+  public boolean workersSpin;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
   public final Site a;
@@ -299,8 +301,9 @@ public final class Rig implements Clock {
   private void define(Definition app, Destination destination) {
     app.destination(destination);
     app.type("thing", this::construct)
-        .get("/things/{id}/{script}", (thing, request) -> run(thing, request.path("script")))
-        .post("/things/{id}/{script}", (thing, request) -> run(thing, request.path("script")));
+        .get("/things/{id}/{script}", this::run)
+        .put("/things/{id}", Long.class, (thing, count) -> Reply.ok(thing.count.add(count)))
+        .post("/things/{id}/{script}", this::run);
   }
 
   private Thing construct(Context self) {
@@ -316,8 +319,9 @@ public final class Rig implements Clock {
     }
   }
 
-  private Reply run(Thing thing, String script) {
-    Object result = scripts.get(Integer.parseInt(script)).apply(thing);
+  private Reply run(Thing thing, Request request) {
+    thing.request = request;
+    Object result = scripts.get(Integer.parseInt(request.path("script"))).apply(thing);
     return result instanceof Reply reply ? reply : Reply.ok(result);
   }
 
@@ -339,7 +343,7 @@ public final class Rig implements Clock {
               new Outside(),
               RuntimeMetrics.NONE,
               TimeLimit.NONE,
-              () -> false,
+              () -> workersSpin,
               () -> allocatedBytes.getAsLong());
       var feeds =
           new Feeds(

@@ -7,6 +7,7 @@ import dev.holdfast.api.Counter;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Question;
+import dev.holdfast.api.Request;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ public final class Thing {
   public final Sender<String> notes;
   public final Sender<String> lengths;
   public int fieldInMemory;
+
+  /** The request whose script is running. */
+  public Request request;
 
   private final Counter lines;
   private final OrderedMap<Long, String> diary;

@@ -265,7 +265,7 @@ class QuarantineTest {
     assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(503);
     assertThat(rig.parked())
         .extracting(ParkedEvent::event, ParkedEvent::waiting)
-        .containsExactly(tuple("message from thing/y", 2L), tuple("timer alarm/timer", 1L));
+        .containsExactly(tuple("message from thing/y 1.1", 2L), tuple("timer alarm/timer", 1L));
 
     rig.retry("x");
     assertThat(rig.diary("x")).containsExactly("first", "second", "timer");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
@@ -48,6 +50,43 @@ class TurnTest {
     assertThat(rig.calls).isEmpty();
     assertThat(rig.a.send(rig.get("x", x -> List.of(x.count.get(), x.fieldInMemory))).body)
         .isEqualTo("[1,0]");
+  }
+
+  @Test
+  void aHandlerThatFindsItsRequestMalformedLosesItsInstanceToo() {
+    Answer refusal =
+        rig.turn(
+            "x",
+            thing -> {
+              thing.fieldInMemory = 7;
+              thing.request.body(Long.class);
+            });
+
+    assertThat(refusal.status).isEqualTo(400);
+    assertThat(rig.a.send(rig.get("x", x -> x.fieldInMemory)).body).isEqualTo("0");
+  }
+
+  @Test
+  void aMalformedBodyThatNoHandlerSeesRebuildsNothing() {
+    rig.turn("x", thing -> thing.fieldInMemory = 7);
+    var x = new ObjectAddress("thing", "x");
+
+    Answer refusal = rig.a.send(new ObjectRequest(x, "PUT", "/things/x", new byte[1], null, false));
+
+    assertThat(refusal.status).isEqualTo(400);
+    assertThat(rig.a.send(rig.get("x", it -> it.fieldInMemory)).body).isEqualTo("7");
+  }
+
+  @Test
+  void idleObjectsAreChargedForTheMessagesThatTheyLastSent() {
+    rig = new Rig(Rig.limits(Limits.DEFAULTS.windowBytes(), 1 << 20), Rig.SERVICE);
+    rig.tenant().messages().hold();
+    for (int i = 0; i < 20; i++) {
+      rig.turn("x" + i, thing -> thing.notes.send("y", "m".repeat(200_000)));
+      rig.passMillis(1000);
+    }
+
+    assertThat(rig.a.shards.stats().objects()).isLessThan(7);
   }
 
   @Test

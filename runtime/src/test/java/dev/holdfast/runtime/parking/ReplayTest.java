@@ -1,0 +1,182 @@
+package dev.holdfast.runtime.parking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.turn.Quarantine;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an object does while its parked events are being retried. */
+class ReplayTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+
+  /** More than two batches. */
+  private static final int MANY = 600;
+
+  private final Rig rig = new Rig();
+  private int count;
+
+  @BeforeEach
+  void answerCalls() {
+    rig.service = call -> call.answer(200, "ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a takeover", "another suspension"})
+  void aTimerThatComesDueMeanwhileWaitsForTheParkedAnswers(String interruption) {
+    parkAnswersAheadOfATimer();
+    rig.log.syncs = false;
+    quarantine().resume(X);
+    syncAndPass(3, 500);
+
+    if (interruption.equals("a takeover")) {
+      rig.takeOver(rig.b);
+      rig.log.syncs = false;
+      syncAndPass(3, 10);
+    } else if (interruption.equals("another suspension")) {
+      quarantine().suspend(X);
+      syncAndPass(1, 10);
+      quarantine().resume(X);
+    }
+    rig.log.syncs = true;
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).hasSize(MANY + 1).endsWith("expiry");
+  }
+
+  @Test
+  void aTimerThatIsInTheMailboxAtTheResumeWaitsToo() {
+    parkAnswersAheadOfATimer();
+    Runnable worker = stallWorkerOfX();
+    rig.passMillis(1100);
+
+    quarantine().resume(X);
+    worker.run();
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).hasSize(MANY + 1).endsWith("expiry");
+  }
+
+  @Test
+  void aQueueDrainsThoughItsSenderKeepsSending() {
+    quarantine().suspend(X);
+    sendMany();
+    rig.log.syncs = false;
+    quarantine().resume(X);
+
+    for (int i = 0; i < 30; i++) {
+      sendMany();
+      syncAndPass(1, 10);
+    }
+    assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isZero();
+
+    rig.log.syncs = true;
+    rig.passMillis(5000);
+    assertThat(rig.diary("x")).isEqualTo(IntStream.range(0, count).mapToObj(i -> "" + i).toList());
+  }
+
+  @Test
+  void aMessageThatThrowsAgainStopsOnlyItsOwnQueue() {
+    rig.turn("x", x -> x.timers.set("timer", Duration.ofMillis(100)));
+    quarantine().suspend(X);
+    sendMany();
+    rig.turn("z", z -> z.notes.send("x", "other"));
+    rig.passMillis(200);
+    rig.poison.add("300");
+
+    rig.retry("x");
+
+    assertThat(rig.diary("x")).hasSize(302).endsWith("299", "other", "timer");
+    assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(MANY - 300L);
+  }
+
+  /** Each busy turn runs the next within itself, so that they all have a worker at once. */
+  @Test
+  void aRetryThatTheBulkheadTurnsAwayIsMadeLater() {
+    rig.turn("x", x -> x.timers.set("parked", Duration.ofMillis(100)));
+    quarantine().suspend(X);
+    for (int i = 0; i < 32; i++) {
+      rig.turn("busy" + i, it -> it.timers.set("busy", Duration.ofSeconds(1)));
+    }
+    rig.workersSpin = true;
+    rig.onLine =
+        _ -> {
+          if (++count == 32) {
+            rig.retry("x");
+            rig.passMillis(500);
+          }
+          rig.settle();
+        };
+
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("parked");
+  }
+
+  /** The worker runs at one of the resume's two entries, or else after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 0})
+  void aMessageThatIsParkedDuringTheResumeIsTriedToo(int workerRunsAt) {
+    rig.turn("x", it -> it.count.next());
+    quarantine().suspend(X);
+    var worker = new ArrayDeque<>(List.of(stallWorkerOfX()));
+    rig.turn("y", y -> y.notes.send("x", "first"));
+
+    rig.log.onAppend =
+        () -> {
+          if (++count == workerRunsAt) {
+            worker.remove().run();
+          }
+        };
+    quarantine().resume(X);
+    rig.log.onAppend = () -> {};
+    worker.forEach(Runnable::run);
+    rig.turn("y", y -> y.notes.send("x", "second"));
+    rig.passMillis(120_000);
+
+    assertThat(rig.diary("x")).containsExactly("first", "second");
+  }
+
+  private void parkAnswersAheadOfATimer() {
+    rig.log.syncs = false;
+    rig.turn(
+        "x",
+        x -> {
+          IntStream.range(0, MANY).forEach(_ -> x.calls.post("/", "charge"));
+          x.timers.set("expiry", Duration.ofSeconds(2));
+        });
+    quarantine().suspend(X);
+    rig.log.syncs = true;
+    rig.passMillis(1000);
+    assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(MANY);
+  }
+
+  private void sendMany() {
+    rig.turn("y", y -> IntStream.range(0, MANY).forEach(_ -> y.notes.send("x", "" + count++)));
+  }
+
+  private void syncAndPass(int times, long millis) {
+    for (int i = 0; i < times; i++) {
+      rig.log.syncThrough(rig.log.length());
+      rig.passMillis(millis);
+    }
+  }
+
+  private Runnable stallWorkerOfX() {
+    rig.owner().submit(rig.get("x", it -> it.count.get()));
+    return rig.stallWorker();
+  }
+
+  private Quarantine quarantine() {
+    return rig.tenant().objects().quarantine();
+  }
+}
