@@ -19,8 +19,8 @@ other member's copy over a small HTTP port, loads each, and keeps the newest log
 copy only from a member that had no leader throughout, so nobody can still be counting on something that it acknowledged
 before its restart. A new ensemble is the same case with every copy empty, so there is no separate step to format one.
 
-**Limits.** If every disk that held a write is rolled back, as a lone member's can be, the newest copy lacks it. The
-member warns if its mark shows that, and nodes refuse records and run numbers older than they have seen. After a power
+**Limits.** If every disk that held a write is rolled back, as a lone member's can be, the newest copy lacks it. At
+first the member only warned of that, which lost data: see [a coordinator that goes back in time](bugs/020-a-rolled-back-coordinator.md). After a power
 cut, a member that never returns blocks the rest until an operator names it with `--presume-lost`. An ensemble that
 Holdfast did not start has none of this protection.
 If no member's disk is left, the coordinator is [rebuilt from the nodes' disks](rebuilding-the-coordinator.md).

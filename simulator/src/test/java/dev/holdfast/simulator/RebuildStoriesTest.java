@@ -290,6 +290,70 @@ class RebuildStoriesTest extends Stories {
     return hold;
   }
 
+  @Test
+  void replacedVotersDoNotReopenAShardOnceANodeHasFoundTheCoordinatorRolledBack() {
+    String hold = replaceTwoVotersAndRollTheCoordinatorBack();
+
+    d.start();
+    pass(seconds(1));
+    Stream.of(b, c).forEach(Machine::start);
+    pass(seconds(5));
+
+    assertThat(d.folder().open().shardsHeld()).containsExactly(0);
+    assertThat(machines()).noneMatch(Machine::isRunning);
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void theOnlyGoodCopiesAreNotDeletedOnTheWordOfARolledBackCoordinator() {
+    String hold = replaceTwoVotersAndRollTheCoordinatorBack();
+    a.wipeDisk();
+
+    Stream.of(d, e).forEach(Machine::start);
+    pass(seconds(5));
+
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(holder(d, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** By R2, any majority of the old voters includes one that saw the change begin. Here it is c. */
+  @Test
+  void replacedVotersThatStartFirstUnderARolledBackCoordinatorServeNothing() {
+    String hold = replaceTwoVotersAndRollTheCoordinatorBack();
+    b.start();
+    await(() -> b.node().isPresent());
+    assertUnanswered(read(b, 14));
+
+    c.start();
+    pass(seconds(5));
+
+    assertThat(machines()).noneMatch(Machine::isRunning);
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(holder(b, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  /** Leaves every node stopped, and returns a hold that only a, d and e have. */
+  private String replaceTwoVotersAndRollTheCoordinatorBack() {
+    givenReplicasAndSpares(3, 2);
+    List<ShardRecord> old = coordinator().records();
+    b.kill();
+    move(a, c, d);
+    c.kill();
+    move(a, d, e);
+    String hold = hold(a, 14);
+    machines().forEach(Machine::kill);
+    pass(seconds(1));
+    coordinator().rollBackTo(old);
+    return hold;
+  }
+
   private FakeCoordinator coordinator() {
     return world.cluster.coordinator();
   }

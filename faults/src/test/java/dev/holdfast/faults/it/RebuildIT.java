@@ -59,6 +59,7 @@ class RebuildIT {
     coordinator.kill();
     Folders.delete(coordinator.data());
     Files.move(oldDisk, coordinator.data());
+    coordinator.loseRunFolder(); // With its mark, the member would refuse before any node could.
     coordinator.start();
     first.kill();
     expectRefused(first, "a rebuild has bound this disk to generation 1");

@@ -31,13 +31,16 @@ public final class ShardMap {
     return records[shard];
   }
 
-  /** Takes a record from anywhere, and tells the listeners if it is news. */
+  /**
+   * Takes a record from anywhere, and tells the listeners if it is news. A higher version is not
+   * enough, since a coordinator that was rolled back counts versions a second time (D7).
+   */
   public void learn(ShardRecord record) {
     if (record.shard() >= records.length) {
       throw new MalformedException("no such shard: " + record.shard());
     }
     ShardRecord known = records[record.shard()];
-    if (known == null || known.version() < record.version()) {
+    if (known == null || (known.version() < record.version() && record.mayFollow(known))) {
       records[record.shard()] = record;
       listeners.forEach(listener -> listener.accept(record));
     }

@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -152,6 +153,22 @@ public record ShardRecord(
 
   public Stream<ReplicaId> seats() {
     return Stream.of(voters, next, planned).flatMap(List::stream);
+  }
+
+  /**
+   * Whether this is {@code earlier}, or changes within one generation can have made it from that.
+   * Each change raises the version, none lowers the epoch, and an epoch has one owner (D7).
+   */
+  public boolean mayFollow(ShardRecord earlier) {
+    if (version <= earlier.version) {
+      return equals(earlier);
+    }
+    return epoch > earlier.epoch
+        || (epoch == earlier.epoch && Objects.equals(owner, earlier.owner));
+  }
+
+  public boolean isOfGenerationOf(ShardRecord other) {
+    return Generation.numberOf(epoch) == Generation.numberOf(other.epoch);
   }
 
   public boolean isChanging() {

@@ -10,6 +10,7 @@ import dev.holdfast.replication.placement.Copysets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -40,6 +41,7 @@ public final class Rebuild {
   private final Set<NodeId> declaredLost;
   private final SortedMap<NodeId, DiskReport> reports = new TreeMap<>();
   private final SortedMap<Integer, ShardRecord> newest = new TreeMap<>();
+  private final SortedMap<Integer, Map<NodeId, ShardRecord>> remembered = new TreeMap<>();
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
 
   /**
@@ -52,7 +54,12 @@ public final class Rebuild {
     this.declaredLost = declaredLost;
     reports.forEach(report -> this.reports.put(report.self().node(), report));
     for (DiskReport report : this.reports.values()) {
-      report.remembered().records().forEach(it -> newest.merge(it.shard(), it, NEWER));
+      for (ShardRecord record : report.remembered().records()) {
+        newest.merge(record.shard(), record, NEWER);
+        remembered
+            .computeIfAbsent(record.shard(), _ -> new TreeMap<>())
+            .put(report.self().node(), record);
+      }
       report.remembered().members().forEach(it -> members.merge(it.node(), it, Rebuild::barredOf));
     }
     newest.values().stream()
@@ -82,7 +89,7 @@ public final class Rebuild {
     if (!strangers.isEmpty()) {
       return Optional.of("no disk has heard of %s".formatted(strangers));
     }
-    return Optional.empty();
+    return newest.values().stream().flatMap(record -> forkBefore(record).stream()).findFirst();
   }
 
   /**
@@ -123,6 +130,33 @@ public final class Rebuild {
               ? placed.rebuilt(generation, _ -> false)
               : found.rebuilt(generation, this::hasReported);
         })
+        .toList();
+  }
+
+  /**
+   * D7: nodes that ran under a rolled-back coordinator began a second history of the shard. If both
+   * have the same voters, T3 finds the best log. If not, the higher epoch may name the wrong ones.
+   */
+  private Optional<String> forkBefore(ShardRecord latest) {
+    List<NodeId> others =
+        holdersOf(
+            latest.shard(),
+            it ->
+                it.isOfGenerationOf(latest)
+                    && !latest.mayFollow(it)
+                    && !it.voters().equals(latest.voters()));
+    if (others.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "shard %d has two histories, one on %s and one on %s, because nodes ran under a coordinator whose data had gone back in time. Move the data folders of one side away, and keep them"
+            .formatted(latest.shard(), others, holdersOf(latest.shard(), latest::equals)));
+  }
+
+  private List<NodeId> holdersOf(int shard, Predicate<ShardRecord> which) {
+    return remembered.getOrDefault(shard, Map.of()).entrySet().stream()
+        .filter(held -> which.test(held.getValue()))
+        .map(Map.Entry::getKey)
         .toList();
   }
 

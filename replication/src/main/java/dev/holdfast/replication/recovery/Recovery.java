@@ -25,6 +25,7 @@ public final class Recovery {
   private final boolean firstRun;
   private final Trust diskTrust;
   private final SortedMap<Integer, Replay> shards = new TreeMap<>();
+  private final SortedMap<Integer, ShardRecord> remembered = new TreeMap<>();
 
   /** One shard, as the disk has it. */
   public record Recovered(ShardLog log, Trust trust) {}
@@ -35,13 +36,19 @@ public final class Recovery {
     this.diskTrust = judge(disk, mark, registration.previousRun());
     disk.folded().keySet().forEach(this::replayOf);
     for (byte[] bytes : disk.records()) {
-      if (LogRecord.decode(bytes) instanceof LogRecord.OfCopy record) {
-        replayOf(record.shard()).apply(record);
+      switch (LogRecord.decode(bytes)) {
+        case LogRecord.OfCopy record -> replayOf(record.shard()).apply(record);
+        case LogRecord.RecordSeen(ShardRecord record) -> remembered.put(record.shard(), record);
+        case LogRecord.RosterSeen _ -> {}
       }
     }
   }
 
   public Recovered recover(ShardRecord record) {
+    ShardRecord known = remembered.get(record.shard());
+    Invariant.check(
+        known == null || !known.isOfGenerationOf(record) || record.mayFollow(known),
+        "the coordinator's record is older than this node's: run holdfast rebuild-coordinator");
     Replay replay = shards.get(record.shard());
     if (replay == null) {
       // "I have nothing" is evidence only from a node that can never have had anything.

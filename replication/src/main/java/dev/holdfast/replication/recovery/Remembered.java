@@ -9,7 +9,8 @@ import java.util.TreeMap;
 
 /**
  * What one disk remembers of the coordinator's data (R1). It may be out of date, so only a rebuild
- * acts on it. A starting node reads the coordinator instead (D1).
+ * acts on it. A starting node reads the coordinator instead (D1), and uses this only to notice a
+ * {@link Rollback}.
  *
  * @param lastRun the latest run that saved anything on the disk, or 0
  * @param records the newest of each shard that the disk holds or once held

@@ -105,6 +105,18 @@ class RebuildTest {
     }
   }
 
+  @Test
+  void twoHistoriesOfAShardAreLeftToTheOperatorUnlessTheyHaveTheSameVoters() {
+    ShardRecord planned = FIRST.planning(seats(A, B, D));
+    ShardRecord moved = planned.joint().settled();
+    ShardRecord rival = FIRST.claimedBy(new Peer(C.node(), 3, 1));
+
+    assertThat(obstacle(List.of(report(A, moved), report(B), report(C, rival), report(D, moved))))
+        .contains("two histories, one on [a, d] and one on [c]");
+    assertThat(obstacle(List.of(report(A, planned), report(B), report(C, rival), report(D))))
+        .isEmpty();
+  }
+
   private static String obstacle(List<DiskReport> reports, String... lost) {
     var names = Set.copyOf(Stream.of(lost).map(NodeId::new).toList());
     return new Rebuild(1, 3, reports, names).obstacle().orElse("");

@@ -93,6 +93,13 @@ class RecoveryTest {
         .hasMessageContaining("older than this node's log");
   }
 
+  @Test
+  void aRecordOlderThanARememberedOneOfTheSameEpochIsRefused() {
+    var newer = new LogRecord.RecordSeen(claimedTwice().planning(List.of()));
+
+    assertThatThrownBy(() -> recover(PROOF, newer)).hasMessageContaining("rebuild-coordinator");
+  }
+
   /** Recovers from a store that has folded through position 10. */
   private static Recovery.Recovered recover(Optional<Mark> mark, LogRecord... records) {
     var disk =

@@ -1,6 +1,8 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -10,6 +12,7 @@ import java.util.regex.Pattern;
  * @param capacity how much it can do, in cores
  * @param lastRun the latest run that its disk shows, or 0
  * @param shardsHeld the shards that its store holds
+ * @param remembered the records on its disk (R1)
  */
 public record Applicant(
     NodeId node,
@@ -18,7 +21,8 @@ public record Applicant(
     long disk,
     long lastRun,
     Addresses addresses,
-    Set<Integer> shardsHeld) {
+    Set<Integer> shardsHeld,
+    List<ShardRecord> remembered) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Applicant {

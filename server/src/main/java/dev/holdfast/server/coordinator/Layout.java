@@ -16,6 +16,7 @@ import java.util.List;
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
  *             /restored/N    the origin of each shard that has been restored from a backup
+ *             /rollback      a node's proof that this data has gone back in time (D7)
  *             /sessions/NAME ephemeral
  *             /publisher     ephemeral; the node that writes the three below
  *             /news          the latest issue: what has changed since the one before
@@ -76,6 +77,10 @@ record Layout(ClusterSettings settings) {
 
   String restored(int shard) {
     return restored() + "/" + shard;
+  }
+
+  String rollback() {
+    return base() + "/rollback";
   }
 
   String sessions() {

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.recovery.Rollback;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,9 @@ record Registry(Layout layout) {
   record Admitted(Registrant self) implements Verdict {}
 
   record Refused(String reason) implements Verdict {}
+
+  /** The coordinator has forgotten a run that it counted (D7). */
+  record Forgotten(Rollback rollback) implements Verdict {}
 
   /**
    * Counts one more run of the applicant's name.
@@ -40,7 +44,7 @@ record Registry(Layout layout) {
         return new Admitted(found.get());
       }
       if (lastRun < applicant.lastRun()) {
-        return new Refused(whyBehind(applicant, lastRun));
+        return whyBehind(applicant, lastRun);
       }
       var member =
           new Member(
@@ -94,17 +98,20 @@ record Registry(Layout layout) {
     return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);
   }
 
-  private String whyBehind(Applicant applicant, long runsCounted) {
+  private Verdict whyBehind(Applicant applicant, long runsCounted) {
     long diskGeneration = Generation.numberOf(applicant.lastRun());
     if (diskGeneration > generation().number()) {
-      return generation().whyReplacedBy(diskGeneration);
+      return new Refused(generation().whyReplacedBy(diskGeneration));
     }
     if (diskGeneration < generation().number()) {
-      return "node %s took no part in the rebuild of the coordinator, and may hold the only copy of a shard, so keep its data folder. If holdfast status shows shut shards, rebuild the coordinator again with this node running. If not, start it on another folder"
-          .formatted(applicant.node());
+      return new Refused(
+          "node %s took no part in the rebuild of the coordinator, and may hold the only copy of a shard, so keep its data folder. If holdfast status shows shut shards, rebuild the coordinator again with this node running. If not, start it on another folder"
+              .formatted(applicant.node()));
     }
-    return "the coordinator has counted %d runs of node %s, but its disk has seen run %d: the coordinator's data is out of date"
-        .formatted(runsCounted, applicant.node(), applicant.lastRun());
+    return new Forgotten(
+        new Rollback(
+            "it has counted %d runs of node %s, whose disk has seen run %d"
+                .formatted(runsCounted, applicant.node(), applicant.lastRun())));
   }
 
   private Generation generation() {

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.runtime.shard.RestoreRegistry;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final Directory directory = new Directory();
   private final Petitions petitions;
   private final Subscriber subscriber;
+  private final RollbackGuard guard;
 
   /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
   private final List<ShardRecord> mapAtStart = new ArrayList<>();
@@ -63,6 +65,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     registry = new Registry(layout);
     petitions = new Petitions(connection, shardRecords);
     subscriber = new Subscriber(layout);
+    guard = new RollbackGuard(layout);
   }
 
   /**
@@ -159,11 +162,23 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   @Override
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
+    Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
+    Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));
+    if (found.isPresent()) {
+      throw new JoinRefusedException(found.get().explanation());
+    }
     long token = new SecureRandom().nextLong();
     long run =
         switch (connection.retry(znodes -> registry.register(znodes, applicant, token))) {
           case Registry.Admitted(Registrant admitted) -> admitted.run();
           case Registry.Refused(String reason) -> throw new JoinRefusedException(reason);
+          case Registry.Forgotten(Rollback rollback) -> {
+            connection.retry(znodes -> {
+              guard.report(znodes, rollback);
+              return rollback;
+            });
+            throw new JoinRefusedException(rollback.explanation());
+          }
         };
     var self = new Peer(applicant.node(), applicant.disk(), run);
     LOG.info(
@@ -176,6 +191,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     // The first news follows the placing of the last shard.
     connection.await(layout.news());
     List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
+    records.forEach(guard::remember);
     joined = self.node();
     return new Registration(self, run - 1, settings().shards(), directory.roster(), records);
   }
@@ -183,7 +199,9 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
     NodeId node = Objects.requireNonNull(joined, "join comes first");
-    var hints = new Hints(layout, subscriber, directory, loop, onRecord, onRoster);
+    Consumer<ShardRecord> remember = record -> guard.rememberIfOf(node, record);
+    var hints =
+        new Hints(layout, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
     hints.offer(List.copyOf(mapAtStart));
     mapAtStart.clear();
     connection.keep(hints::followBulletins);
@@ -191,14 +209,21 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     connection.keep((znodes, watch) -> hints.followShardsOf(node, znodes, watch));
   }
 
+  /** Calls {@code stop} when this node, or any other, finds the coordinator rolled back (D7). */
+  public void onRollback(Consumer<Rollback> stop) {
+    NodeId node = Objects.requireNonNull(joined, "join comes first");
+    var watch = new Watch();
+    connection.spawn(() -> stop.accept(connection.retry(z -> guard.await(z, node, watch))));
+  }
+
   @Override
   public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
-    petitions.compareAndSet(proposed, outcome -> loop.execute(() -> settled.accept(outcome)));
+    petitions.compareAndSet(proposed, answerTo(settled));
   }
 
   @Override
   public void readFresh(int shard, Consumer<ShardRecord> done) {
-    petitions.readFresh(shard, record -> loop.execute(() -> done.accept(record)));
+    petitions.readFresh(shard, answerTo(done));
   }
 
   /** A record at least as new as this call. It fails, within seconds, if the ensemble is away. */
@@ -249,6 +274,13 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void close() {
     connection.close();
+  }
+
+  private Consumer<ShardRecord> answerTo(Consumer<ShardRecord> asker) {
+    return record -> {
+      guard.remember(record);
+      loop.execute(() -> asker.accept(record));
+    };
   }
 
   private void watchForLoss(Znodes znodes, Watch watch)

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -205,7 +206,8 @@ final class Assembly {
         disk,
         found.lastRun(),
         config.addresses(),
-        found.shardsHeld());
+        found.shardsHeld(),
+        Remembered.on(found).records());
   }
 
   private RuntimePorts runtimePorts() {

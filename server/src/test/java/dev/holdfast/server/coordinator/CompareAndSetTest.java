@@ -89,6 +89,7 @@ class CompareAndSetTest extends CoordinatorFixture {
     ShardRecord seen = node.claim(node.firstRecord()).get();
     ensemble.stop(1);
     ensemble.restore(1);
+    ensemble.reboot(1); // With its mark, the member would refuse to serve.
     ensemble.start(1);
     eventually().ignoreExceptions().until(() -> node.coordinator.read(0).get().version() == 0);
 

@@ -8,9 +8,11 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.server.security.Security;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -121,6 +123,41 @@ class JoiningTest extends CoordinatorFixture {
     assertThatThrownBy(() -> join(ensemble.connectString(), TestNode.applicant("n0", 2, Set.of())))
         .isInstanceOf(JoinRefusedException.class)
         .hasMessageContaining("out of date");
+    assertThatThrownBy(() -> join("n1")).hasMessageContaining("runs of node n0");
+  }
+
+  @Test
+  void aDiskWithANewerRecordOfTheSameEpochStopsEveryNode() throws Exception {
+    TestNode running = form(1, 3).getFirst();
+    var stopped = new CompletableFuture<Rollback>();
+    running.coordinator.onRollback(stopped::complete);
+    ShardRecord held = running.claim(running.firstRecord()).get();
+    join(ensemble.connectString(), TestNode.applicant("n1", 1, Set.of(), held));
+    assertThat(stopped).isNotDone();
+
+    var knowsMore = TestNode.applicant("n2", 1, Set.of(), held.planning(List.of()));
+
+    assertThatThrownBy(() -> join(ensemble.connectString(), knowsMore))
+        .isInstanceOf(JoinRefusedException.class)
+        .hasMessageContaining("rebuild-coordinator");
+    assertThat(stopped.get().evidence()).contains("n2 has seen epoch 1, version 2");
+    assertThatThrownBy(() -> join("n1")).hasMessageContaining("n2 has seen");
+  }
+
+  @Test
+  void aRunningNodeNoticesACoordinatorThatComesBackOld() throws Exception {
+    TestNode running = form(1, 3).getFirst();
+    var stopped = new CompletableFuture<Rollback>();
+    running.coordinator.onRollback(stopped::complete);
+    ensemble.backUp(1);
+    running.claim(running.firstRecord()).get();
+
+    ensemble.stop(1);
+    ensemble.restore(1);
+    ensemble.reboot(1);
+    ensemble.start(1);
+
+    assertThat(stopped.get().evidence()).contains("has seen epoch 1, version 1");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,8 @@ final class TestNode implements AutoCloseable {
         latest -> roster = latest);
   }
 
-  static Applicant applicant(String name, long lastRun, Set<Integer> shardsHeld) {
+  static Applicant applicant(
+      String name, long lastRun, Set<Integer> shardsHeld, ShardRecord... remembered) {
     var address = InetSocketAddress.createUnresolved(name + ".example", 7000);
     return new Applicant(
         new NodeId(name),
@@ -41,7 +43,8 @@ final class TestNode implements AutoCloseable {
         name.hashCode() * 0x9E3779B97F4A7C15L,
         lastRun,
         new Addresses(address, address, address),
-        shardsHeld);
+        shardsHeld,
+        List.of(remembered));
   }
 
   NodeId id() {

@@ -9,6 +9,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -120,6 +121,10 @@ public final class Machine {
     if (!coordinator.generation().mayFollow(folder().promised())) {
       tell("refuses a coordinator that has been replaced");
       kill();
+    } else if (coordinator.isFoundRolledBack(id, Remembered.on(found).records())) {
+      tell("refuses a coordinator that has been rolled back");
+      kill();
+      cluster.machines().stream().filter(Machine::hasJoined).forEach(Machine::kill);
     } else if (found.lastRun() > 0 && !coordinator.roster().members().containsKey(id)) {
       tell("took no part in the rebuild, and must start empty");
       wipeDisk();

@@ -21,6 +21,10 @@ record Position(long acceptedEpoch, long currentEpoch, long zxid) {
     return acceptedEpoch >= other.acceptedEpoch && BY_LOG.compare(this, other) >= 0;
   }
 
+  boolean isBeforeAnyWrite() {
+    return zxid <= 0;
+  }
+
   Position withAcceptedEpoch(long epoch) {
     return new Position(epoch, currentEpoch, zxid);
   }

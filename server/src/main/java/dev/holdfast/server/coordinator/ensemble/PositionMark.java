@@ -27,6 +27,10 @@ final class PositionMark implements AutoCloseable {
     Files.createDirectories(path.toAbsolutePath().getParent());
   }
 
+  Path path() {
+    return path;
+  }
+
   /** What the last trusted run left, if the machine has not rebooted since. */
   Optional<Position> read() throws IOException {
     try {
@@ -42,7 +46,7 @@ final class PositionMark implements AutoCloseable {
     }
   }
 
-  /** Withdraws the proof, so that a member which stops while it recovers is still in doubt. */
+  /** Withdraws the proof, so that a member which stops while it is refilled is still in doubt. */
   void erase() throws IOException {
     Files.deleteIfExists(path);
   }

@@ -1,13 +1,17 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
@@ -137,6 +141,114 @@ class EnsembleMemberTest {
     ensemble.start(1);
 
     assertThat(ensemble.failureOf(1)).hasMessageContaining("undamaged copy");
+  }
+
+  @Test
+  void aLoneMemberWhoseDiskWentBackRefusesEachTimeUntilItIsEmptied() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    rollBack(1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ensemble.start(1);
+      assertThatThrownBy(ensemble::awaitServing)
+          .cause()
+          .hasMessageContaining("rebuild-coordinator");
+      ensemble.stop(1);
+    }
+
+    ensemble.wipe(1);
+    ensemble.start(1);
+    ensemble.awaitServing();
+  }
+
+  @Test
+  void aWholeEnsembleWhoseDisksWentBackFormsNoQuorumUntilItIsEmptied() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    rollBack(1, 2, 3);
+
+    ensemble.start(1, 2, 3);
+    assertNoQuorumForms();
+
+    ensemble.close();
+    for (int id = 1; id <= 3; id++) {
+      ensemble.wipe(id);
+    }
+    ensemble.start(1, 2, 3);
+    ensemble.awaitServing();
+  }
+
+  @Test
+  void aMemberHaltsAtTheFirstWriteThatFails() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    Path files = ensemble.data(1).resolve("current/version-2");
+    Files.move(files, folder.resolve("unwritable"));
+
+    try (var _ = connect()) {
+      assertThat(ensemble.halted.get(60, TimeUnit.SECONDS)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the end of an epoch", "the start of an epoch"})
+  void aLogWithAHoleIsDamagedThoughItEndsWhereItShould(String missing) throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    write("early");
+    ensemble.stop(1);
+    Path older = logs().getLast();
+    ensemble.start(1);
+    write("late");
+    ensemble.stop(1);
+    var copy = new MemberData(ensemble.data(1).resolve("current"));
+    assertThat(copy.inspect()).isNotEqualTo(Position.NONE);
+
+    if (missing.equals("the end of an epoch")) {
+      dropTransactions(older, 1, Integer.MAX_VALUE);
+    } else {
+      dropTransactions(logs().getLast(), 0, 1);
+    }
+    // With a snapshot from after the hole, nothing would be missing.
+    try (var files = Files.list(older.getParent())) {
+      for (Path file : files.filter(it -> it.toString().matches(".*snapshot\\...+")).toList()) {
+        Files.delete(file);
+      }
+    }
+
+    assertThat(copy.inspect()).isEqualTo(Position.NONE);
+  }
+
+  private List<Path> logs() throws IOException {
+    try (var files = Files.list(ensemble.data(1).resolve("current/version-2"))) {
+      return files.filter(it -> it.getFileName().toString().startsWith("log.")).sorted().toList();
+    }
+  }
+
+  /** After a header of 16 bytes, each has a checksum, a length, its bytes and an end mark. */
+  private static void dropTransactions(Path log, int from, int to) throws IOException {
+    var in = ByteBuffer.wrap(Files.readAllBytes(log));
+    try (var out = Files.newOutputStream(log)) {
+      int at = 16;
+      out.write(in.array(), 0, at);
+      for (int i = 0; in.getInt(at + Long.BYTES) > 0; i++) {
+        int length = Long.BYTES + Integer.BYTES + in.getInt(at + Long.BYTES) + 1;
+        if (i < from || i >= to) {
+          out.write(in.array(), at, length);
+        }
+        at += length;
+      }
+    }
+  }
+
+  /** Stops these members, and gives them disks that lack a write. */
+  private void rollBack(int... ids) throws Exception {
+    write("early");
+    for (int id : ids) {
+      ensemble.backUp(id);
+    }
+    write("late");
+    ensemble.close();
+    for (int id : ids) {
+      ensemble.restore(id);
+    }
   }
 
   private void assertNoQuorumForms() {

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
@@ -21,6 +23,9 @@ public final class TestEnsemble implements AutoCloseable {
   private final Path folder;
   private final Ensemble ensemble;
   private final Map<Integer, Running> running = new HashMap<>();
+
+  /** Why a member would have stopped its process, had it one of its own. */
+  final CompletableFuture<Throwable> halted = new CompletableFuture<>();
 
   private record Running(EnsembleMember member, Thread thread, FutureTask<Void> outcome) {}
 
@@ -52,6 +57,7 @@ public final class TestEnsemble implements AutoCloseable {
             new MemberConfig(ensemble, id, data(id), runFolder(id), lost, Security.OFF));
     var outcome =
         new FutureTask<Void>(() -> {
+          Halt.confine(halted::complete);
           member.run();
           return null;
         });
@@ -105,7 +111,7 @@ public final class TestEnsemble implements AutoCloseable {
     Folders.deleteTree(data(id));
   }
 
-  void reboot(int... ids) throws IOException {
+  public void reboot(int... ids) throws IOException {
     for (int id : ids) {
       Folders.deleteTree(runFolder(id));
     }

@@ -1,0 +1,14 @@
+# A moment of full disk made the coordinator forget confirmed claims
+
+**Fixed.** A member of the coordinator stops with status 70 at the first write to its log that fails (D5).
+
+**How it showed.** The lone member's disk was full for a moment, and it went on serving. At its next restart a shard's epoch went from 3 back to 2, and no node would start.
+
+**Cause.** ZooKeeper answers a failed write with a new election, and then appends behind the torn record. A restart reads only as far as that record.
+
+**Fix.** `MarkingLog` halts the process when an append, a sync or a change of files fails. It does not unwind first, since closing the log would write its buffer a second time.
+A write that is cut short because the member is being stopped is exempt.
+
+**Test.** `EnsembleMemberTest.aMemberHaltsAtTheFirstWriteThatFails`.
+
+**Cost.** Something must start the member again, as for a node.

@@ -1,0 +1,25 @@
+# A coordinator that was rolled back to an old copy served, and nodes deleted the good copies
+
+**Fixed, with one limit.** Nothing runs under a coordinator that is known to have gone back in time. A member whose mark proves it does not vote (D6). A node that
+proves it from its own disk or memory leaves a notice in the coordinator, which stops every other node (D7). The way out is a rebuild.
+
+**How it showed.** Repair moved a shard to two other nodes, and more writes were saved. Everything was killed, and the coordinator's folder from before the repair was put back.
+The replaced voters reopened the shard with five writes of ten, and the others deleted their copies, because the record left them out.
+
+**Cause.** The member logged that its disk was behind its mark, erased the mark and served. Nodes compared only the epoch of their log with the record's, and a change of replicas does not raise the epoch.
+
+**Fix.**
+
+- The member keeps its mark, and does not start from a copy behind it. One member's mark can count a write that was never committed, so a member of an ensemble waits, and joins if the others
+  form a quorum. Empty disks are exempt, because a rebuild begins with them.
+- One node's refusal stops all of them. Otherwise the rest would take the refusing nodes for dead, repair around them, and invite the operator to accept a loss.
+- A record must be one that could have been made from the remembered one: neither number falls, and an epoch keeps its owner. Ordering by epoch and version is not enough, since one claim
+  gives an old record a higher epoch than the true one. For the same reason a rebuild refuses two histories whose voters differ.
+- Nodes do not write their newer records back. That would not mend run numbers, barred names, or epochs that only absent nodes know.
+
+**The limit.** By R2 every majority of the old voters holds a witness. If those witnesses are gone too, through old disks or an accepted loss, old data can be served until a node that
+knows better starts. A second history that overtakes the true one in both numbers passes for its continuation. The argument is not in the model, and no seed rolls the coordinator back.
+
+**Tests.** Three stories in `RebuildStoriesTest` that roll the coordinator back; `EnsembleMemberTest` for disks that went back; `JoiningTest`, `RecoveryTest`, `ShardMapTest` and `RebuildTest`.
+
+**Cost.** The notice stops healthy owners too. A node reads its shards' records once more when it starts, and after each break in its connection.

@@ -1,0 +1,14 @@
+# A coordinator member with a hole in its log called its disk current
+
+**Fixed.** A copy whose log lacks transactions in the middle counts as damaged. The member is filled by the others, and a lone one refuses to start.
+
+**How it showed.** An earlier file of one member's log was cut short. Its last file still reached the mark, so it voted, and answered a fresh read with an old record.
+
+**Cause.** ZooKeeper takes the end of any file for a torn write and goes on with the next. It notices that its digests differ, but only logs that.
+
+**Fix.** `Replay` refuses a copy if a digest differs, or if the transactions' numbers skip. Numbers cannot show that the end of an epoch is missing, and digests are not compared
+while a snapshot is being caught up with, so it uses both. Nothing reads the log from before the last snapshot, so a member that is far behind is now sent a snapshot and never those files.
+
+**Test.** `EnsembleMemberTest.aLogWithAHoleIsDamagedThoughItEndsWhereItShould`. No test covers the choice of a snapshot.
+
+**Cost.** A member that has missed more than the leader keeps in memory gets all the data, which is small. A lone member with such a log needs a rebuild.

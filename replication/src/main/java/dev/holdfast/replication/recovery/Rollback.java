@@ -1,0 +1,57 @@
+package dev.holdfast.replication.recovery;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * Proof that the coordinator's data has gone back in time (D7). Its records may then name voters
+ * that were replaced long ago, so no node may run under it.
+ *
+ * @param evidence what a node knows that the coordinator has forgotten, in words for an operator
+ */
+public record Rollback(String evidence) {
+  /** Those of a disk's records that this generation's coordinator wrote, and so must still know. */
+  public static List<ShardRecord> writtenIn(Generation generation, List<ShardRecord> remembered) {
+    return remembered.stream()
+        .filter(record -> Generation.numberOf(record.epoch()) == generation.number())
+        .toList();
+  }
+
+  /**
+   * Compares what a node has seen in this generation with what the coordinator holds.
+   *
+   * @param fresh each shard's record, read fresh after all of {@code seen} were seen
+   */
+  public static Optional<Rollback> find(
+      NodeId witness, Collection<ShardRecord> seen, IntFunction<ShardRecord> fresh) {
+    for (ShardRecord known : seen) {
+      ShardRecord held = fresh.apply(known.shard());
+      if (!held.mayFollow(known)) {
+        return Optional.of(
+            new Rollback(
+                "it has shard %d at %s, but node %s has seen %s"
+                    .formatted(known.shard(), describe(held), witness, describe(known))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What happened, and what the operator must do. */
+  public String explanation() {
+    return "the coordinator's data is out of date: "
+        + evidence
+        + ". No node will run under it. Keep every node's data folder as it is, start every member"
+        + " of the coordinator on an empty folder, and run holdfast rebuild-coordinator (see"
+        + " \"Rebuilding the coordinator\" in the runbook)";
+  }
+
+  private static String describe(ShardRecord record) {
+    return "epoch %d, version %d, on %s"
+        .formatted(record.epoch(), record.version(), record.electors());
+  }
+}
