@@ -8,8 +8,8 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,7 @@ public final class Exchange {
   private final Map<String, String> headers;
   private @Nullable ObjectAddress object;
   private @Nullable Answer answer;
+  private boolean needsAnotherJar;
 
   Exchange(Stage stage, String method, String path, Object body) {
     this.stage = stage;
@@ -37,10 +38,15 @@ public final class Exchange {
     attempt();
   }
 
-  /** Lets time pass until there is an answer that is not "try again". */
+  /**
+   * Lets time pass until there is an answer that is not "try again". If the request needs another
+   * jar, no time would be enough, so this returns that 503. The request is still repeated, and may
+   * take effect after an upgrade.
+   */
   public Answer await() {
-    stage.await(() -> answer != null, "an answer to " + method + " " + path);
-    return Objects.requireNonNull(answer);
+    needsAnotherJar = false;
+    stage.await(() -> answer != null || needsAnotherJar, "an answer to " + method + " " + path);
+    return answer != null ? answer : Answer.of(Problems.NEEDS_ANOTHER_JAR);
   }
 
   /** Sends the request again under its key, as a client would that never got the answer. */
@@ -78,6 +84,8 @@ public final class Exchange {
   private void onResponse(Response response) {
     if (answer == null && !response.retryable()) {
       answer = Answer.of(response);
+    } else if (Arrays.equals(response.body(), Problems.NEEDS_ANOTHER_JAR.body())) {
+      needsAnotherJar = true;
     }
   }
 }

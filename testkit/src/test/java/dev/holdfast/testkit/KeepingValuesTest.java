@@ -13,6 +13,7 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Sender;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -32,39 +33,21 @@ class KeepingValuesTest {
   private static final Feed<Item, Item> ITEMS =
       Feed.json("items", Item.class, Item.class, (_, next) -> next);
 
+  private final List<Object> answers = new ArrayList<>();
+
   @RegisterExtension final TestCluster cluster = TestCluster.of(boxes(_ -> () -> ""));
 
   @Test
-  void aQuestionGetsNothingOfItsAnswer() {
-    cluster.upgradeTo(
-        boxes(self -> {
-          Cell<Item> item = self.cell("item", Item.class);
-          self.on(
-              new Question<>("box", "ask", Item.class, NotedItem.class),
-              _ -> new NotedItem("a", 7));
-          Sender<Item> asker =
-              self.asker(
-                  "asked",
-                  new Question<>("box", "ask", Item.class, Item.class),
-                  (question, answer) -> {
-                    item.set(answer);
-                    item.set(question);
-                  });
-          return () -> {
-            asker.send("other", new Item("q"));
-            return "";
-          };
-        }));
+  void anAnswerWaitsForAnAskerThatKnowsAllOfIt() {
+    cluster.upgradeTo(asking(Item.class));
     run();
-    cluster.advance(Duration.ofSeconds(5));
+    cluster.advance(Duration.ofMinutes(1));
+    assertThat(answers).isEmpty();
 
-    cluster.upgradeTo(app -> {
-      app.retired("box/ask");
-      app.retired("box/asked");
-      boxes(self -> self.cell("item", NotedItem.class).get()::orElseThrow).define(app);
-    });
+    cluster.upgradeTo(asking(NotedItem.class));
+    cluster.advance(Duration.ofMinutes(1));
 
-    assertThat(run().as(NotedItem.class)).isEqualTo(new NotedItem("q", 0));
+    assertThat(answers).containsExactly(new NotedItem("a", 7));
   }
 
   @Test
@@ -109,6 +92,22 @@ class KeepingValuesTest {
     cluster.upgradeTo(publishing);
 
     assertThat(run().as(Long.class)).isGreaterThan(before + 1);
+  }
+
+  private <A> Application asking(Class<A> answerType) {
+    return boxes(self -> {
+      self.on(
+          new Question<>("box", "ask", Item.class, NotedItem.class), _ -> new NotedItem("a", 7));
+      Sender<Item> asker =
+          self.asker(
+              "asked",
+              new Question<>("box", "ask", Item.class, answerType),
+              (_, answer) -> answers.add(answer));
+      return () -> {
+        asker.send("other", new Item("q"));
+        return "";
+      };
+    });
   }
 
   private Answer run() {

@@ -65,13 +65,16 @@ class UpgradingTest {
     cluster.post("/shops/a", new NewOrder(3, 7, "vase"));
 
     cluster.upgradeTo(shops(Order.class, it -> new Order(it.item, 8)));
-    cluster.put("/shops/a", "");
-    cluster.service("provider").answer(_ -> new Order("paid", 9));
+    assertThat(cluster.get("/shops/a").status()).isEqualTo(503);
+    cluster.service("provider").answer(_ -> "{\"fee\":0,\"cents\":9,\"item\":\"paid\"}");
     cluster.advance(Duration.ofMinutes(5));
+    assertThat(handled).isEmpty();
     cluster.upgradeTo(newer);
+    cluster.advance(Duration.ofMinutes(1));
 
-    assertThat(cluster.get("/shops/a").as(NewOrder.class)).isEqualTo(new NewOrder(3, 8, "vase"));
-    assertThat(handled).containsExactly("call " + new Order("vase", 7) + new Order("paid", 9));
+    assertThat(cluster.get("/shops/a").as(NewOrder.class)).isEqualTo(new NewOrder(3, 7, "vase"));
+    assertThat(handled)
+        .containsExactly("call " + new NewOrder(3, 7, "vase") + new NewOrder(0, 9, "paid"));
   }
 
   @Test

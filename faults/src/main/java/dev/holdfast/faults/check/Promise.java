@@ -19,7 +19,7 @@ public enum Promise {
   QUESTIONS("each question is handled and answered exactly once, in order"),
   CALLS("every call arrives under a key of its own, and its answer is handled exactly once"),
   VALUES("a value reads back as it was written, across takeovers and an upgrade"),
-  UNKNOWN_FIELDS("code that writes a value back keeps the components that it does not know"),
+  UNKNOWN_FIELDS("no saved component is lost or moved, whichever jar writes the value next"),
   VIEWS("a watcher's view is true and fresh, and is neither withdrawn nor the old code's"),
   CONTRACT("answers have the statuses and the shapes of the contract"),
   SERVICE("service returns after each fault, and processes stop only when they must");

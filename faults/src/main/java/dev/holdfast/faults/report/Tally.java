@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
 
@@ -97,8 +98,9 @@ final class Tally {
   }
 
   private static boolean wasKept(JsonNode value) {
-    JsonNode signature = value.path(value.has("writtenByV1") ? "writtenByV1" : "writtenByV2");
-    return signature.isString() && !signature.equals(value.path("token"));
+    return Stream.of("writtenByV1", "writtenByV2")
+        .map(value::path)
+        .anyMatch(signature -> signature.isString() && !signature.equals(value.path("token")));
   }
 
   private void time(long start, long end) {

@@ -24,6 +24,10 @@ public final class Problems {
   public static final Response ROUTE_CHANGED =
       of(503, "unavailable", "Two nodes route this path differently, as during an upgrade.");
 
+  /** The owner's jar does not know all of a value. Another attempt may have taken effect. */
+  public static final Response NEEDS_ANOTHER_JAR =
+      of(503, "unavailable", "The object needs another version of the application.");
+
   /** The key is taken, perhaps by an earlier form of this very request, which has then run. */
   public static final Response KEY_REUSED =
       of(

@@ -16,10 +16,15 @@ record EnumType(List<String> names, List<String> retired, List<?> values) implem
     return new EnumType(names, retired, names);
   }
 
+  String whyUnknown(Object constant) {
+    return "a stored value holds the constant %s, and this jar's enum has only %s"
+        .formatted(constant, names);
+  }
+
   @Override
   @SuppressWarnings("EnumOrdinal") // The names were taken from the same class, in its order.
   public void write(Object value, Encoder out, int depth) {
-    out.number(value instanceof Enum<?> constant ? constant.ordinal() : names.indexOf(value));
+    out.number(((Enum<?>) value).ordinal());
   }
 
   @Override

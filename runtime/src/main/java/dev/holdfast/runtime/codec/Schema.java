@@ -54,7 +54,7 @@ public final class Schema {
 
   /**
    * Returns why a jar with this schema may not follow one with {@code earlier}. That covers the
-   * enum constants that it has lost, which a read objects to only when it meets one.
+   * components and constants that it has lost, which a read objects to only when it meets one.
    */
   public List<String> conflictsFollowing(Schema earlier, String place) {
     return Compatibility.ofUpgrade(earlier.type(), type(), place);

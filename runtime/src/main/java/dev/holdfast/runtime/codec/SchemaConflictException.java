@@ -3,8 +3,8 @@ package dev.holdfast.runtime.codec;
 import dev.holdfast.replication.wire.MalformedException;
 
 /**
- * This version of the application cannot safely read or rewrite a value that another version wrote.
- * The turn fails and the value stays as it was, for a version that can.
+ * This jar does not know all of a value, or lacks the type or the handler that an event is for.
+ * That is no mistake of the handler's: the turn is undone, and its event waits for another jar.
  */
 public final class SchemaConflictException extends MalformedException {
   /** {@code reason} names the value and the component. */

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * One node of a {@link Schema}, which writes and reads the values of its type. A type that was
- * derived from a class deals in Java values, and one that was read from storage deals in trees.
+ * derived from a class deals in Java values, and one that was read from storage only reads trees.
  */
 sealed interface ValueType
     permits Scalar,

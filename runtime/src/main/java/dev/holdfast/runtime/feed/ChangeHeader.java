@@ -7,7 +7,7 @@ import dev.holdfast.runtime.codec.Schema;
 
 /**
  * The header of a change is one byte, since each push names the schema of its changes once. Only a
- * change that keeps components of another version spells out its own.
+ * change that an earlier build of Holdfast has stored may spell out its own.
  */
 record ChangeHeader(Schema usual) implements Header {
   @Override

@@ -14,7 +14,7 @@ public sealed interface Outcome {
   enum Receipt implements Outcome {
     /** Handled or parked, now or before, and saved. */
     ACCEPTED,
-    /** Its predecessor has not been accepted, or is parked and about to be tried. */
+    /** Its predecessor has not been accepted or is about to be retried, or it needs another jar. */
     OUT_OF_ORDER,
     /** Its handler threw. */
     FAILED

@@ -3,7 +3,7 @@ package dev.holdfast.runtime.port;
 /**
  * An object that is handling no events, or no writes.
  *
- * @param event the name of the event that is to blame, or empty
+ * @param event the name of the event that is to blame, or what a waiting object needs, or empty
  * @param nanos for how long this owner has known it to be so
  */
 public record StoppedObject(ObjectAddress object, Cause cause, String event, long nanos) {
@@ -18,6 +18,8 @@ public record StoppedObject(ObjectAddress object, Cause cause, String event, lon
     /** The event's handler blocks or spins. */
     STUCK,
     /** Its undelivered messages have filled its shard's backlog, so its writes are refused. */
-    BACKLOGGED
+    BACKLOGGED,
+    /** Some of its events need another jar, since this one does not know all that they meet. */
+    WAITING
   }
 }

@@ -138,6 +138,7 @@ public final class Shards implements Tenant.Factory, Reception {
     return Stream.of(
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
             served.values().stream().flatMap(it -> it.messages().backlogged(now)),
+            served.values().stream().flatMap(it -> it.objects().waitingObjects().list(now)),
             residents.stuckFor(residents.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())

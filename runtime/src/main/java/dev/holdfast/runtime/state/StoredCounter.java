@@ -11,7 +11,7 @@ public record StoredCounter(Cell<Long> cell, long start) implements Counter {
   /** Reads a counter's row without its declaration. */
   public static long valueOf(byte[] row) {
     var in = new Decoder(row);
-    return Codec.of(Long.class).decode(Schema.BUILT_IN.get(in.count()), in, false);
+    return Codec.of(Long.class).decode(Schema.BUILT_IN.get(in.count()), in);
   }
 
   @Override

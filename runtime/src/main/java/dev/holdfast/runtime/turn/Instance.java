@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An instance of an author's class, and what its constructor declared. */
@@ -14,10 +16,16 @@ public final class Instance {
   private final Map<Name, Object> declared = new HashMap<>();
   private final List<BooleanSupplier> backlogs = new ArrayList<>();
   private final List<ObjectFeed<?, ?>> feeds = new ArrayList<>();
+  private final Predicate<String> isRetired;
   private @Nullable LastWriter lastWriter;
   private @Nullable Object object;
 
   private record Name(Class<?> kind, String name) {}
+
+  /** Makes an instance of a jar that has retired those of its type's names that pass a test. */
+  public Instance(Predicate<String> isRetired) {
+    this.isRetired = isRetired;
+  }
 
   /** Records something that the constructor declares, under a name that is unique in its kind. */
   public <D> D register(Class<? super D> kind, String name, D declaration) {
@@ -73,11 +81,18 @@ public final class Instance {
     return declared.containsKey(new Name(kind, name));
   }
 
-  /** Returns what was registered, or throws if this version of the class does not declare it. */
+  /**
+   * Returns what was registered. If this version of the class does not declare it, the turn waits
+   * for a jar that does. But none will come for a retired name, so that fails, and is parked.
+   */
   public <D> D handler(Class<D> kind, String name) {
     Object declaration = declared.get(new Name(kind, name));
     if (declaration == null) {
-      throw new IllegalStateException("the object declares no handler called " + name);
+      String reason = "the object declares no handler called " + name;
+      // What the runtime appends to an author's name begins with a space or a #.
+      throw isRetired.test(name.split("[ #]", 2)[0])
+          ? new IllegalStateException(reason)
+          : new SchemaConflictException(reason);
     }
     return kind.cast(declaration);
   }

@@ -15,6 +15,7 @@ import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.StoredCounter;
+import dev.holdfast.runtime.state.StoredMap;
 import dev.holdfast.runtime.upgrade.Declaration.Kind;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,7 +75,13 @@ final class RecordingContext implements Context {
 
   @Override
   public <K, V> OrderedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType) {
-    declare(Kind.MAP, name, () -> schemasOf(keyType, valueType));
+    declare(
+        Kind.MAP,
+        name,
+        () -> {
+          StoredMap.requireKeyType(keyType);
+          return schemasOf(keyType, valueType);
+        });
     return new EmptyMap<>();
   }
 

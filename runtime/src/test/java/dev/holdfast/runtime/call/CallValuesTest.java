@@ -2,6 +2,7 @@ package dev.holdfast.runtime.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -9,6 +10,7 @@ import dev.holdfast.api.Calls;
 import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
 import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
@@ -134,14 +136,11 @@ class CallValuesTest {
   }
 
   @Test
-  void aRecordIsNotSentWithoutTheComponentsThatThisJarLacks() {
+  void aRecordWithComponentsThatThisJarLacksCannotEvenBeReadToBeSent() {
     record Charge(long cents) {}
-    record Charges(List<Charge> all) {}
-    var charges = new Charges(List.of(readAs(Charge.class, new Money(700, "JPY"))));
-    AtomicReference<Calls<Charges>> calls = upgrade(Charges.class, Long.class);
 
-    assertThat(rig.turn("x", _ -> calls.get().post("/", charges)).status).isEqualTo(500);
-    assertThat(rig.calls).isEmpty();
+    assertThatThrownBy(() -> readAs(Charge.class, new Money(700, "JPY")))
+        .isInstanceOf(SchemaConflictException.class);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.replication.wire.Decoder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,13 +92,15 @@ class CodecTest {
   }
 
   @Test
-  void newCodeReadsOldValuesAndOldCodeReadsNewOnes() {
+  void newCodeReadsOldValuesAndOldCodeReadsThoseThatHoldNothingNew() {
     var old = new Hall(List.of(new Seat(14, "C")), "end");
     var added = new NewSeat(14, "C", 99, Optional.of("aisle"), new Seat(14, "D"));
 
     assertThat(reread(old, NewHall.class))
         .isEqualTo(new NewHall(List.of(new NewSeat(14, "C", 0, Optional.empty(), null)), "end"));
-    assertThat(reread(new NewHall(List.of(added), "end"), Hall.class)).isEqualTo(old);
+    assertThat(reread(reread(old, NewHall.class), Hall.class)).isEqualTo(old);
+    assertThatThrownBy(() -> reread(new NewHall(List.of(added), "end"), Hall.class))
+        .isInstanceOf(SchemaConflictException.class);
   }
 
   @Test
@@ -118,6 +122,48 @@ class CodecTest {
     assertThatThrownBy(() -> Codec.of(Tree.class).encode(tooDeep)).hasMessageContaining("100 deep");
     assertThatThrownBy(() -> Codec.of(NewSeat.class).encode(new NewSeat(1, "", 2, null, null)))
         .hasMessageContaining("note of " + NewSeat.class.getName() + " is null");
+  }
+
+  @Test
+  void aValueThatItsConstructorWouldChangeAgainIsRefused() {
+    record Escaped(String text) {
+      Escaped {
+        text = text.replace("&", "&amp;");
+      }
+    }
+    record Page(List<Escaped> lines) {}
+
+    assertThat(reread(new Escaped("plain"), Escaped.class).text).isEqualTo("plain");
+    assertThatThrownBy(() -> Codec.of(Page.class).encode(new Page(List.of(new Escaped("a&b")))))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("would read back as another value");
+  }
+
+  @Test
+  void aConstructorMayTidyItsComponentsAndReorderAMap() {
+    record Tidy(String name, Map<String, long[]> counts) {
+      Tidy {
+        name = name.strip();
+        counts = new LinkedHashMap<>(new LinkedHashMap<>(counts).reversed());
+      }
+    }
+
+    Tidy read = reread(new Tidy(" a ", Map.of("x", new long[1], "y", new long[2])), Tidy.class);
+
+    assertThat(read.name).isEqualTo("a");
+    assertThat(read.counts).containsOnlyKeys("x", "y");
+  }
+
+  @Test
+  void aMapWithEqualKeysIsRefused() {
+    record Buyers(Map<Seat, String> bySeat) {}
+    var bySeat = new IdentityHashMap<Seat, String>();
+    bySeat.put(new Seat(1, "A"), "ann");
+    bySeat.put(new Seat(1, "A"), "bob");
+
+    assertThatThrownBy(() -> Codec.of(Buyers.class).encode(new Buyers(bySeat)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("one key twice");
   }
 
   @Test

@@ -8,8 +8,6 @@ import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
-import dev.holdfast.api.Sender;
-import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.math.BigDecimal;
@@ -68,10 +66,6 @@ class UpgradeTest {
     }
   }
 
-  private record TwoCells<V>(Cell<V> a, Cell<V> b, Sender<V> sender) {}
-
-  private record Payments<Q>(Cell<Q> paid, Calls<Q> calls) {}
-
   private final Rig rig = new Rig();
   private final List<Object> handled = new ArrayList<>();
 
@@ -85,105 +79,11 @@ class UpgradeTest {
   }
 
   @Test
-  void oldCodeKeepsWhatItDoesNotKnowInACell() {
-    run(cell(Noted.class), cell -> cell.set(new Noted("kept", 1, 2)));
-
-    run(cell(Account.class), cell -> cell.set(new Account(cell.get().get().balance() + 1, 2)));
-    run(cell(Account.class), cell -> cell.set(new Account(cell.get().get().balance() + 1, 2)));
-
-    run(cell(Noted.class), cell -> handled.add(cell.get().orElseThrow()));
-    assertThat(handled).containsExactly(new Noted("kept", 3, 2));
-  }
-
-  @Test
-  void oldCodeKeepsWhatItDoesNotKnowInAMap() {
-    run(
-        map(Noted.class),
-        map ->
-            List.of("rebuilt", "moved", "replaced")
-                .forEach(key -> map.put(key, new Noted(key, 1, 2))));
-
-    run(
-        map(Account.class),
-        map -> {
-          map.put("rebuilt", new Account(7, 8));
-          map.put("new place", map.get("moved").orElseThrow());
-          map.remove("moved");
-          map.remove("replaced");
-          map.put("replaced", new Account(3, 4));
-        });
-
-    run(map(Noted.class), map -> handled.addAll(map.first(9)));
-    assertThat(handled)
-        .containsExactly(
-            Map.entry("new place", new Noted("moved", 1, 2)),
-            Map.entry("rebuilt", new Noted("rebuilt", 7, 8)),
-            Map.entry("replaced", new Noted(null, 3, 4)));
-  }
-
-  @Test
-  void aRebuiltRecordKeepsWhatIsUnknownUnderAnotherKeyOnlyIfItIsMovedFirst() {
-    run(map(Noted.class), map -> map.put("old", new Noted("kept", 1, 2)));
-
-    run(
-        map(Account.class),
-        map -> {
-          map.put("built", new Account(3, 4));
-          map.put("moved", map.get("old").orElseThrow());
-          map.put("moved", new Account(3, 4));
-          map.remove("old");
-        });
-
-    run(map(Noted.class), map -> handled.addAll(map.first(9)));
-    assertThat(handled)
-        .containsExactly(
-            Map.entry("built", new Noted(null, 3, 4)), Map.entry("moved", new Noted("kept", 3, 4)));
-  }
-
-  @Test
-  void aRecordFromAnotherCellInheritsNothing() {
-    run(twoCells(Noted.class), cells -> cells.b.set(new Noted("of b", 1, 2)));
-    run(twoCells(Account.class), cells -> cells.a.set(new Account(3, 4)));
-
-    run(twoCells(Account.class), cells -> cells.b.set(cells.a.get().orElseThrow()));
-
-    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
-    assertThat(handled).containsExactly(new Noted(null, 3, 4));
-  }
-
-  @Test
-  void aRecordFromAMessageInheritsNothing() {
-    run(twoCells(Noted.class), cells -> cells.b.set(new Noted("of b", 1, 2)));
-
-    run(twoCells(Account.class), cells -> cells.sender.send("x", new Account(3, 4)));
-    rig.passMillis(1_000);
-
-    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
-    assertThat(handled).containsExactly(new Noted(null, 3, 4));
-  }
-
-  @Test
-  void aRecordThatWasReadBeforeAnyUnknownComponentArrivedInheritsNothing() {
-    Account foreign = Codec.of(Account.class).decode(encoded(new Noted("foreign", 1, 2)));
-    run(
-        twoCells(Account.class),
-        cells -> {
-          cells.a.set(new Account(3, 4));
-          handled.add(cells.a.get().orElseThrow());
-          cells.b.set(foreign);
-          cells.b.set(cells.a.get().orElseThrow());
-        });
-
-    run(twoCells(Noted.class), cells -> handled.add(cells.b.get().orElseThrow()));
-    assertThat(handled).containsExactly(new Account(3, 4), new Noted(null, 3, 4));
-  }
-
-  @Test
   void aRenamedComponentIsNeitherReadNorOverwritten() {
     run(cell(Account.class), cell -> cell.set(new Account(100, 5_000)));
 
-    assertThat(statusOf(cell(Renamed.class), Cell::get)).isEqualTo(500);
-    assertThat(statusOf(cell(Renamed.class), cell -> cell.set(new Renamed(1, 1)))).isEqualTo(500);
+    assertThat(statusOf(cell(Renamed.class), Cell::get)).isEqualTo(503);
+    assertThat(statusOf(cell(Renamed.class), cell -> cell.set(new Renamed(1, 1)))).isEqualTo(503);
 
     run(cell(Account.class), cell -> handled.add(cell.get().orElseThrow()));
     assertThat(handled).containsExactly(new Account(100, 5_000));
@@ -194,10 +94,10 @@ class UpgradeTest {
     run(cell(Long.class), cell -> cell.set(1L));
     run(map(Long.class), map -> map.put("a", 1L));
 
-    assertThat(statusOf(cell(Double.class), Cell::get)).isEqualTo(500);
-    assertThat(statusOf(map(Boolean.class), map -> map.get("a"))).isEqualTo(500);
+    assertThat(statusOf(cell(Double.class), Cell::get)).isEqualTo(503);
+    assertThat(statusOf(map(Boolean.class), map -> map.get("a"))).isEqualTo(503);
     assertThat(statusOf(self -> self.map("map", Long.class, Long.class), map -> map.get(1L)))
-        .isEqualTo(500);
+        .isEqualTo(503);
   }
 
   @Test
@@ -208,17 +108,6 @@ class UpgradeTest {
     answerLastCall("{\"status\":\"paid\"}");
 
     assertThat(handled).containsExactly(new ChargeWithFee("o1", 0), new VerdictWithCode("paid", 0));
-  }
-
-  @Test
-  void aRequestThatOldCodeStoresFromItsAnswerKeepsWhatIsUnknown() {
-    run(payments(ChargeWithFee.class), it -> it.calls.post("/", new ChargeWithFee("o1", 5)));
-
-    run(payments(Charge.class), _ -> {});
-    answerLastCall("1");
-
-    run(payments(ChargeWithFee.class), it -> handled.add(it.paid.get().orElseThrow()));
-    assertThat(handled).containsExactly(new ChargeWithFee("o1", 5));
   }
 
   @Test
@@ -258,17 +147,17 @@ class UpgradeTest {
   }
 
   @Test
-  void aMessageIsParkedUntilAJarCanReadIt() {
+  void aMessageWaitsUntilAJarCanReadIt() {
     var sent = new Message<>("thing", "account", Account.class);
     run(self -> self.sender(sent), sender -> sender.send("y", new Account(100, 5_000)));
 
     run(receiver(Renamed.class), _ -> {});
     rig.passMillis(10_000);
     assertThat(handled).isEmpty();
-    assertThat(rig.parked()).singleElement().asString().contains("has lost [balance]");
+    assertThat(rig.parked()).isEmpty();
 
     run(receiver(Swapped.class), _ -> {});
-    rig.retry("y");
+    rig.passMillis(10_000);
     assertThat(handled).containsExactly(new Swapped(5_000, 100));
   }
 
@@ -346,20 +235,6 @@ class UpgradeTest {
         });
   }
 
-  private static byte[] encoded(Noted value) {
-    return Codec.of(Noted.class).encode(value);
-  }
-
-  /** A message that the object receives is stored in the second cell. */
-  private static <V> Function<Context, TwoCells<V>> twoCells(Class<V> type) {
-    return self -> {
-      var message = new Message<>("thing", "value", type);
-      var cells = new TwoCells<>(self.cell("a", type), self.cell("b", type), self.sender(message));
-      self.on(message, cells.b::set);
-      return cells;
-    };
-  }
-
   private static <V> Function<Context, Cell<V>> cell(Class<V> type) {
     return self -> self.cell("cell", type);
   }
@@ -371,14 +246,6 @@ class UpgradeTest {
   private <Q, A> Function<Context, Calls<Q>> calls(Class<Q> request, Class<A> answer) {
     return self ->
         self.calls("pay", "service", request, answer, (q, a) -> handled.addAll(List.of(q, a)));
-  }
-
-  private static <Q> Function<Context, Payments<Q>> payments(Class<Q> type) {
-    return self -> {
-      Cell<Q> paid = self.cell("paid", type);
-      return new Payments<>(
-          paid, self.calls("pay", "service", type, Long.class, (request, _) -> paid.set(request)));
-    };
   }
 
   private <M> Function<Context, Context> receiver(Class<M> type) {

@@ -26,6 +26,7 @@ class SchemaHistoryTest {
 
   private record Grown(long fee, long cents, String order) {}
 
+  @Retired("cents")
   private record Shrunk(String order) {}
 
   private record Renamed(String order, long amount) {}
@@ -203,6 +204,11 @@ class SchemaHistoryTest {
     assertRefused(
         shop(self -> self.calls("it", "service", ZonedDateTime.class, Long.class, (_, _) -> {})),
         "ZonedDateTime cannot be stored");
+  }
+
+  @Test
+  void aMapWithATypeOfKeyThatNoMapCanHaveIsRefusedAtStart() {
+    assertRefused(shop(self -> self.map("it", First.class, Long.class)), "shop/it", "keys are");
   }
 
   @Test

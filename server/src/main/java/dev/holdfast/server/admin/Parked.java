@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * The answer to {@code GET /parked}: all that an application's mistakes hold up in the cluster.
  * Each node lists only so many of either kind.
  *
- * @param stopped the objects that are quarantined, suspended, stuck or backlogged
+ * @param stopped the objects that are quarantined, suspended, stuck, backlogged or waiting
  * @param unlistedStopped how many more of those there are
  * @param parked the messages, timers and answers that wait for an operator
  * @param unlisted how many more of those there are

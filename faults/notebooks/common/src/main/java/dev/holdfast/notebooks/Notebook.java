@@ -83,7 +83,9 @@ final class Notebook {
       return Reply.problem(409, "full", "The notebook has no room for another title.");
     }
     long revision = old.map(Note::revision).orElse(0L) + 1;
-    Note note = Note.of(draft.token(), draft.title(), draft.text(), draft.amount(), revision);
+    Note note =
+        Note.of(
+            draft.token(), draft.title(), draft.text(), draft.amount(), revision, old, fillsNew());
     notes.put(note.title(), note);
     Change change =
         change(draft.token(), cover.get().map(Cover::hidden).orElse(false), count, note);
@@ -129,6 +131,14 @@ final class Notebook {
     return Reply.noContent();
   }
 
+  /**
+   * The busy notebooks leave new components empty, as the guide advises, and so must be served by
+   * either jar. The others fill them at once, and an old owner must then refuse them.
+   */
+  private boolean fillsNew() {
+    return !self.id().startsWith("lasting") && !self.id().startsWith("changing");
+  }
+
   private void requireUnsealed() {
     if (sealed.get().isPresent()) {
       throw new IllegalStateException("the notebook is sealed");
@@ -144,7 +154,8 @@ final class Notebook {
   }
 
   private Change change(String token, boolean hidden, long count, @Nullable Note note) {
-    Cover next = Cover.of(token, hidden, count, cover.get().map(Cover::changes).orElse(0L) + 1);
+    long changes = cover.get().map(Cover::changes).orElse(0L) + 1;
+    Cover next = Cover.of(token, hidden, count, changes, cover.get(), fillsNew());
     cover.set(next);
     Change change = Change.of(next, note);
     watchers.publish(change);

@@ -2,11 +2,12 @@ package dev.holdfast.notebooks;
 
 import dev.holdfast.notebooks.Archive.Kind;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of the first jar. Each {@code writtenByV1} holds the token of the last request that
- * this version handled, and the second jar has no such component.
+ * this version handled, so it needs nothing of the value before.
  */
 final class Records {
   static final int VERSION = 1;
@@ -15,13 +16,26 @@ final class Records {
 
   record Note(
       String token, String title, String text, long amount, long revision, String writtenByV1) {
-    static Note of(String token, String title, String text, long amount, long revision) {
+    static Note of(
+        String token,
+        String title,
+        String text,
+        long amount,
+        long revision,
+        Optional<Note> old,
+        boolean fillsNew) {
       return new Note(token, title, text, amount, revision, token);
     }
   }
 
   record Cover(String token, boolean hidden, long notes, long changes, String writtenByV1) {
-    static Cover of(String token, boolean hidden, long notes, long changes) {
+    static Cover of(
+        String token,
+        boolean hidden,
+        long notes,
+        long changes,
+        Optional<Cover> old,
+        boolean fillsNew) {
       return new Cover(token, hidden, notes, changes, token);
     }
   }

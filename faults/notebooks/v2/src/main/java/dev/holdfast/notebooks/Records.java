@@ -3,30 +3,57 @@ package dev.holdfast.notebooks;
 import dev.holdfast.api.Retired;
 import dev.holdfast.notebooks.Archive.Kind;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of the second jar. Each has its components in another order than the first jar's, and
- * most have lost one and gained one. Components of the same type trade places, so that a value
- * which is read by position is wrong, and not merely unreadable.
+ * most have gained one. Those of messages and calls have also lost one, so that such work waits at
+ * every old node. Components of the same type trade places, so that a value which is read by
+ * position is wrong, and not merely unreadable.
  */
 final class Records {
   static final int VERSION = 2;
 
   private Records() {}
 
-  @Retired("writtenByV1")
   record Note(
-      String token, String text, String title, long revision, long amount, String writtenByV2) {
-    static Note of(String token, String title, String text, long amount, long revision) {
-      return new Note(token, text, title, revision, amount, token);
+      String token,
+      String text,
+      String title,
+      long revision,
+      long amount,
+      @Nullable String writtenByV2,
+      @Nullable String writtenByV1) {
+    static Note of(
+        String token,
+        String title,
+        String text,
+        long amount,
+        long revision,
+        Optional<Note> old,
+        boolean fillsNew) {
+      String byV1 = old.map(Note::writtenByV1).orElse(null);
+      return new Note(token, text, title, revision, amount, fillsNew ? token : null, byV1);
     }
   }
 
-  @Retired("writtenByV1")
-  record Cover(String writtenByV2, boolean hidden, long changes, long notes, String token) {
-    static Cover of(String token, boolean hidden, long notes, long changes) {
-      return new Cover(token, hidden, changes, notes, token);
+  record Cover(
+      @Nullable String writtenByV2,
+      boolean hidden,
+      long changes,
+      long notes,
+      @Nullable String writtenByV1,
+      String token) {
+    static Cover of(
+        String token,
+        boolean hidden,
+        long notes,
+        long changes,
+        Optional<Cover> old,
+        boolean fillsNew) {
+      String byV1 = old.map(Cover::writtenByV1).orElse(null);
+      return new Cover(fillsNew ? token : null, hidden, changes, notes, byV1, token);
     }
   }
 

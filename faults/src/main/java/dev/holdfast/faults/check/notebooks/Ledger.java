@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -89,10 +91,16 @@ final class Ledger {
     return switch (attempts.operation()) {
       case WRITE ->
           state.write(
-              Note.of(request, state.revisionOf(Json.text(request, "title")) + 1), entry.jar());
+              Note.of(request, state.revisionOf(Json.text(request, "title")) + 1), signerOf(entry));
       case SET_VISIBILITY ->
-          state.cover(entry.token(), request.required("hidden").booleanValue(), entry.jar());
+          state.cover(entry.token(), request.required("hidden").booleanValue(), signerOf(entry));
       default -> state.delete(entry.token());
     };
+  }
+
+  /** The second jar leaves its new component empty in the busy notebooks. */
+  private OptionalLong signerOf(Entry entry) {
+    boolean isBusy = Stream.of("lasting", "changing").anyMatch(dossier.notebook()::startsWith);
+    return entry.jar() == 2 && isBusy ? OptionalLong.empty() : OptionalLong.of(entry.jar());
   }
 }

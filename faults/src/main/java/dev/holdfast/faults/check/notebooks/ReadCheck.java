@@ -39,13 +39,22 @@ final class ReadCheck {
           notebook.requireFresh(state.position(), read.start(), read);
           if (notebook.requirePage(page, state, Promise.VALUES, read)) {
             long jar = Json.number(page, "madeBy");
-            checkSignature(cover, new Signature(Optional.empty(), jar), state, read);
+            checkSignatures(cover, Optional.empty(), jar, state, read);
             for (JsonNode note : page.required("notes")) {
-              var signature = new Signature(Optional.of(Json.text(note, "title")), jar);
-              checkSignature(note, signature, state, read);
+              checkSignatures(note, Optional.of(Json.text(note, "title")), jar, state, read);
             }
           }
         });
+  }
+
+  /** The second jar shows the first one's component too. */
+  private void checkSignatures(
+      JsonNode value, Optional<String> title, long jar, State state, Invocation read) {
+    checkSignature(value, new Signature(title, jar), state, read);
+    var first = new Signature(title, 1);
+    if (jar != first.jar() && value.has(first.component())) {
+      checkSignature(value, first, state, read);
+    }
   }
 
   private void checkSignature(JsonNode value, Signature signature, State state, Invocation read) {

@@ -3,6 +3,7 @@ package dev.holdfast.faults.check.notebooks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What a notebook must hold after some number of changes. This is the check's model of the
@@ -11,7 +12,7 @@ import java.util.Optional;
  * @param position how many changes there have been, deletions included
  * @param life how many of them were deletions
  * @param notes by title
- * @param signatures the token that each jar last wrote into each value, which the other must keep
+ * @param signatures the token that each jar last wrote into each value, which no other may lose
  */
 record State(
     int position,
@@ -20,7 +21,7 @@ record State(
     Map<String, Note> notes,
     Map<Signature, String> signatures) {
   /**
-   * A component that only one jar has.
+   * A component that only one jar fills.
    *
    * @param title the note that it is in, or nothing for the cover
    */
@@ -56,17 +57,19 @@ record State(
     return notes.values().stream().filter(note -> note.token().equals(cover.token())).findAny();
   }
 
-  State write(Note note, long jar) {
+  State write(Note note, OptionalLong signer) {
     var more = new HashMap<>(notes);
     more.put(note.title(), note);
     var signed = new HashMap<>(signatures);
-    signed.put(new Signature(Optional.of(note.title()), jar), note.token());
-    return new State(position, life, cover, more, signed).cover(note.token(), cover.hidden(), jar);
+    signer.ifPresent(
+        jar -> signed.put(new Signature(Optional.of(note.title()), jar), note.token()));
+    return new State(position, life, cover, more, signed)
+        .cover(note.token(), cover.hidden(), signer);
   }
 
-  State cover(String token, boolean hidden, long jar) {
+  State cover(String token, boolean hidden, OptionalLong signer) {
     var signed = new HashMap<>(signatures);
-    signed.put(new Signature(Optional.empty(), jar), token);
+    signer.ifPresent(jar -> signed.put(new Signature(Optional.empty(), jar), token));
     var next = new Cover(token, hidden, notes.size(), cover.changes() + 1);
     return new State(position + 1, life, next, notes, Map.copyOf(signed));
   }

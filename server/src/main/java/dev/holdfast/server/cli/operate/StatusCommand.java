@@ -15,8 +15,8 @@ import picocli.CommandLine.Mixin;
     description = {
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
       "It exits with 4 if any shard is shut, 3 if some are short, 5 if an object is quarantined,"
-          + " suspended, stuck or backlogged, an event is parked or a node has lately run out of"
-          + " heap, and otherwise with 0."
+          + " suspended, stuck, backlogged or waiting, an event is parked or a node has lately run"
+          + " out of heap, and otherwise with 0."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;

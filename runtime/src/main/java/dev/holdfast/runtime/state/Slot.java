@@ -1,0 +1,28 @@
+package dev.holdfast.runtime.state;
+
+import java.util.Arrays;
+
+/**
+ * Where one value of a cell or a map is stored.
+ *
+ * @param part the prefix of the object's cells, or of its maps
+ * @param name the cell's or the map's
+ */
+record Slot(Key part, String name, Key key) {
+  /** Ends the name of the cell or map that keeps another's values with retired components. */
+  static final String RETIRED = ".retired";
+
+  /**
+   * Returns the same place in {@code name.retired}, or in {@code name.retired2} and so on if that
+   * is taken. Only a change of jars can take one, so there are few.
+   */
+  Key freeKeyForRetired(ObjectState state) {
+    byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
+    for (int count = 1; ; count++) {
+      Key kept = part.name(name + RETIRED + (count == 1 ? "" : count)).raw(withinMap);
+      if (state.get(kept) == null) {
+        return kept;
+      }
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package dev.holdfast.runtime.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Message;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.Question;
+import dev.holdfast.api.Retired;
+import dev.holdfast.api.Sender;
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A jar uses a value only if it knows all of it. Otherwise the event waits, and nothing is lost.
+ */
+class RollbackTest {
+  private record Buyer(String name) {}
+
+  private record CardBuyer(String name, String card) {}
+
+  @Retired("card")
+  private record CashBuyer(String name) {}
+
+  private static final CardBuyer ALICE = new CardBuyer("alice", "card of alice");
+  private static final CardBuyer BOB = new CardBuyer("bob", "card of bob");
+
+  private final Rig rig = new Rig();
+  private final List<Object> handled = new ArrayList<>();
+
+  /** What each jar declares, with its own class of buyer. */
+  private final class Shop<B> {
+    final Cell<B> served;
+    final OrderedMap<String, B> queue;
+    final Sender<B> messages;
+    final Sender<B> questions;
+    final Calls<B> calls;
+    final Timers timers;
+
+    Shop(Context self, Class<B> type) {
+      var message = new Message<>("thing", "buyer", type);
+      var question = new Question<>("thing", "echo", type, type);
+      served = self.cell("served", type);
+      queue = self.map("queue", String.class, type);
+      messages = self.sender(message);
+      self.on(message, handled::add);
+      self.on(question, asked -> asked);
+      questions = self.asker("echoed", question, (_, answer) -> handled.add(answer));
+      calls = self.calls("pay", "service", type, Long.class, (paid, _) -> handled.add(paid));
+      timers = self.timers("serve", _ -> handled.add(served.get().orElseThrow()));
+    }
+  }
+
+  @Test
+  void oldCodeGivesNobodyAnothersComponents() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+
+    assertWaits(Buyer.class, shop -> shop.served.set(new Buyer("bob")));
+
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(ALICE));
+  }
+
+  @Test
+  void oldCodeNeitherMovesNorRewritesWhatItDoesNotKnowAllOf() {
+    run(CardBuyer.class, shop -> shop.queue.put("a", ALICE));
+    List<Consumer<Shop<Buyer>>> uses =
+        List.of(
+            shop -> shop.queue.put("a", new Buyer("alice")),
+            shop -> shop.queue.put("b", new Buyer(shop.queue.get("a").orElseThrow().name)),
+            shop -> shop.served.set(shop.queue.first(1).getFirst().getValue()),
+            shop -> shop.messages.send("y", shop.queue.entries().iterator().next().getValue()),
+            shop -> shop.calls.post("/", shop.queue.get("a").orElseThrow()));
+
+    for (Consumer<Shop<Buyer>> use : uses) {
+      assertWaits(Buyer.class, use.andThen(shop -> shop.queue.remove("a")));
+    }
+
+    run(CardBuyer.class, shop -> handled.addAll(shop.queue.first(9)));
+    assertThat(handled).containsExactly(Map.entry("a", ALICE));
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void oldCodeUsesEveryValueThatItKnowsAllOf() {
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.queue.put("a", ALICE);
+          shop.queue.put("c", new CardBuyer("carol", null));
+        });
+
+    run(Buyer.class, shop -> shop.queue.put("c", new Buyer(shop.queue.get("c").get().name + "!")));
+
+    run(CardBuyer.class, shop -> shop.queue.entries().forEach(it -> handled.add(it.getValue())));
+    assertThat(handled).containsExactly(ALICE, new CardBuyer("carol!", null));
+  }
+
+  @Test
+  void aReplacementInheritsNothing() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+
+    run(Buyer.class, shop -> shop.served.replace(new Buyer("bob")));
+
+    run(CardBuyer.class, shop -> handled.add(shop.served.get().orElseThrow()));
+    assertThat(handled).containsExactly(new CardBuyer("bob", null));
+  }
+
+  @Test
+  void aHandlerThatCatchesTheRefusalChangesNothing() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+
+    assertWaits(
+        Buyer.class,
+        shop -> {
+          try {
+            shop.served.set(shop.served.get().orElseThrow());
+          } catch (RuntimeException _) {
+            shop.served.clear();
+          }
+        });
+
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(ALICE));
+  }
+
+  @Test
+  void aRefusalIsNotKeptUnderItsKey() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    Map<String, Shop<Buyer>> old = install(self -> new Shop<>(self, Buyer.class));
+    var shops = new ArrayList<Map<String, ? extends Shop<?>>>(List.of(old));
+    var request =
+        rig.post("x", _ -> shops.getLast().get("x").served.get().toString()).withKey("k", true);
+
+    assertThat(rig.owner().send(request).status).isEqualTo(503);
+    shops.add(install(self -> new Shop<>(self, CardBuyer.class)));
+
+    assertThat(rig.owner().send(request).body).contains(ALICE.card);
+  }
+
+  @Test
+  void aTimerWaitsUnparked() {
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.served.set(ALICE);
+          shop.timers.set("soon", Duration.ofSeconds(5));
+        });
+
+    assertWorkWaitsAndIsThenHandled(ALICE);
+  }
+
+  @Test
+  void messagesWaitUnparkedAndKeepTheirOrder() {
+    var carol = new CardBuyer("carol", null);
+    runHoldingMessages(
+        shop -> List.of(ALICE, carol, BOB).forEach(it -> shop.messages.send("y", it)));
+
+    assertWorkWaitsAndIsThenHandled(ALICE, carol, BOB);
+  }
+
+  @Test
+  void aQuestionWaitsUnparked() {
+    runHoldingMessages(shop -> shop.questions.send("y", ALICE));
+
+    assertWorkWaitsAndIsThenHandled(ALICE);
+  }
+
+  @Test
+  void aCallsAnswerWaitsUnparked() {
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.service = call -> call.done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+
+    assertWorkWaitsAndIsThenHandled(ALICE);
+  }
+
+  @Test
+  void workForAHandlerThatThisJarLacksWaitsUnparked() {
+    runHoldingMessages(shop -> shop.messages.send("y", ALICE));
+
+    install(self -> self);
+    rig.passMillis(60_000);
+    assertThat(rig.parked()).isEmpty();
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(10_000);
+    assertThat(handled).containsExactly(ALICE);
+  }
+
+  @Test
+  void anOperatorSeesWhatWaitsAndOtherObjectsGoOn() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    Map<String, Shop<Buyer>> shops = install(self -> new Shop<>(self, Buyer.class));
+
+    rig.turn("x", _ -> shops.get("x").served.get());
+
+    assertThat(rig.owner().shards.stopped())
+        .singleElement()
+        .asString()
+        .contains("thing/x", "WAITING", "in served, a stored Buyer holds the component card");
+    assertThat(rig.turn("y", _ -> shops.get("y").served.set(new Buyer("b"))).status).isEqualTo(200);
+    rig.passMillis(61_000);
+    assertThat(rig.owner().shards.stopped()).isEmpty();
+  }
+
+  @Test
+  void whatARetiredComponentHeldIsKeptWhenItsValueIsOverwrittenOrRemoved() {
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.served.set(ALICE);
+          shop.queue.put("b", BOB);
+          shop.queue.put("c", new CardBuyer("carol", null));
+        });
+
+    run(
+        CashBuyer.class,
+        shop -> {
+          shop.served.set(shop.queue.get("b").orElseThrow());
+          shop.served.set(new CashBuyer("bob!"));
+          List.of("b", "c").forEach(shop.queue::remove);
+        });
+
+    assertWaits(CardBuyer.class, shop -> shop.served.get());
+    assertThat(kept("served.retired")).containsExactly(ALICE);
+    statusOf(
+        self -> self.map("queue.retired", String.class, CardBuyer.class),
+        map -> handled.addAll(map.first(9)));
+    assertThat(handled).containsExactly(Map.entry("b", BOB));
+  }
+
+  @Test
+  void aValueThatIsKeptNeverTakesThePlaceOfAnother() {
+    for (CardBuyer buyer : List.of(ALICE, BOB)) {
+      run(CardBuyer.class, shop -> shop.served.set(buyer));
+      run(CashBuyer.class, shop -> shop.served.clear());
+    }
+
+    assertThat(kept("served.retired")).containsExactly(ALICE);
+    assertThat(kept("served.retired2")).containsExactly(BOB);
+  }
+
+  private List<CardBuyer> kept(String name) {
+    var found = new ArrayList<CardBuyer>();
+    statusOf(self -> self.cell(name, CardBuyer.class), cell -> cell.get().ifPresent(found::add));
+    return found;
+  }
+
+  private void assertWorkWaitsAndIsThenHandled(CardBuyer... expected) {
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(120_000);
+    assertThat(handled).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(10_000);
+    assertThat(handled).containsExactly((Object[]) expected);
+  }
+
+  /** Leaves what the turn sends to the next owner. */
+  private void runHoldingMessages(Consumer<Shop<CardBuyer>> turn) {
+    Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
+    rig.tenant().messages().hold();
+    assertThat(rig.turn("x", _ -> turn.accept(shops.get("x"))).status).isEqualTo(200);
+  }
+
+  private <B> void run(Class<B> type, Consumer<Shop<B>> turn) {
+    assertThat(statusOf(self -> new Shop<>(self, type), turn)).isEqualTo(200);
+  }
+
+  private <B> void assertWaits(Class<B> type, Consumer<Shop<B>> turn) {
+    assertThat(statusOf(self -> new Shop<>(self, type), turn)).isEqualTo(503);
+  }
+
+  private <D> int statusOf(Function<Context, D> jar, Consumer<D> turn) {
+    Map<String, D> declared = install(jar);
+    return rig.turn("x", _ -> turn.accept(declared.get("x"))).status;
+  }
+
+  /** Gives the shard to an owner with this jar, and returns what each object has declared. */
+  private <D> Map<String, D> install(Function<Context, D> jar) {
+    var declared = new HashMap<String, D>();
+    rig.declarations = self -> declared.put(self.id(), jar.apply(self));
+    rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    return declared;
+  }
+}
