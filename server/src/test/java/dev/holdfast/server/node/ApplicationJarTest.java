@@ -10,6 +10,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationJarTest {
   private @TempDir Path folder;
@@ -30,6 +32,23 @@ class ApplicationJarTest {
     String digest = ApplicationJar.digest(app);
 
     digestOf("edoc", 0);
+
+    assertThat(ApplicationJar.digest(app)).isNotEqualTo(digest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link/", "holdsLink/", "release[1]/"})
+  void aDigestCoversAllThatTheClassLoaderFindsInAFolder(String classPath) throws IOException {
+    Path release = Files.createDirectory(folder.resolve("release[1]"));
+    Files.createSymbolicLink(release.resolve("loop"), release);
+    Files.createSymbolicLink(folder.resolve("link"), release);
+    Files.createSymbolicLink(
+        Files.createDirectory(folder.resolve("holdsLink")).resolve("com"), release);
+    Path app = jarNaming("thin.jar", classPath);
+    Files.writeString(release.resolve("App.class"), "code");
+    String digest = ApplicationJar.digest(app);
+
+    Files.writeString(release.resolve("App.class"), "edoc");
 
     assertThat(ApplicationJar.digest(app)).isNotEqualTo(digest);
   }
