@@ -83,9 +83,7 @@ final class Authentication {
     Outcome outcome = HelperThread.run(() -> judge(batch, verdicts));
     List<Routed> reached = List.copyOf(verdicts);
     reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
-    if (outcome == Outcome.REFUSED) {
-      batch.forEach(_ -> waiting.remove().exchange.respond(Problems.OVERLOADED));
-    } else if (outcome == Outcome.LATE && reached.size() < batch.size()) {
+    if (outcome == Outcome.LATE && reached.size() < batch.size()) {
       waiting.remove().exchange.respond(Problems.NODE_FAILED);
     }
   }

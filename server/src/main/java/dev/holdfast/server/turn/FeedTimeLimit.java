@@ -40,7 +40,6 @@ public final class FeedTimeLimit implements TimeLimit {
           return call.result();
         }
         case LATE -> late.put(feed, call);
-        case REFUSED -> throw ApplicationException.of("Too many other feeds have not returned.");
       }
     }
     throw ApplicationException.of(
