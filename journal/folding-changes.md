@@ -18,15 +18,15 @@ The stamp was compared only in probes, and pushes were folded in between. Tests 
 **Nothing for Larkfield in steady state.** The revision counts only turns that write the object's cells or maps without publishing. Kept refusals and the bookkeeping of calls are neither.
 
 **Whole views for the watchers, unless the changes prove right.** Sending 50,000 watchers a megabyte for each step of an upgrade is not possible. So a relay that has fetched a view
-tries the changes that it held back on the old copy. If the result encodes like the fetched view, watchers are sent those changes, and otherwise the whole view. Either way they end at what the owner made. (Some held-back changes are no longer tried: see [stamps-after-a-rollback.md](stamps-after-a-rollback.md).)
+tries the changes that it held back on the old copy. If the result encodes like the fetched view, watchers are sent those changes, and otherwise the whole view. Either way they end at what the owner made. (Only changes with the copy's own stamp are still tried: see [bug 8](bugs/008-changes-across-stamps.md).)
 
 **Fetches.** A relay with other code now moves only by fetching. Each relay waited a second for each megabyte, but 300 of them would still ask the owner for 300 MB a second. So the owner
 books each fetch and tells the relay how long to wait (`ViewBudget`): all together get 125 MB a second, and a quarter of the object's time. By that arithmetic the watchers of the largest show are up to a second behind during
-an upgrade, and 2.4 s on 300 hosts. We did not measure that. We chose a late view over a false one.
+an upgrade, and 2.4 s on 300 hosts. We did not measure that. We chose a late view over a false one. (The wait is now [at most two seconds](bugs/066-one-slow-view.md).)
 
 **A withdrawal that is published** changes no stamp, and only the view function can tell. Running it after every turn would copy a megabyte for each hold. So while the feed is watched, a turn that
 publishes runs it within a budget of a thousandth of the object's time, and raises the revision if the view is gone. That is exact for a cheap view on a calm feed. Otherwise a later turn or a probe finds it, and changes
-until then are shown. An author who cannot have that withdraws the view in a turn that publishes nothing.
+until then are shown. An author who cannot have that withdraws the view in a turn that publishes nothing. (The budget is gone: see [bug 9](bugs/009-changes-after-a-withdrawal.md).)
 
 ## Watchers of an overloaded object
 

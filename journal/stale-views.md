@@ -34,7 +34,7 @@ We built only the last. The others were weighed and not measured.
 **A withdrawal can be published.** A turn may publish "closed" and leave the view empty, and no fold can say so. So a probe also runs the
 view function if the version has moved since it last ran. That may be dear, and joiners cause a probe on every tick of every relay. So
 after each run the object waits 50 times as long as the run took, half a second at most, and says in each answer at which version it last found
-a view. A joiner waits until that version is as high as the feed's was when it joined.
+a view. A joiner waits until that version is as high as the feed's was when it joined. (Every watched turn [now looks](bugs/009-changes-after-a-withdrawal.md), and joiners no longer wait.)
 
 **A relay with other code cannot trust its own fold.** (What follows showed false views, and was replaced: see [folding-changes.md](folding-changes.md).) Sending whole views for each change would have made every rolling upgrade cost what
 [feeds.md](feeds.md) took pains to avoid. Such a relay goes on folding, but fetches the view whenever a probe finds that the version has moved,

@@ -27,6 +27,6 @@ version did that for empty objects too, and failed a test of takeovers. An empty
 - On a cold JVM the first view was slow, so turns could not afford to look. They are now charged the lesser of the last two times.
 - A relay tried all held-back changes on its old copy, and showed them if the view had come back meanwhile. It now tries only those of its
   copy's revision and of the answer's, and each turn that is known to leave the view withdrawn raises the revision. So the watchers of an
-  object that often writes without publishing get more whole views than before.
+  object that often writes without publishing get more whole views than before. (That was not enough: see [bug 8](bugs/008-changes-across-stamps.md) and [bug 9](bugs/009-changes-after-a-withdrawal.md).)
 
 The digest of a build also left out the libraries in the manifest's `Class-Path`, and now includes them.

@@ -3,6 +3,7 @@ package dev.holdfast.api;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -123,10 +124,19 @@ public interface Context {
   /**
    * Declares that this object publishes a feed.
    *
-   * @param view runs as a turn that only reads, when a relay needs the whole view, and now and then
-   *     to see that there still is one, as at the end of a turn that publishes. It must depend only
-   *     on stored state. While it gives nothing there is nothing to watch: watchers are sent away,
-   *     and new ones get 404.
+   * @param view runs when a relay needs the whole view. While the feed is watched, it also runs at
+   *     the end of every turn that publishes, to see that there still is one. It must only read,
+   *     and depend only on stored state. While it gives nothing there is nothing to watch: watchers
+   *     are sent away, and new ones get 404. They may get the changes of the turn that withdraws
+   *     the view, but none that a later turn makes before it is back.
    */
   <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view);
+
+  /**
+   * Like {@link #publisher(Feed, Supplier)}, for a view that is too dear to make in every turn.
+   *
+   * @param exists says whether there is a view, and is all that a turn which publishes runs
+   * @param view makes the view, and runs only if there is one
+   */
+  <V, C> Publisher<C> publisher(Feed<V, C> feed, BooleanSupplier exists, Supplier<V> view);
 }

@@ -21,7 +21,10 @@ import java.util.function.Function;
  *       missed a change, may get the whole view again. One that keeps reading reaches the newest
  *       version, through any change of owner.
  *   <li>After an upgrade, or a turn that changes state and publishes nothing, relays fetch the view
- *       again. If it differs, watchers get it whole, perhaps at the version that they already have.
+ *       again. If it differs, or more has been published since, watchers get it whole, perhaps at
+ *       the version that they already have.
+ *   <li>A relay whose view has a component that the owner's lacks, as in a rolling upgrade, sends
+ *       its watchers away and refuses new ones with 503.
  * </ul>
  *
  * @param <V> the view: a {@linkplain Context stored value} of at most 8 MiB

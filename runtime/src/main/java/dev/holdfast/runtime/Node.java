@@ -154,6 +154,7 @@ public final class Node {
       feeds.dismissAll();
     }
     feeds.tick();
+    feeds.dismissStranded(reachability::isCutOffFrom);
   }
 
   /** Call this after each burst of events, ticks and posted tasks. */

@@ -4,9 +4,11 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,10 +126,57 @@ class CutOffStoriesTest extends Stories {
     assertThat(c.node().orElseThrow().isCutOff()).isFalse();
   }
 
+  @Test
+  void aNodeThatHearsHalfOfItsPeersButNoMajorityOfOneShardSendsOnlyItsWatchersAway() {
+    shards = 20;
+    givenNodes(4, 3, 0);
+    pass(seconds(5));
+    List<Machine> voters = votersOfTheShow();
+    Machine stranger =
+        machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
+    Watcher near = watching(voters.get(1));
+    List<Watcher> far = List.of(watching(voters.get(2)), watching(stranger));
+
+    partition(voters.get(0), voters.get(1));
+    hold(voters.get(0), 1);
+    pass(seconds(25));
+
+    assertThat(everCutOff()).isEmpty();
+    assertThat(near.isUpToDate()).isTrue();
+    // A detour cannot cross the partition either.
+    assertThat(far).allMatch(watcher -> watcher.version() == -1);
+    heal();
+    await(() -> far.stream().allMatch(Watcher::isUpToDate));
+    itEndsWell();
+  }
+
+  @Test
+  void aShardThatIsInTouchKeepsItsWatchersHoweverLongItHasNoOwner() {
+    givenReplicasAndSpares(3, 1);
+    List<Watcher> watchers = List.of(watching(b), watching(d));
+
+    loseCoordinator(a, b, c, d);
+    a.kill();
+    pass(seconds(60));
+
+    assertThat(watchers).allMatch(watcher -> watcher.version() == 0);
+    itEndsWell();
+  }
+
   private void givenManyShardsOnFiveNodes() {
     shards = 20;
     givenNodes(5, 3, 0);
     pass(seconds(5));
+  }
+
+  /** The owner comes first. */
+  private List<Machine> votersOfTheShow() {
+    int shard = new ObjectAddress("show", "gala").shard(a.node().orElseThrow().replicator().map());
+    Machine owner = world.cluster.claimantOf(shard).orElseThrow();
+    return world.cluster.coordinator().record(shard).electors().stream()
+        .map(world.cluster::machine)
+        .sorted(Comparator.comparing(voter -> voter != owner))
+        .toList();
   }
 
   private void cutOffAndHeal(Machine node) {

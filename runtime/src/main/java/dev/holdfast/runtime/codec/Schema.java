@@ -52,6 +52,11 @@ public final class Schema {
     }
   }
 
+  /** Returns whether code with this schema can read values of {@code stored} with no default. */
+  public boolean isCoveredBy(Schema stored) {
+    return equals(stored) || Compatibility.covers(stored.type(), type());
+  }
+
   /**
    * Returns why a jar with this schema may not follow one with {@code earlier}. That covers the
    * components and constants that it has lost, which a read objects to only when it meets one.

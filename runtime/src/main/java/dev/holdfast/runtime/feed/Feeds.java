@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** One node's part in every feed, as an owner and as a relay. Use it only on the loop. */
 public final class Feeds {
@@ -42,6 +43,7 @@ public final class Feeds {
   private final Subscribers subscribers;
   private final Map<Topic, Subscription> subscriptions = new LinkedHashMap<>();
   private final Set<Topic> stirred = new LinkedHashSet<>();
+  private final List<Subscription> ownerless = new ArrayList<>(); // as of the last sweep
   private final BitSet movedShards = new BitSet();
   private long sweepAtNanos;
   private long viewBytes;
@@ -93,10 +95,21 @@ public final class Feeds {
 
   /** Sends every watcher and joiner away, to look for a node that can keep them up to date. */
   public void dismissAll() {
-    for (Subscription subscription : subscriptions.values()) {
-      subscription.mirror().end();
-      subscription.joiners().takeAll().forEach(joiner -> joiner.refused(Problems.UNAVAILABLE));
+    subscriptions.values().forEach(Subscription::dismiss);
+  }
+
+  /**
+   * Does the same for each topic whose owner has long been silent, if this node {@code
+   * isCutOffFrom} its shard. The object may well be changing out of this node's sight. A shard that
+   * is in touch and only lacks an owner changes nothing, so its watchers stay.
+   */
+  public void dismissStranded(IntPredicate isCutOffFrom) {
+    for (Subscription subscription : ownerless) {
+      if (isCutOffFrom.test(subscription.mirror().topic().object().shard(map))) {
+        subscription.dismiss();
+      }
     }
+    ownerless.clear();
   }
 
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
@@ -199,6 +212,7 @@ public final class Feeds {
     sweepAtNanos = now + SWEEP_NANOS;
     subscribers.forgetLapsed();
     viewBytes = 0;
+    ownerless.clear();
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       Topic topic = subscription.mirror().topic();
       if (subscription.isAbandoned(now) || subscription.mirror().hasEnded()) {
@@ -212,6 +226,9 @@ public final class Feeds {
       if (subscription.shouldProbe(now)) {
         stirred.add(topic);
       }
+      if (subscription.hasLostOwner(now)) {
+        ownerless.add(subscription);
+      }
     }
     movedShards.clear();
     if (viewBytes > 2 * viewBytesMax) {
@@ -220,8 +237,8 @@ public final class Feeds {
   }
 
   /**
-   * Topics grow after they have been taken on, by their recent changes. The very largest is spared,
-   * since one view may be larger than the whole bound, and it would only be fetched again.
+   * Topics grow after they have been taken on, by their changes. The very largest is spared, since
+   * one view may be larger than the whole bound, and it would only be fetched again.
    */
   private void endLargest() {
     record Weighed(Mirror mirror, long bytes) {}

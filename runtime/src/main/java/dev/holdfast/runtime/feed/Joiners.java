@@ -6,20 +6,14 @@ import java.util.List;
 
 /**
  * Those who wait to watch one topic. A joiner is admitted on the word of a probe that began after
- * it joined (G3), and only once the owner has found that the view exists at that probe's version or
- * a later one.
+ * it joined (G3).
  */
 final class Joiners {
-  private static final long UNKNOWN = Long.MAX_VALUE;
-
-  /** {@code version} is the feed's, by the first answer that the joiner has waited for. */
-  private record Waiter(Joiner joiner, long version) {}
-
-  private List<Waiter> waiting = new ArrayList<>();
-  private List<Waiter> probedFor = new ArrayList<>();
+  private List<Joiner> waiting = new ArrayList<>();
+  private List<Joiner> probedFor = new ArrayList<>();
 
   void add(Joiner joiner) {
-    waiting.add(new Waiter(joiner, UNKNOWN));
+    waiting.add(joiner);
   }
 
   boolean isEmpty() {
@@ -32,32 +26,29 @@ final class Joiners {
     waiting = new ArrayList<>();
   }
 
-  /** Admits whom the answer allows, if the copy {@code isCurrent}. The rest wait for another. */
+  /** Admits those for whom the answer speaks if the copy {@code isCurrent}, or has them wait on. */
   void onAnswer(Probe.Answer answer, Mirror mirror, boolean isCurrent) {
-    for (Waiter waiter : takeProbedFor()) {
-      long version = Math.min(waiter.version, answer.version());
-      if (isCurrent && answer.existedAt() >= version) {
-        waiter.joiner.admitted(new Watch(mirror, answer.version()));
-      } else {
-        waiting.add(new Waiter(waiter.joiner, version));
-      }
+    if (isCurrent) {
+      takeProbedFor().forEach(joiner -> joiner.admitted(new Watch(mirror, answer.version())));
+    } else {
+      waiting.addAll(takeProbedFor());
     }
   }
 
   void onRefusal(Response response) {
-    takeProbedFor().forEach(waiter -> waiter.joiner.refused(response));
+    takeProbedFor().forEach(joiner -> joiner.refused(response));
   }
 
   /** Gives up all of them, unanswered. */
   List<Joiner> takeAll() {
-    List<Waiter> all = takeProbedFor();
+    List<Joiner> all = takeProbedFor();
     all.addAll(waiting);
     waiting = new ArrayList<>();
-    return all.stream().map(Waiter::joiner).toList();
+    return all;
   }
 
-  private List<Waiter> takeProbedFor() {
-    List<Waiter> taken = probedFor;
+  private List<Joiner> takeProbedFor() {
+    List<Joiner> taken = probedFor;
     probedFor = new ArrayList<>();
     return taken;
   }

@@ -44,20 +44,15 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
   }
 
   /**
-   * The feed's stamp and version, and what brings the relay to them.
+   * The feed's stamp and version, and what brings the relay to them. The view exists at that
+   * version.
    *
-   * @param existedAt the last version at which the owner looked for the view and found one
    * @param pauseNanos if there is a view, how long the relay is to wait before it fetches another
    * @param changes those after the relay's version
    * @param view the whole view, encoded
    */
   record Answer(
-      Stamp stamp,
-      long version,
-      long existedAt,
-      long pauseNanos,
-      @Nullable Push changes,
-      byte @Nullable [] view) {
+      Stamp stamp, long version, long pauseNanos, @Nullable Push changes, byte @Nullable [] view) {
     static final int STATUS = 200;
 
     static Answer read(Response response) {
@@ -66,13 +61,12 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
           Stamp.read(in),
           in.number(),
           in.number(),
-          in.number(),
           in.flag() ? Push.read(in.bytes()) : null,
           in.flag() ? in.bytes() : null);
     }
 
     Response toResponse() {
-      var out = stamp.write(new Encoder()).number(version).number(existedAt);
+      var out = stamp.write(new Encoder()).number(version);
       out.number(pauseNanos).flag(changes != null);
       if (changes != null) {
         out.bytes(changes.toBytes());

@@ -103,7 +103,7 @@ public final class RecentChanges {
   }
 
   /** A new instance, as after a takeover, carries on where the last change's slot says to. */
-  private boolean isRecordingAfter(long version) {
+  boolean isRecordingAfter(long version) {
     if (keepUntil == UNKNOWN) {
       keepUntil = version == 0 ? 0 : runs.get(slotOf(version)).map(Run::keepUntil).orElse(0L);
     }

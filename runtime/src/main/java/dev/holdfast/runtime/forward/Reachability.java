@@ -26,6 +26,8 @@ import java.util.stream.Stream;
  * without a majority. The first condition spares the nodes around one dead shard. The second spares
  * those whose peers were mostly in one dead zone. Neither asks who owns a shard, or whether the
  * coordinator is there.
+ *
+ * <p>A node that is not cut off may still be cut off from one shard, which is judged on request.
  */
 public final class Reachability {
   private static final long CHECK_NANOS = 250_000_000;
@@ -46,6 +48,7 @@ public final class Reachability {
   private final Forwarder forwarder;
   private final Clock clock;
   private final Set<NodeId> heardSinceCheck = new HashSet<>();
+  private final Set<NodeId> askedAboutSinceCheck = new LinkedHashSet<>();
   private Map<NodeId, Integer> silentChecks = new HashMap<>();
   private long checkAtNanos;
   private volatile boolean cutOff;
@@ -68,13 +71,26 @@ public final class Reachability {
     return cutOff;
   }
 
+  /**
+   * Returns whether this node hears no majority of a shard's voters, be they dead or out of reach.
+   * It listens for those that are not its peers only while somebody keeps asking.
+   */
+  public boolean isCutOffFrom(int shard) {
+    ShardRecord record = replicator.map().record(shard);
+    List<NodeId> voters = record == null ? List.of() : votersOf(record);
+    askedAboutSinceCheck.addAll(voters);
+    return !voters.isEmpty() && 2 * countHeard(voters) <= voters.size();
+  }
+
   /** Judges anew, if that is due. */
   public void tick() {
     long now = clock.nanos();
     if (now - checkAtNanos >= 0) {
       checkAtNanos = now + CHECK_NANOS;
       Set<NodeId> peers = peers();
-      countSilence(peers);
+      askedAboutSinceCheck.addAll(peers);
+      countSilence(askedAboutSinceCheck);
+      askedAboutSinceCheck.clear();
       cutOff =
           hearsMinorityOf(peers) && allShards().map(this::votersOf).anyMatch(this::hearsMinorityOf);
     }
@@ -121,10 +137,12 @@ public final class Reachability {
   }
 
   private boolean hearsMinorityOf(Collection<NodeId> nodes) {
-    long heard =
-        nodes.stream()
-            .filter(node -> silentChecks.getOrDefault(node, 0) < SILENT_CHECKS_MAX)
-            .count();
-    return 2 * heard < nodes.size();
+    return 2 * countHeard(nodes) < nodes.size();
+  }
+
+  private long countHeard(Collection<NodeId> nodes) {
+    return nodes.stream()
+        .filter(node -> silentChecks.getOrDefault(node, 0) < SILENT_CHECKS_MAX)
+        .count();
   }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -136,6 +137,11 @@ final class RecordingContext implements Context {
   public <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler) {
     declare(Kind.ASKER, name, () -> schemasOf(question.type(), question.answerType()));
     return (_, _) -> refuse();
+  }
+
+  @Override
+  public <V, C> Publisher<C> publisher(Feed<V, C> feed, BooleanSupplier exists, Supplier<V> view) {
+    return publisher(feed, Optional::empty);
   }
 
   @Override

@@ -53,6 +53,7 @@ final class Newsroom implements Clock, Network {
   long viewNanos;
 
   private final Network ownersNetwork;
+  private ViewSource<String> source = ViewSource.of(this::view);
   private Feeds owner;
   private ObjectFeed<String, String> feed;
   private String words = "";
@@ -97,7 +98,13 @@ final class Newsroom implements Clock, Network {
             build, lastWriter.declareFeed(words::isEmpty), lossEpoch, 0, FIRST_LINEAGE.changes());
     feed =
         new ObjectFeed<>(
-            OBJECT, WORDS, this::view, lineage, stored, gate::add, owner.subscribers(), this);
+            OBJECT, WORDS, source, lineage, stored, gate::add, owner.subscribers(), this);
+  }
+
+  /** From now on the object can say whether it has a view without making it. */
+  void tellCheaplyWhetherTheViewExists() {
+    source = ViewSource.of(() -> exists, () -> view().orElseThrow());
+    discardInstance();
   }
 
   void loseEverything() {
@@ -143,6 +150,12 @@ final class Newsroom implements Clock, Network {
     words += word;
     feed.publish(change);
     endTurn();
+  }
+
+  /** Publishes a change that leads to the same view from any other. */
+  void erase() {
+    words = "";
+    write("", "erase");
   }
 
   Reader join() {
@@ -249,7 +262,7 @@ final class Newsroom implements Clock, Network {
     if (word.equals("overflow")) {
       throw new StackOverflowError();
     }
-    return words + word;
+    return word.equals("erase") ? "" : words + word;
   }
 
   private static ObjectFeed.Stored nothingStored() {

@@ -105,14 +105,14 @@ class StaleCopiesTest {
   }
 
   @Test
-  void anUpgradeThatLeavesALargeViewAsItWasCostsItsWatchersNoWholeView() {
+  void anUpgradeWithAChangeUnderWayCostsWatchersOneWholeView() {
     room.write(LARGE);
     Reader reader = watching();
     room.write("a");
 
     room.upgrade(2, words -> words);
     room.run(1_100);
-    assertThat(reader.read()).isEqualTo("{'from':1,'version':2,'changes':['a']}");
+    assertThat(reader.read()).isEqualTo("{'version':2,'view':'" + LARGE + "a'}");
 
     write("b");
     room.run(1_500);
@@ -155,13 +155,27 @@ class StaleCopiesTest {
   }
 
   @Test
-  void aWriteThatLeavesTheViewAsItWasCostsWatchersNothing() {
+  void aWriteOrAnUpgradeThatLeavesAQuietViewAsItWasCostsWatchersNothing() {
+    Reader reader = watching();
+    room.writeUnpublished("");
+    room.run(1_100);
+    room.upgrade(2, words -> words);
+    room.run(1_100);
+    assertThat(reader.read()).isNull();
+
+    write("a");
+
+    assertThat(nextMessage(reader)).isEqualTo("{'from':0,'version':1,'changes':['a']}");
+  }
+
+  @Test
+  void aChangeRightAfterAWriteThatWasNotPublishedComesAsAWholeView() {
     Reader reader = watching();
     room.writeUnpublished("");
     write("a");
     room.run(1_100);
 
-    assertThat(reader.read()).isEqualTo("{'from':0,'version':1,'changes':['a']}");
+    assertThat(reader.read()).isEqualTo("{'version':1,'view':'a'}");
   }
 
   @Test
@@ -232,6 +246,7 @@ class StaleCopiesTest {
   @Test
   void aDearViewIsMadeOnlyNowAndThenForJoinersAndStillNoneGetsInOnceItIsWithdrawn() {
     room.viewNanos = 4_000_000;
+    room.tellCheaplyWhetherTheViewExists();
     watching();
     Reader first = room.join();
     for (int i = 0; i < 30; i++) {
@@ -327,6 +342,159 @@ class StaleCopiesTest {
     room.run(2_200);
 
     assertThat(reader.read()).contains("'view'").doesNotContain("changes");
+  }
+
+  @Test
+  void changesAreNotShownOnAnOlderViewThoughTheyEndAtTheOwnersView() {
+    Reader reader = watching();
+    room.writeUnpublished("a");
+    room.write("b");
+    room.erase();
+    room.run(50);
+
+    assertThat(reader.read()).isEqualTo("{'version':2,'view':''}");
+  }
+
+  @Test
+  void norAreTheyShownOnTheViewOfTheCodeBeforeAnUpgrade() {
+    Reader reader = watchingWhileChangesAreStored();
+    room.upgrade(2, words -> words.toUpperCase(Locale.ROOT));
+    room.write("b");
+    room.erase();
+    room.run(1_100);
+
+    assertThat(reader.read()).isEqualTo("{'version':4,'view':''}");
+  }
+
+  @Test
+  void norWhenTheirOwnViewWasDroppedFromTheQueueBecauseNobodyWasReading() {
+    room.upgrade(2, words -> words);
+    Reader reader = watching();
+    room.writeUnpublished("a");
+    room.run(1_100);
+    room.write("b");
+    room.erase();
+    room.run(50);
+
+    assertThat(reader.read()).isEqualTo("{'version':2,'view':''}");
+  }
+
+  @Test
+  void changesMadeWhileWithdrawnAreNotShownByANewOwnerThatKnewOfNoRelay() {
+    Reader reader = watchingWhileChangesAreStored();
+    room.takeOver();
+
+    publishASecretWhileWithdrawn();
+    room.run(1_100);
+
+    assertThat(reader.read()).startsWith("{'version':5,'view':");
+  }
+
+  @Test
+  void norToARelayThatWasPausedUntilItsLeaseLapsed() {
+    Reader reader = watchingWhileChangesAreStored();
+    for (int millis = 0; millis < 6_000; millis += 10) {
+      room.tick();
+    }
+
+    publishASecretWhileWithdrawn();
+    room.run(1_100);
+
+    assertThat(reader.read()).startsWith("{'version':5,'view':");
+  }
+
+  @Test
+  void norToARelayWhoseFirstProbeWasStillBehindTheGateWhenTheInstanceWasDiscarded() {
+    Reader reader = room.join();
+    room.tick();
+    room.runProbes();
+    room.discardInstance();
+
+    publishASecretWhileWithdrawn();
+    room.openGate();
+    assertThat(reader.read()).isEqualTo("{'version':0,'view':''}");
+    room.run(1_100);
+
+    assertThat(reader.read()).startsWith("{'version':3,'view':");
+  }
+
+  @ParameterizedTest(name = "the view takes {0} ns")
+  @ValueSource(longs = {20_000, 3_000_000})
+  void noChangeFromAfterAWithdrawalIsShownHoweverBusyTheFeedAndDearItsView(long viewNanos) {
+    room.viewNanos = viewNanos;
+    Reader reader = watching();
+    for (int i = 0; i < 1_000; i++) {
+      room.write("a");
+    }
+    room.exists = false;
+    room.write("closed");
+    room.write("secret");
+
+    room.openGate();
+    room.tick();
+    room.deliver();
+
+    assertThat(reader.read()).endsWith("'closed']}");
+  }
+
+  @Test
+  void changesMadeWhileADearViewWasWithdrawnAreNotReplayedThoughTheyLeftNoTrace() {
+    room.viewNanos = 3_000_000;
+    Reader reader = watching();
+    write("a");
+    write("b");
+    reader.read();
+    withdraw(false);
+    room.write("secret");
+    room.exists = true;
+    room.erase();
+    room.run(50);
+
+    assertThat(reader.read()).isEqualTo("{'version':4,'view':''}");
+  }
+
+  @Test
+  void aViewThatWasSlowOnceHoldsUpNeitherWatchersNorJoiners() {
+    Reader reader = watching();
+    room.viewNanos = 2_500_000_000L;
+    room.writeUnpublished("a");
+    while (room.viewsSent < 2) {
+      room.run(10);
+    }
+    room.viewNanos = 0;
+    Reader joiner = room.join();
+
+    room.run(2_100);
+    assertThat(joiner.watch).isNotNull();
+    room.run(4_000);
+    reader.read();
+    write("b");
+
+    assertThat(reader.read()).endsWith("['b']}");
+  }
+
+  @Test
+  void aFeedThatNobodyWatchesNeverMakesItsView() {
+    write(LARGE);
+    write("a");
+
+    assertThat(room.viewsRead).isZero();
+  }
+
+  private Reader watchingWhileChangesAreStored() {
+    room.write(LARGE);
+    Reader reader = watching();
+    write("a");
+    assertThat(reader.read()).contains("'changes'");
+    return reader;
+  }
+
+  private void publishASecretWhileWithdrawn() {
+    room.exists = false;
+    room.write("closed");
+    room.write("secret");
+    room.exists = true;
+    room.write("open");
   }
 
   private void withdraw(boolean published) {

@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param tickMax the longest that changes are merged, which is reached with a few thousand watchers
  * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above it, no
  *     whole view is sent, and {@code stallUnderPressure} replaces {@code stall}. At twice as much,
- *     no watcher may stall at all.
- * @param stall how long a watcher may take over one message
+ *     not counting the largest message, no watcher may stall at all.
+ * @param stall how long a watcher may take nothing of a message
  * @param quiet how long a connection may go without a message before it is pinged
  */
 public record FeedLimits(

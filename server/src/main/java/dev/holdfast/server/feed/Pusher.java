@@ -35,6 +35,9 @@ final class Pusher implements AutoCloseable {
    */
   private static final long TICK_NANOS_FOR_ONE = 5_000_000;
 
+  /** While others wait for room, each so many bytes that a watcher takes earn it one more stall. */
+  private static final long BYTES_PER_STALL = 1 << 20;
+
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
@@ -189,7 +192,7 @@ final class Pusher implements AutoCloseable {
   private boolean dismisses(Watcher watcher, long now) {
     if (watcher.watch.hasEnded()) {
       watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
-    } else if (watcher.isBlocked() && watcher.nanosSinceLastWrite(now) > stallNanosMax()) {
+    } else if (watcher.isBlocked() && hasStalled(watcher, now)) {
       counters.evictions().increment();
       watcher.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
     } else if (watcher.isOpen()) {
@@ -200,11 +203,17 @@ final class Pusher implements AutoCloseable {
     return true;
   }
 
-  private long stallNanosMax() {
-    if (frames.pinnedBytes() > 2 * limits.pinnedBytesMax()) {
-      return 0;
+  /** One message may be larger than the whole bound, and must still reach those who read it. */
+  private boolean hasStalled(Watcher watcher, long now) {
+    if (!isUnderPressure()) {
+      return watcher.nanosSinceProgress(now) > limits.stall().toNanos();
     }
-    return (isUnderPressure() ? limits.stallUnderPressure() : limits.stall()).toNanos();
+    long stallNanos = limits.stallUnderPressure().toNanos();
+    long earnedNanos = stallNanos * (1 + watcher.takenBytes() / BYTES_PER_STALL);
+    boolean othersWait = !needWholeView.isEmpty() || !needChanges.isEmpty();
+    return frames.pinnedBytesBesidesLargest() > 2 * limits.pinnedBytesMax()
+        || watcher.nanosSinceProgress(now) > stallNanos
+        || (othersWait && watcher.nanosSinceLastWrite(now) > earnedNanos);
   }
 
   private boolean isUnderPressure() {

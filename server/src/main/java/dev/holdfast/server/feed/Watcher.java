@@ -7,6 +7,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -48,6 +50,8 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final boolean encrypted;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
+  private long takenBytes; // of the last frame, if it is large
+  private long progressNanos;
   private byte @Nullable [] unansweredPing;
 
   Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
@@ -58,6 +62,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.wantsHeartbeats = wantsHeartbeats;
     lastWrite = accepted;
     lastWriteNanos = nowNanos;
+    progressNanos = nowNanos;
   }
 
   void open() {
@@ -79,6 +84,16 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     return nowNanos - lastWriteNanos;
   }
 
+  /** While it is blocked, returns for how long the kernel has taken nothing. */
+  long nanosSinceProgress(long nowNanos) {
+    return nowNanos - progressNanos;
+  }
+
+  /** While it is blocked, returns roughly how much of the last frame the kernel has taken. */
+  long takenBytes() {
+    return takenBytes;
+  }
+
   /** Sends a frame that others share. */
   void send(ByteBuf frame, Spool spool, long nowNanos) {
     // Only this thread closes the channel, so while it is open, the descriptor is no one else's.
@@ -91,12 +106,24 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void write(ByteBuf frame, long nowNanos) {
     lastWriteNanos = nowNanos;
-    if (encrypted && frame.readableBytes() > ENCRYPTED_BYTES_MAX) {
+    progressNanos = nowNanos;
+    takenBytes = 0;
+    if (frame.readableBytes() <= ENCRYPTED_BYTES_MAX) {
+      lastWrite = channel.writeAndFlush(frame);
+    } else if (encrypted) {
       ChannelPromise written = channel.newPromise();
       lastWrite = written;
       writeInSlices(frame, written);
     } else {
-      lastWrite = channel.writeAndFlush(frame);
+      lastWrite =
+          channel.writeAndFlush(frame, channel.newProgressivePromise().addListener(new Progress()));
+    }
+  }
+
+  private void onTaken(long bytesInAll) {
+    if (bytesInAll > takenBytes) {
+      takenBytes = bytesInAll;
+      progressNanos = System.nanoTime();
     }
   }
 
@@ -105,6 +132,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
         .writeAndFlush(rest.readRetainedSlice(Math.min(rest.readableBytes(), ENCRYPTED_BYTES_MAX)))
         .addListener(slice -> {
           if (slice.isSuccess() && rest.isReadable()) {
+            onTaken(takenBytes + ENCRYPTED_BYTES_MAX);
             writeInSlices(rest, written);
           } else {
             rest.release();
@@ -160,5 +188,15 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else {
       channel.close();
     }
+  }
+
+  private final class Progress implements ChannelProgressiveFutureListener {
+    @Override
+    public void operationProgressed(ChannelProgressiveFuture write, long bytes, long total) {
+      onTaken(bytes);
+    }
+
+    @Override
+    public void operationComplete(ChannelProgressiveFuture write) {}
   }
 }

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.ObjectFeed;
 import dev.holdfast.runtime.feed.RecentChanges.Run;
+import dev.holdfast.runtime.feed.ViewSource;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.SchemaNumber;
@@ -126,6 +127,32 @@ class WatchersTest {
   }
 
   @Test
+  void aViewThatIsLargerThanTheBoundOnPinnedMemoryReachesAWatcherThatReads() throws Exception {
+    shown = "a".repeat(4_000_000);
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 100_000, LONG, LONG, LONG));
+    var client = new Client(UPGRADE);
+
+    await().until(() -> watchers.counters().skips().sum() + evictions() > 0);
+
+    assertThat(client.read(Frames.TEXT).length()).isGreaterThan(shown.length());
+  }
+
+  @Test
+  void aWatcherThatKeepsReadingMayTakeLongerOverOneMessageThanItMayStall() throws Exception {
+    shown = "a".repeat(8_000_000);
+    Duration stall = Duration.ofSeconds(4);
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 32 << 20, stall, LONG, LONG));
+    var client = new Client(UPGRADE);
+
+    for (int i = 0; i < 100; i++) {
+      client.in.skipNBytes(shown.length() / 100);
+      Thread.sleep(stall.dividedBy(70));
+    }
+
+    assertThat(evictions()).isZero();
+  }
+
+  @Test
   void watchersBeyondTheLimitAreRefusedUntilOneLeaves() throws Exception {
     start(new FeedLimits(1, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
     Client first = watching();
@@ -209,7 +236,7 @@ class WatchersTest {
         new ObjectFeed<>(
             OBJECT,
             SIGN,
-            () -> Optional.ofNullable(shown),
+            ViewSource.of(() -> Optional.ofNullable(shown)),
             new Lineage(0, 0, 0, 0, Codec.of(String.class).schema()),
             new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful(), new FixedNumber(0)),
             Output::release,
@@ -229,6 +256,10 @@ class WatchersTest {
             HttpLimits.forClients(SocketBudget.ofThisProcess(), 256 << 20),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
     opened.push(server);
+  }
+
+  private long evictions() {
+    return watchers.counters().evictions().sum();
   }
 
   private void write(String text) {

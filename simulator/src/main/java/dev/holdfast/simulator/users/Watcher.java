@@ -26,6 +26,9 @@ public final class Watcher {
   private static final int PACKED = 1;
   private static final int TOUCHED = 2;
 
+  /** A relay keeps its watchers at least this long after it has lost touch with their shard. */
+  private static final long STRANDED_NANOS = millis(20_000);
+
   private final ShowHistory show;
   private final Internet internet;
   private final Story story;
@@ -90,14 +93,16 @@ public final class Watcher {
     private final NodeProcess process;
     private final ShowHistory.Start start = show.start();
     private final char[] map = new char[show.seats()];
+    private final Routed.ToFeed request = internet.routeToFeed("/shows/" + show.id() + "/watch");
     private long ticksCutOffAtAdmission;
+    private long admittedAtNanos; // by the node's clock
+    private long seenOpenAt;
     private @Nullable Watch watch;
     private long version = -1;
     private boolean refused;
 
     Connection(NodeProcess process) {
       this.process = process;
-      Routed.ToFeed request = internet.routeToFeed("/shows/" + show.id() + "/watch");
       process.post(node -> node.watch(request, this));
     }
 
@@ -105,6 +110,8 @@ public final class Watcher {
     public void admitted(Watch watch) {
       this.watch = watch;
       ticksCutOffAtAdmission = process.ticksCutOff();
+      admittedAtNanos = process.nanos();
+      seenOpenAt = internet.scheduler().now();
     }
 
     @Override
@@ -124,7 +131,7 @@ public final class Watcher {
       }
       boolean ended = watch.hasEnded();
       WATCHERS_FOLLOW.check(
-          ended == (process.ticksCutOff() > ticksCutOffAtAdmission),
+          ended == (process.ticksCutOff() > ticksCutOffAtAdmission) || (ended && isStranded()),
           () ->
               "the feed of "
                   + show.id()
@@ -133,6 +140,7 @@ public final class Watcher {
         watch.close();
         return false;
       }
+      seenOpenAt = internet.scheduler().now();
       Watch.Message message = watch.next(process.nanos());
       if (message != null) {
         receive(message.bytes());
@@ -142,6 +150,12 @@ public final class Watcher {
         return false;
       }
       return true;
+    }
+
+    /** The node's verdict may be a quarter of a second old when it acts on it. */
+    private boolean isStranded() {
+      return process.nanos() - admittedAtNanos >= STRANDED_NANOS
+          && process.hasLostTouchWith(request.object(), seenOpenAt - millis(500));
     }
 
     private void receive(byte[] message) {

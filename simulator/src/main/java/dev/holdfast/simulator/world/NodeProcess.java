@@ -15,6 +15,7 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.simulator.core.Dice;
@@ -25,6 +26,7 @@ import dev.holdfast.simulator.disk.FakeLog;
 import dev.holdfast.simulator.disk.FakeStore;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,6 +54,7 @@ public final class NodeProcess {
   private boolean ready;
   private long restNanos;
   private final Map<NodeId, Long> heardAt = new HashMap<>();
+  private final Map<NodeId, Long> silenceEndedAt = new HashMap<>();
   private final long startedAt;
   private boolean rightlyCutOff;
   private long ticksCutOff;
@@ -117,6 +120,17 @@ public final class NodeProcess {
   /** For how many ticks, in all, the node has taken itself to be cut off after a real silence. */
   public long ticksCutOff() {
     return ticksCutOff;
+  }
+
+  /** Whether half of the voters of an object's shard have really been silent, since a moment. */
+  public boolean hasLostTouchWith(ObjectAddress object, long since) {
+    var map = replicator().map();
+    var voters = votersOf(Objects.requireNonNull(map.record(object.shard(map))));
+    long silent =
+        voters.stream()
+            .filter(it -> isSilent(it) || silenceEndedAt.getOrDefault(it, -1L) >= since)
+            .count();
+    return 2 * silent >= voters.size();
   }
 
   /** For looking at, between steps. To act on it, {@link #post}. */
@@ -213,8 +227,12 @@ public final class NodeProcess {
     return IntStream.range(0, map.shardCount())
         .mapToObj(map::record)
         .filter(Objects::nonNull)
-        .map(shard -> shard.electors().stream().filter(it -> !replicator().isBarred(it)).toList())
+        .map(this::votersOf)
         .anyMatch(voters -> 2 * voters.stream().filter(this::isSilent).count() > voters.size());
+  }
+
+  private List<NodeId> votersOf(ShardRecord shard) {
+    return shard.electors().stream().filter(it -> !replicator().isBarred(it)).toList();
   }
 
   private boolean isSilent(NodeId peer) {
@@ -234,6 +252,9 @@ public final class NodeProcess {
             cluster.story.whisper(
                 machine, () -> "from " + frame.from().node() + ": " + Words.ofFrame(frame.bytes()));
             cluster.witness.received(frame);
+            if (isSilent(frame.from().node())) {
+              silenceEndedAt.put(frame.from().node(), cluster.scheduler.now());
+            }
             heardAt.put(frame.from().node(), cluster.scheduler.now());
             node.onFrame(frame.from(), frame.bytes());
           });

@@ -1,0 +1,14 @@
+# Views that grew while they were watched exhausted a relay's heap
+
+**Fixed.** A relay weighs its copy again as it folds changes into it.
+
+**How it showed.** Pads were watched while they were empty, and then grew to 4 MB each. The node with the watchers, which had 256 MB of heap, died.
+
+**The cause.** A view was weighed only when it was fetched. What was folded into it was charged only while it was in the recent history.
+
+**The fix.** The mirror encodes the whole view once it has taken in a quarter of its size. Since small changes may add much, it also does so at the first change after a second, or a second
+for each megabyte. The copy then weighs twice that message, if that is more than before, and the bound on all views sends the largest feeds' watchers away. A view that has outgrown the largest message ends.
+
+**The test.** `MirrorTest`, which also shows that a view that changes much and stays small stays light.
+
+**The cost,** which we did not measure, is about one more encoding a second for each busy feed. What a binary copy holds and never shows is still not counted.

@@ -1,0 +1,91 @@
+package dev.holdfast.runtime.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.Codec;
+import dev.holdfast.runtime.port.TimeLimit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MirrorTest {
+  private static final Topic TOPIC = new Topic(Newsroom.OBJECT, Newsroom.WORDS.name());
+  private static final Codec<String> TEXT = Codec.of(String.class);
+  private static final Stamp FIRST = new Stamp(Newsroom.FIRST_LINEAGE, 0);
+
+  /** Each change is a number of letters to add. */
+  private static final Feed<String, String> FILLER =
+      Feed.json(
+          "words", String.class, String.class, (text, n) -> text + "x".repeat(Integer.parseInt(n)));
+
+  private Mirror mirror;
+  private Watch watch;
+
+  /** This is what another thread finds while the loop is dropping a view and what follows it. */
+  @Test
+  void aChangeWhoseViewWasDroppedFromTheQueueDoesNotLandOnTheCopyBefore() {
+    givenAnEmptyCopyOf(Newsroom.WORDS);
+
+    offer(new Stamp(Newsroom.FIRST_LINEAGE, 1), 0, "b", 0);
+
+    assertThat(watch.next(0)).isNull();
+  }
+
+  @Test
+  void aViewThatGrowsByItsChangesWeighsMoreWhenThoseHaveLeftTheHistory() {
+    givenAnEmptyCopyOf(Newsroom.WORDS);
+
+    for (int version = 0; version < 40; version++) {
+      offer(FIRST, version, "x".repeat(100_000), 0);
+      assertThat(watch.next(0)).isNotNull();
+    }
+
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
+  @Test
+  void soDoesOneThatSmallChangesMakeLarge() {
+    givenAnEmptyCopyOf(FILLER);
+
+    offer(FIRST, 0, "4000000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNotNull();
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
+  @Test
+  void aViewThatHasOutgrownAnyMessageEnds() {
+    givenAnEmptyCopyOf(FILLER);
+
+    offer(FIRST, 0, "34000000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNull();
+    assertThat(watch.hasEnded()).isTrue();
+  }
+
+  @Test
+  void aViewThatChangesMuchAndStaysSmallStaysLight() {
+    givenAnEmptyCopyOf(Feed.json("words", String.class, String.class, (_, text) -> text));
+
+    for (int version = 0; version < 400; version++) {
+      offer(FIRST, version, "x".repeat(100_000), 0);
+      assertThat(watch.next(0)).isNotNull();
+    }
+
+    assertThat(mirror.weightBytes()).isLessThan(1_500_000);
+  }
+
+  private void givenAnEmptyCopyOf(Feed<String, String> feed) {
+    mirror = new Mirror(TOPIC, new Encoding(feed, TimeLimit.NONE));
+    watch = new Watch(mirror, 0);
+    mirror.offerView(FIRST, 0, TEXT.encode(""), List.of(), 0);
+    assertThat(watch.next(0)).isNotNull();
+  }
+
+  private void offer(Stamp stamp, long from, String change, long nowNanos) {
+    byte[] bytes = TEXT.encode(change, new ChangeHeader(stamp.lineage().changes()));
+    var push = new Push(TOPIC, stamp, from, from + 1, new Encoder().bytes(bytes).toBytes());
+    assertThat(mirror.offerChanges(push, nowNanos)).isTrue();
+  }
+}
