@@ -10,7 +10,10 @@ A minute later the watchers on the far side still had the old view, with heartbe
 **The fix.** `Feeds` asks `Reachability` about the shard of each topic that has been silent for 20 s, and `Reachability` pings that shard's voters if they are
 not its peers anyway. The node stays ready, and its other watchers stay. Silence alone is not enough: a shard that is in touch and has no owner changes nothing, so its watchers are not stale.
 
-**The tests.** `CutOffStoriesTest.aNodeThatHearsHalfOfItsPeersButNoMajorityOfOneShardSendsOnlyItsWatchersAway`, and for the other direction
+**What failed.** Our first version counted a voter as heard by any way. On seven real nodes the relay heard both followers by detours for their other shards, and still could not reach the owner.
+A detour has only one helper, so now only a voter's own link counts.
+
+**The tests.** `CutOffStoriesTest.aNodeThatHearsHalfOfItsPeersButNoMajorityOfOneShardSendsOnlyItsWatchersAway` and the one after it, and for the other direction
 `aShardThatIsInTouchKeepsItsWatchersHoweverLongItHasNoOwner`. The simulator's watchers accept such an end only if the network really brought nothing from half of those voters.
 
 **The cost.** A dead majority cannot be told from a cut, so after 20 s it closes its shard's watchers on healthy nodes too. A stranded watcher is stale for those 20 s.

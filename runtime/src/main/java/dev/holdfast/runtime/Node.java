@@ -59,7 +59,7 @@ public final class Node {
             registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
     detours =
         new Detours(
-            replicator.self().node(), ports.network(), runtimePorts.clock(), this::onRuntimeFrame);
+            replicator.self().node(), ports.network(), runtimePorts.clock(), this::onDetouredFrame);
     feeds =
         new Feeds(
             replicator.self().node(),
@@ -180,9 +180,13 @@ public final class Node {
     return shards.stats();
   }
 
+  private void onDetouredFrame(Peer from, byte[] frame) {
+    reachability.onHeardByDetour(from.node());
+    onRuntimeFrame(from, frame);
+  }
+
   /** These alone may come by a detour. */
   private void onRuntimeFrame(Peer from, byte[] frame) {
-    reachability.onHeard(from.node());
     switch (frame[0]) {
       case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);

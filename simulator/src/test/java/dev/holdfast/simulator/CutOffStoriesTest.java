@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
@@ -151,6 +152,35 @@ class CutOffStoriesTest extends Stories {
   }
 
   @Test
+  void soDoesOneThatHearsAShardsFollowersOnlyByDetoursWhichLeadToNoOwner() {
+    shards = 28;
+    givenNodes(7, 3, 0);
+    pass(seconds(5));
+    List<Machine> voters = votersOfTheShow();
+    Machine relay = machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
+    Watcher watcher = watching(relay);
+    for (Machine voter : voters) {
+      world.cluster.network().cut(relay.id(), voter.id(), Cut.DROPS);
+      world.cluster.network().cut(voter.id(), relay.id(), Cut.DROPS);
+    }
+    // The followers own other shards, whose other voters carry the relay's requests to them.
+    for (int i = 0; i < 100; i++) {
+      if (voters.subList(1, 3).contains(ownerOf("other" + i))) {
+        BoxOffice other = world.addShow("other" + i, 10, 0, 3_600_000);
+        answer(other.create(() -> {}).sendTo(voters.getFirst()));
+        world.addWatcher(other, relay).insistOn(relay);
+      }
+    }
+
+    hold(voters.getFirst(), 1);
+    pass(seconds(25));
+
+    assertThat(everCutOff()).isEmpty();
+    assertThat(watcher.version()).as("a version that is stale").isNotZero();
+    itEndsWell();
+  }
+
+  @Test
   void aShardThatIsInTouchKeepsItsWatchersHoweverLongItHasNoOwner() {
     givenReplicasAndSpares(3, 1);
     List<Watcher> watchers = List.of(watching(b), watching(d));
@@ -171,12 +201,19 @@ class CutOffStoriesTest extends Stories {
 
   /** The owner comes first. */
   private List<Machine> votersOfTheShow() {
-    int shard = new ObjectAddress("show", "gala").shard(a.node().orElseThrow().replicator().map());
-    Machine owner = world.cluster.claimantOf(shard).orElseThrow();
-    return world.cluster.coordinator().record(shard).electors().stream()
+    Machine owner = ownerOf("gala");
+    return world.cluster.coordinator().record(shardOf("gala")).electors().stream()
         .map(world.cluster::machine)
         .sorted(Comparator.comparing(voter -> voter != owner))
         .toList();
+  }
+
+  private Machine ownerOf(String show) {
+    return world.cluster.claimantOf(shardOf(show)).orElseThrow();
+  }
+
+  private int shardOf(String show) {
+    return new ObjectAddress("show", show).shard(a.node().orElseThrow().replicator().map());
   }
 
   private void cutOffAndHeal(Machine node) {

@@ -6,11 +6,8 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.port.Clock;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -32,9 +29,6 @@ import java.util.stream.Stream;
 public final class Reachability {
   private static final long CHECK_NANOS = 250_000_000;
 
-  /** Silence is counted in checks, so that a node which was itself paused blames nobody. */
-  private static final int SILENT_CHECKS_MAX = 8;
-
   /** Heartbeats come more often than this, so only a node that sends none is ever pinged. */
   private static final int SILENT_CHECKS_UNTIL_PING = 2;
 
@@ -47,9 +41,9 @@ public final class Reachability {
   private final Replicator replicator;
   private final Forwarder forwarder;
   private final Clock clock;
-  private final Set<NodeId> heardSinceCheck = new HashSet<>();
+  private final Silence byAnyWay;
+  private final Silence onOwnLink;
   private final Set<NodeId> askedAboutSinceCheck = new LinkedHashSet<>();
-  private Map<NodeId, Integer> silentChecks = new HashMap<>();
   private long checkAtNanos;
   private volatile boolean cutOff;
 
@@ -58,12 +52,20 @@ public final class Reachability {
     this.replicator = replicator;
     this.forwarder = forwarder;
     this.clock = clock;
+    byAnyWay = new Silence(replicator.self().node());
+    onOwnLink = new Silence(replicator.self().node());
     checkAtNanos = clock.nanos();
   }
 
-  /** A frame of any kind has come from a node, by any way. */
+  /** A frame of any kind has come on the link from a node. */
   public void onHeard(NodeId node) {
-    heardSinceCheck.add(node);
+    byAnyWay.onHeard(node);
+    onOwnLink.onHeard(node);
+  }
+
+  /** A frame has come from a node by way of another. */
+  public void onHeardByDetour(NodeId node) {
+    byAnyWay.onHeard(node);
   }
 
   /** Returns the latest verdict. This alone may be called off the loop. */
@@ -73,13 +75,14 @@ public final class Reachability {
 
   /**
    * Returns whether this node hears no majority of a shard's voters, be they dead or out of reach.
-   * It listens for those that are not its peers only while somebody keeps asking.
+   * One that it hears only by a detour does not count, since that cannot carry a detour to the
+   * owner. It listens for those that are not its peers only while somebody keeps asking.
    */
   public boolean isCutOffFrom(int shard) {
     ShardRecord record = replicator.map().record(shard);
     List<NodeId> voters = record == null ? List.of() : votersOf(record);
     askedAboutSinceCheck.addAll(voters);
-    return !voters.isEmpty() && 2 * countHeard(voters) <= voters.size();
+    return !voters.isEmpty() && 2 * onOwnLink.countHeard(voters) <= voters.size();
   }
 
   /** Judges anew, if that is due. */
@@ -122,27 +125,17 @@ public final class Reachability {
   }
 
   /** Any node answers an inquiry about any shard, which makes that serve as a ping. */
-  private void countSilence(Set<NodeId> peers) {
-    heardSinceCheck.add(replicator.self().node());
-    var counted = new HashMap<NodeId, Integer>();
-    for (NodeId peer : peers) {
-      int checks = heardSinceCheck.contains(peer) ? 0 : silentChecks.getOrDefault(peer, 0) + 1;
-      counted.put(peer, checks);
-      if (checks >= SILENT_CHECKS_UNTIL_PING) {
-        forwarder.send(peer, new Note.Inquiry(0));
+  private void countSilence(Set<NodeId> nodes) {
+    byAnyWay.check(nodes);
+    onOwnLink.check(nodes);
+    for (NodeId node : nodes) {
+      if (byAnyWay.checksOf(node) >= SILENT_CHECKS_UNTIL_PING) {
+        forwarder.send(node, new Note.Inquiry(0));
       }
     }
-    silentChecks = counted;
-    heardSinceCheck.clear();
   }
 
   private boolean hearsMinorityOf(Collection<NodeId> nodes) {
-    return 2 * countHeard(nodes) < nodes.size();
-  }
-
-  private long countHeard(Collection<NodeId> nodes) {
-    return nodes.stream()
-        .filter(node -> silentChecks.getOrDefault(node, 0) < SILENT_CHECKS_MAX)
-        .count();
+    return 2 * byAnyWay.countHeard(nodes) < nodes.size();
   }
 }
