@@ -28,6 +28,10 @@ public final class Mistakes implements Application {
   private static final Feed<String, String> NEWS =
       Feed.binary("news", String.class, String.class, _ -> new News());
 
+  /** Keeps the compiler from leaving an allocation out. */
+  @SuppressWarnings("unused")
+  private static volatile byte[] garbage = {};
+
   @Override
   public void define(Definition app) {
     URI service = URI.create(app.setting("payments").orElse("http://127.0.0.1:1"));
@@ -55,6 +59,15 @@ public final class Mistakes implements Application {
       case "hoard" -> {
         var hoard = new ArrayList<byte[]>();
         while (hoard.add(new byte[1 << 20])) {}
+      }
+      case "append" -> {
+        var text = new StringBuilder();
+        while (!text.append(mistake).isEmpty()) {}
+      }
+      case "churn" -> {
+        for (int i = 0; i < 300; i++) {
+          garbage = new byte[1 << 20];
+        }
       }
       case "huge" -> {
         return String.valueOf(new byte[Integer.MAX_VALUE / 2].length);

@@ -14,14 +14,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs feeds' code on {@link HelperThread}s. A feed that has taken too long fails at once for as
- * long as that call runs and for a while after, or each watcher that came back would stall the
- * others again and cost one more thread.
+ * Runs feeds' code on {@link HelperThread}s. A feed that has taken too long, or too much memory,
+ * fails at once for as long as that call runs and for a while after, or each watcher that came back
+ * would stall the others again and cost one more thread.
  */
 public final class FeedTimeLimit implements TimeLimit {
   private static final long BARRED_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** It grows by at most one entry in each {@link HelperThread#PATIENCE} for each feed thread. */
+  /** Each entry is of a feed that has been watched, and goes half a minute after its call ends. */
   private final Map<Feed, Call<?>> late = new ConcurrentHashMap<>();
 
   private record Feed(ObjectAddress object, String name) {}
@@ -39,11 +39,13 @@ public final class FeedTimeLimit implements TimeLimit {
         case ENDED -> {
           return call.result();
         }
-        case LATE -> late.put(feed, call);
+        case LATE, OUT_OF_MEMORY -> late.put(feed, call);
       }
     }
     throw ApplicationException.of(
-        "It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+        "It has taken longer than "
+            + HelperThread.PATIENCE.toSeconds()
+            + " s, or too much memory.");
   }
 
   @Override

@@ -1,0 +1,11 @@
+# An authenticator that exhausted the heap killed each node
+
+**Fixed for the application's own loops and arrays, and open for a single call of the JDK's.** Such a request now gets 500.
+
+**How it showed.** An authenticator allocated an array of the length that a token named. One request stopped each node.
+
+**The cause.** A node exits at any `OutOfMemoryError`, because any thread may be the one that gets it.
+
+**The fix.** The [checkpoints](091-greedy-fold.md) stop the authenticator before the heap runs out, so the node keeps that rule. An allocation inside the JDK, as by `ByteBuffer.allocate`, meets none.
+
+**The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array and a builder that doubles. The cost is that of the checkpoints.

@@ -1,0 +1,105 @@
+package dev.holdfast.server.turn;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What an application's classes call once the {@link ApplicationLoader} has rewritten them. At a
+ * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws. On any
+ * other thread a checkpoint is one comparison, which the compiler can move out of its loop.
+ */
+public final class Checkpoints {
+  private Checkpoints() {}
+
+  /** Comes before each turn of a loop. */
+  public static void pass() {
+    if (Thread.currentThread() instanceof StoppableThread helper) {
+      helper.checkpoint();
+    }
+  }
+
+  /** Comes before an array is made. */
+  public static void beforeArray(int length, int elementBytes) {
+    if (Thread.currentThread() instanceof StoppableThread helper) {
+      helper.beforeAllocating((long) length * elementBytes);
+    }
+  }
+
+  /** Replaces {@link System#exit}. */
+  @SuppressWarnings("DoNotCallSuggester") // Rewritten classes do call it.
+  public static void exit(int status) {
+    throw new UnsupportedOperationException(
+        "an application may not end the node's process (with status " + status + ")");
+  }
+
+  /** Replaces {@link Runtime#exit}. */
+  public static void exit(Runtime runtime, int status) {
+    exit(status);
+  }
+
+  /** Replaces {@link Runtime#halt}. */
+  public static void halt(Runtime runtime, int status) {
+    exit(status);
+  }
+
+  /** Replaces {@link Pattern#matcher}, which may backtrack for ever. */
+  public static Matcher matcher(Pattern pattern, CharSequence text) {
+    return pattern.matcher(
+        Thread.currentThread() instanceof StoppableThread ? new CheckedText(text) : text);
+  }
+
+  /** Replaces {@link Pattern#matches}. */
+  public static boolean matches(String regex, CharSequence text) {
+    return matcher(Pattern.compile(regex), text).matches();
+  }
+
+  /** Replaces {@link String#matches}. */
+  public static boolean matches(String text, String regex) {
+    return matcher(Pattern.compile(regex), text).matches();
+  }
+
+  /** Replaces {@link InputStream#readAllBytes}, which may inflate a few bytes to any size. */
+  public static byte[] readAllBytes(InputStream in) throws IOException {
+    if (!(Thread.currentThread() instanceof StoppableThread)) {
+      return in.readAllBytes();
+    }
+    return new FilterInputStream(in) {
+      private long readBytes;
+
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        // All that is read is copied into one array in the end.
+        beforeArray(Math.clamp(readBytes, 0, Integer.MAX_VALUE), 1);
+        int read = super.read(into, offset, length);
+        readBytes += read;
+        return read;
+      }
+    }.readAllBytes();
+  }
+
+  private record CheckedText(CharSequence text) implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      pass();
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text.toString();
+    }
+  }
+}

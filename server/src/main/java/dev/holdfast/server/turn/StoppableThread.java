@@ -1,0 +1,151 @@
+package dev.holdfast.server.turn;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
+ * checkpoint} once it has been given up, or if it is about to exhaust the heap.
+ */
+final class StoppableThread extends Thread {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;
+  private static final long LARGE_BYTES = HEAP_BYTES / 1024;
+
+  /** A task that has allocated less than this is not what makes the heap short. */
+  private static final long MODEST_BYTES = HEAP_BYTES / 64;
+
+  /** Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}. */
+  private static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22;
+
+  /** Most of a heap's use may be garbage, so above this a collection has to tell. */
+  private static final long USED_BYTES_MAX = HEAP_BYTES / 32 * 25;
+
+  /** After this many ever larger allocations, a task is taken to be doubling a buffer. */
+  private static final int GROWTHS_MAX = 4;
+
+  /**
+   * Reading the meter is a native call. So it is done at one checkpoint in this many, and ever less
+   * often while a task allocates little, or it would take most of a tight loop's time.
+   */
+  private static final int STRIDE_MIN = 16;
+
+  private static final int STRIDE_MAX = 2048;
+  private static final long LITTLE_BYTES = 1 << 10;
+
+  private static final ThreadMXBean METER = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  private volatile boolean givenUp;
+  private boolean outOfMemory;
+  private int untilReading;
+  private int stride;
+  private long allocatedAtReading;
+  private long allocatedAtCollection;
+  private long largestStepBytes;
+  private int growths;
+
+  StoppableThread(Runnable work, String name) {
+    super(work, name);
+    setDaemon(true);
+  }
+
+  /** Runs a task on this thread, and returns whether it was stopped to save the heap. */
+  boolean runMetered(Runnable task) {
+    outOfMemory = false;
+    stride = STRIDE_MIN;
+    untilReading = STRIDE_MIN;
+    largestStepBytes = 0;
+    growths = 0;
+    allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
+    allocatedAtCollection = allocatedAtReading;
+    task.run();
+    return outOfMemory;
+  }
+
+  /** Any thread may call it. */
+  void giveUp() {
+    givenUp = true;
+  }
+
+  void checkpoint() {
+    if (--untilReading > 0) {
+      return;
+    }
+    // The count is not reset before a throw, so code that catches it meets another at once.
+    untilReading = 0;
+    if (givenUp) {
+      abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+    }
+    long allocated = METER.getCurrentThreadAllocatedBytes();
+    long stepBytes = allocated - allocatedAtReading;
+    allocatedAtReading = allocated;
+    checkGrowth(stepBytes);
+    checkHeap(allocated);
+    stride = stepBytes < LITTLE_BYTES ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
+    untilReading = stepBytes < LARGE_BYTES ? stride : 0;
+  }
+
+  void beforeAllocating(long bytes) {
+    if (bytes > ARRAY_BYTES_MAX) {
+      abortForMemory("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+    }
+    if (bytes >= LARGE_BYTES) {
+      untilReading = 0;
+    }
+    checkpoint();
+  }
+
+  /** A builder or a list that doubles would go from half of the heap to all of it in one step. */
+  private void checkGrowth(long stepBytes) {
+    if (stepBytes >= LARGE_BYTES && stepBytes > largestStepBytes * 5 / 4) {
+      largestStepBytes = stepBytes;
+      if (++growths > GROWTHS_MAX && stepBytes > ARRAY_BYTES_MAX / 2) {
+        abortForMemory("It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
+      }
+    }
+  }
+
+  /** The task waits for the collector, which it could otherwise outrun. */
+  private void checkHeap(long allocated) {
+    if (allocated - allocatedAtCollection > MODEST_BYTES && usedBytes() > USED_BYTES_MAX) {
+      System.gc();
+      allocatedAtCollection = allocated;
+      if (keptBytes() > KEPT_BYTES_MAX) {
+        abortForMemory("It is filling the heap.");
+      }
+    }
+  }
+
+  /** The heap as a whole also holds the garbage that was made while the collector ran. */
+  private static long keptBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().contains("Old"))
+        .mapToLong(pool -> pool.getUsage().getUsed())
+        .findAny()
+        .orElseGet(StoppableThread::usedBytes);
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  private void abortForMemory(String why) {
+    outOfMemory = true;
+    abort(why);
+  }
+
+  /** A class whose initializer throws could never be used again, so that is left to finish. */
+  private static void abort(String why) {
+    if (StackWalker.getInstance()
+        .walk(frames -> frames.noneMatch(it -> it.getMethodName().equals("<clinit>")))) {
+      throw new Aborted(why);
+    }
+  }
+
+  /** An {@code Error}, so that code which catches exceptions lets it pass. */
+  private static final class Aborted extends Error {
+    Aborted(String why) {
+      super(why);
+    }
+  }
+}
