@@ -54,6 +54,8 @@ what ranking by epoch did: with one claim, a model that ranks by version alone n
 
 ## The limit that we kept
 
+We have since [closed it](bugs/024-replaced-disks-in-a-rebuild.md), and [stopped repairs](bugs/029-repairs-onto-stand-in-folders.md) from filling such nodes.
+
 A node gets a new disk and its seat, while a second voter is down. Later the old disk is put back, and the third voter's disk and the coordinator are lost. The
 two disks that report are just what they would be had the new disk never existed, so the shard reopens with old data. An accepted loss has the same gap.
 

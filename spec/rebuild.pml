@@ -111,7 +111,14 @@ hidden byte i, trusted, lost, holders, savers;
 
 /* T3, for one set, of which those in m have answered. */
 #define ALL_OF(m, of) ((((m) | BARRED) & (of)) == (of))
-#define ENOUGH(m, of) (WAIVED(G.record) -> ALL_OF(m, of) : \
+#ifdef WITHOUT_D4_NAMING_THE_LOG
+#define REACHES_WAIVER(m) true
+#else
+/* The waiver names the log that every disk starts with. */
+#define HAS_LOG(m, i) (((m) & BIT(i)) && disks[i].log != 0)
+#define REACHES_WAIVER(m) (HAS_LOG(m, 0) || HAS_LOG(m, 1) || HAS_LOG(m, 2) || HAS_LOG(m, 3))
+#endif
+#define ENOUGH(m, of) (WAIVED(G.record) -> (ALL_OF(m, of) && REACHES_WAIVER(m)) : \
   (MAJORITY((m) & trusted, of) || (ALL_OF(m, of) && !MAJORITY(lost, of))))
 #define MAY_CHOOSE(m) ((SETS(G.record) == NEW_SET || ENOUGH(m, OLD)) && \
   (SETS(G.record) == OLD_SET || ENOUGH(m, NEW)))

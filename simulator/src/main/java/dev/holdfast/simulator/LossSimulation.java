@@ -8,6 +8,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.core.Dice;
@@ -127,7 +128,7 @@ final class LossSimulation {
     story.tell("operator", () -> "accepts the loss in shard " + record.shard());
     List<ReplicaId> voters =
         record.voters().stream().map(voter -> cluster.machine(voter.node()).replica()).toList();
-    cluster.coordinator().overrule(record.acceptingLoss(voters));
+    cluster.coordinator().overrule(record.acceptingLoss(voters, LogPoint.ORIGIN));
     mailboxes.stream()
         .filter(mailbox -> shardOf(mailbox) == record.shard())
         .forEach(mailbox -> audit.noteLoss(mailbox, lastSerial));

@@ -9,6 +9,7 @@ import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,8 +35,7 @@ class AcceptedLossStoriesTest extends Stories {
     c.start();
     // f lags, so that the new owner keeps its entries for as long as it may.
     withhold(to(f).and(entries()));
-    var survivors = List.of(c.replica(), e.replica(), f.replica());
-    world.cluster.coordinator().overrule(record().acceptingLoss(survivors));
+    acceptLoss(c, e, f);
     await(() -> world.cluster.service(0).isPresent());
     pass(seconds(1));
 
@@ -50,6 +50,28 @@ class AcceptedLossStoriesTest extends Stories {
 
     assertThat(awaitOwnerOtherThan(c)).isSameAs(b);
     assertThat(IntStream.range(0, holdsSince).mapToObj(seat -> holder(b, seat))).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void anAcceptedLossDoesNotExcuseTheLossOfTheCopyThatWasLeft() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    machines().forEach(Machine::kill);
+    List.of(b, c).forEach(Machine::wipeDisk);
+    machines().forEach(Machine::start);
+    assertUnanswered(read(a, 14));
+
+    acceptLoss(a, b, c);
+    a.cutPower();
+    DataFolder volume = a.folder().image();
+    a.wipeDisk();
+    a.start();
+    assertUnanswered(read(b, 14));
+
+    a.restoreDisk(volume);
+    a.start();
+    assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
   }
 

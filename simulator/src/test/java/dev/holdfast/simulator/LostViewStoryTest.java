@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
@@ -72,7 +73,9 @@ class LostViewStoryTest {
     }
     survivor.start();
     var voters = List.of(survivor.replica(), nodes.get(4).replica(), nodes.get(5).replica());
-    cluster.coordinator().overrule(cluster.coordinator().record(0).acceptingLoss(voters));
+    cluster
+        .coordinator()
+        .overrule(cluster.coordinator().record(0).acceptingLoss(voters, LogPoint.ORIGIN));
     assertThat(scheduler.runUntil(() -> cluster.service(0).isPresent(), seconds(20))).isTrue();
     submit(survivor, "POST", "/shows/s/holds", "{\"buyer\":\"bob\",\"seats\":[5]}");
     Watch.Message truth = watch(survivor).next(0);

@@ -81,8 +81,7 @@ class PromisesTest extends Stories {
     }
     assertUnanswered(read(c, 14));
 
-    var survivors = List.of(d.replica(), e.replica(), c.replica());
-    world.cluster.coordinator().overrule(record().acceptingLoss(survivors));
+    acceptLoss(d, e, c);
 
     assertThat(holder(c, 14)).isEqualTo(hold);
     assertThat(record().lossAccepted()).isFalse();

@@ -2,13 +2,11 @@ package dev.holdfast.simulator;
 
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
-import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeCoordinator;
@@ -31,6 +29,7 @@ class RebuildStoriesTest extends Stories {
     healLinks();
 
     rebuildWithout();
+    reopenWith(a, b, c);
     assertThat(holder(c, 14)).isEqualTo(first);
     String second = hold(a, 15);
     itEndsWell();
@@ -102,6 +101,7 @@ class RebuildStoriesTest extends Stories {
     coordinator().lose();
     a.pause();
     rebuildWithout(a);
+    reopenWith(a, b, c);
     assertThat(holder(b, 14)).isEqualTo(hold);
     hold(b, 15);
 
@@ -137,6 +137,7 @@ class RebuildStoriesTest extends Stories {
     a.destroy();
 
     rebuildWithout(a);
+    reopenWith(a, d, e);
 
     assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
@@ -160,6 +161,7 @@ class RebuildStoriesTest extends Stories {
     Stream.of(a, d).forEach(Machine::destroy);
     heal();
     rebuildWithout(a, d);
+    reopenWith(a, b, c);
 
     assertThat(holder(b, 14)).isNull();
   }
@@ -210,7 +212,7 @@ class RebuildStoriesTest extends Stories {
     pass(seconds(1));
     assertUnanswered(read(c, 14));
 
-    coordinator().overrule(record().acceptingLoss(List.of(a.replica(), b.replica(), c.replica())));
+    acceptLoss(a, b, c);
     assertThat(holder(c, 14)).isEqualTo(hold);
     itEndsWell();
   }
@@ -223,6 +225,7 @@ class RebuildStoriesTest extends Stories {
     rebuildWithout();
 
     assertThat(record().members()).containsExactly(a.id(), d.id(), e.id());
+    reopenWith(a, d, e);
     assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
   }
@@ -233,37 +236,80 @@ class RebuildStoriesTest extends Stories {
     restartToWait(e);
     pass(seconds(1));
 
-    coordinator().overrule(record().acceptingLoss(List.of(b.replica(), c.replica(), e.replica())));
+    acceptLoss(b, c, e);
 
     assertThat(holder(b, 14)).isEqualTo(hold);
     await(() -> d.status(0).isEmpty());
     itEndsWell();
   }
 
-  /**
-   * Pins the limit that follows R5. Every disk that knew of c's new disk is gone, so nothing tells
-   * this from the loss of a's disk alone. {@code Losses} keeps the seeds away from it.
-   */
+  /** Every disk that knew of c's new disk is gone, so this looks like the loss of a's alone. */
   @Test
-  void aReplacedDiskThatIsPutBackPassesForCurrentIfNoReportingDiskKnowsBetter() {
+  void aReplacedDiskThatIsPutBackDoesNotPassForCurrent() {
     givenReplicas(3);
     DataFolder replaced = c.folder().image();
-    ShardRecord before = record();
     b.cutPower();
     c.wipeDisk();
     c.start();
     await(() -> record().voters().contains(c.replica()));
-    hold(a, 14);
+    String hold = hold(a, 14);
 
     coordinator().lose();
     c.cutPower();
+    DataFolder latest = c.folder().image();
     c.restoreDisk(replaced);
     a.destroy();
     rebuildWithout(a);
+    assertUnanswered(read(b, 14));
 
-    // Two intact seats of three are enough for T3, though neither disk has the hold.
-    assertThat(record().voters()).containsAll(before.voters().subList(1, 3));
-    assertThatThrownBy(() -> holder(b, 14)).isInstanceOf(Promise.Broken.class);
+    c.cutPower();
+    c.restoreDisk(latest);
+    c.start();
+    reopenWith(a, b, c);
+    assertThat(holder(b, 14)).isEqualTo(hold);
+  }
+
+  @Test
+  void aNodeThatWasDeclaredLostIsTakenBackOnTheOperatorsWord() {
+    givenReplicas(3);
+    a.kill();
+    String hold = hold(b, 14);
+    coordinator().lose();
+    c.kill();
+    rebuildWithout(c);
+    assertUnanswered(read(b, 14));
+
+    coordinator().lose();
+    machines().forEach(this::restartToWait);
+    var rebuild = new Rebuilder(world.cluster, _ -> false);
+    step(rebuild);
+    assertThat(rebuild.obstacle().orElseThrow()).contains("[c] had been declared lost");
+    rebuild.vouchFor(c);
+    step(rebuild);
+    step(rebuild);
+    await(() -> c.node().isPresent());
+
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    assertThat(record().lossEpoch()).isZero();
+    itEndsWell();
+  }
+
+  @Test
+  void repairGivesNothingToANodeThatMayBeRunningWithoutItsVolume() {
+    shards = 4;
+    givenNodes(4, 3, 0);
+    coordinator().lose();
+    d.wipeDisk();
+    rebuildWithout();
+    pass(seconds(2));
+    List<ShardRecord> open =
+        coordinator().records().stream().filter(it -> !it.provisional()).toList();
+    assertThat(open).isNotEmpty().noneMatch(it -> it.members().contains(d.id()));
+
+    c.kill();
+    pass(4 * settings.repairGraceNanos());
+
+    assertThat(open).noneMatch(it -> coordinator().record(it.shard()).members().contains(d.id()));
   }
 
   /** Returns a hold that only d and e have. Their volumes are mounted again after the rebuild. */
@@ -317,6 +363,7 @@ class RebuildStoriesTest extends Stories {
 
     coordinator().lose();
     rebuildWithout();
+    reopenWith(a, d, e);
     assertThat(holder(d, 14)).isEqualTo(hold);
     itEndsWell();
   }
@@ -352,6 +399,13 @@ class RebuildStoriesTest extends Stories {
     pass(seconds(1));
     coordinator().rollBackTo(old);
     return hold;
+  }
+
+  /** R7: the shard waits for an operator's word, which the checks take for no excuse. */
+  private void reopenWith(Machine... voters) {
+    pass(seconds(5));
+    assertThat(world.cluster.service(0)).isEmpty();
+    acceptLoss(voters);
   }
 
   private FakeCoordinator coordinator() {

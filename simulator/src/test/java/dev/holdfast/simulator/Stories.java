@@ -22,6 +22,7 @@ import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.LossAcceptor;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -210,6 +211,10 @@ abstract class Stories {
     beginMove(voters);
     awaitNext(Moment.CHANGE_SETTLED);
     pass(seconds(1));
+  }
+
+  void acceptLoss(Machine... survivors) {
+    new LossAcceptor(world.cluster).accept(0, List.of(survivors));
   }
 
   // The network.

@@ -46,6 +46,7 @@ class RebuildIT {
     assertThat(rebuild(2, "--lost=n4")).contains(OFF);
     assertThat(rebuild(0, "--lost=n4", OFF, "--wait=2m")).contains("generation 1", "[n4]");
     assertThat(rebuild(1)).contains("already holds cluster", "generation 1");
+    acceptTheLossOfTheMissingDisk();
     stock.checkAndAdd(first);
 
     paused.resume();
@@ -71,9 +72,26 @@ class RebuildIT {
     coordinator.start();
     site.allBut(paused).forEach(Member::start);
     assertThat(rebuild(0, "--wait=2m")).contains("generation 2", "barred: [n4]", "disks: [n2]");
+    acceptTheLossOfTheMissingDisk();
     stock.checkAndAdd(site.node(1));
     await("the empty disk is filled", first::seesFullStrength);
     assertThat(first.askAdmin("/cluster").json().findValuesAsString("zone")).contains("z1", "z2");
+  }
+
+  /** R7. The other disks are the latest, so every hold must be there afterwards. */
+  private void acceptTheLossOfTheMissingDisk() {
+    var operator = new Operator(first);
+    List<String> wanted = List.of("rebuilt_without_a_copy");
+    await(
+        "nothing else is wrong",
+        () ->
+            first.askAdmin("/cluster").json().findValuesAsString("condition").stream()
+                .distinct()
+                .toList()
+                .equals(wanted));
+    assertThat(operator.expect(4, "status", tls())).contains("rebuilt without", "accept-loss");
+    assertThat(operator.expect(0, "accept-loss", "--confirmed-writes-may-be-lost", tls()))
+        .contains("Each goes on from the best copy left");
   }
 
   private String rebuild(int exit, String... options) {

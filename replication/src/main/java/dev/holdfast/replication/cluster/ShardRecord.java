@@ -1,7 +1,9 @@
 package dev.holdfast.replication.cluster;
 
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters the replicas whose majority makes a write durable
  * @param planned the voters to be, while newcomers are seeded as learners (C1); otherwise empty
  * @param next the voters to be, while a majority of both sets is needed (C2); otherwise empty
- * @param lossAccepted an operator has agreed to go on from whatever the voters still hold (D4)
+ * @param waiver an operator has agreed to go on from the log that ends here, or a better one (D4)
  * @param lossEpoch the last epoch that began so, or 0. What was durable before it may be gone.
  * @param provisional a rebuild made the record, and no owner has been established under it. It may
  *     name the wrong voters, so it is no reason to forget a record or to delete a copy (R6).
@@ -34,14 +36,20 @@ public record ShardRecord(
     List<ReplicaId> voters,
     List<ReplicaId> planned,
     List<ReplicaId> next,
-    boolean lossAccepted,
+    @Nullable LogPoint waiver,
     long lossEpoch,
     boolean provisional) {
+  private static final int NO_WAIVER = 0;
+
+  /** Only earlier builds wrote this. */
+  private static final int WAIVER_OF_ANY_LOG = 1;
+
+  private static final int WAIVER = 2;
 
   /** A new shard's record. The first voter gets the first chance to claim it. */
   public static ShardRecord initial(int shard, List<ReplicaId> voters) {
     return new ShardRecord(
-        shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), false, 0, false);
+        shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), null, 0, false);
   }
 
   /** T1. */
@@ -54,7 +62,7 @@ public record ShardRecord(
         voters,
         planned,
         next,
-        lossAccepted,
+        waiver,
         lossEpoch,
         provisional);
   }
@@ -79,8 +87,12 @@ public record ShardRecord(
     return with(reseat(voters, successor), reseat(planned, successor), reseat(next, successor));
   }
 
-  /** D4: fences any owner, and lets {@code survivors} go on with the best log among them. */
-  public ShardRecord acceptingLoss(List<ReplicaId> survivors) {
+  /**
+   * D4: fences any owner, and lets {@code survivors} go on with the best log among them.
+   *
+   * @param best where that log ends. To go on with less would be another loss.
+   */
+  public ShardRecord acceptingLoss(List<ReplicaId> survivors, LogPoint best) {
     return new ShardRecord(
         shard,
         version + 1,
@@ -89,20 +101,24 @@ public record ShardRecord(
         List.copyOf(survivors),
         List.of(),
         List.of(),
-        true,
+        best,
         epoch + 1,
         provisional);
   }
 
+  public boolean lossAccepted() {
+    return waiver != null;
+  }
+
   /** Whether an established owner must write {@link #recovered} before it serves. */
   public boolean isRecovering() {
-    return lossAccepted || provisional;
+    return lossAccepted() || provisional;
   }
 
   /** Ends the operator's waiver, so that it cannot excuse a later loss, and confirms a rebuild. */
   public ShardRecord recovered() {
     return new ShardRecord(
-        shard, version + 1, epoch, owner, voters, planned, next, false, lossEpoch, false);
+        shard, version + 1, epoch, owner, voters, planned, next, null, lossEpoch, false);
   }
 
   /**
@@ -126,7 +142,7 @@ public record ShardRecord(
         checked.apply(voters),
         planned.stream().allMatch(hasReported) ? planned : List.of(),
         checked.apply(next),
-        false,
+        null,
         lossEpoch,
         true);
   }
@@ -184,7 +200,7 @@ public record ShardRecord(
         in.list(ReplicaId::read),
         in.list(ReplicaId::read),
         in.list(ReplicaId::read),
-        in.flag(),
+        readWaiver(in),
         in.number(),
         in.flag());
   }
@@ -195,21 +211,25 @@ public record ShardRecord(
       owner.write(out);
     }
     out.list(voters, ReplicaId::write).list(planned, ReplicaId::write).list(next, ReplicaId::write);
-    out.flag(lossAccepted).number(lossEpoch).flag(provisional);
+    out.tag(waiver == null ? NO_WAIVER : WAIVER);
+    if (waiver != null) {
+      waiver.write(out);
+    }
+    out.number(lossEpoch).flag(provisional);
+  }
+
+  private static @Nullable LogPoint readWaiver(Decoder in) {
+    return switch (in.tag()) {
+      case NO_WAIVER -> null;
+      case WAIVER_OF_ANY_LOG -> LogPoint.ORIGIN;
+      case WAIVER -> LogPoint.read(in);
+      default -> throw new MalformedException("unknown kind of waiver");
+    };
   }
 
   private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
     return new ShardRecord(
-        shard,
-        version + 1,
-        epoch,
-        owner,
-        voters,
-        planned,
-        next,
-        lossAccepted,
-        lossEpoch,
-        provisional);
+        shard, version + 1, epoch, owner, voters, planned, next, waiver, lossEpoch, provisional);
   }
 
   private static List<ReplicaId> reseat(List<ReplicaId> seats, ReplicaId successor) {

@@ -10,7 +10,6 @@ import dev.holdfast.replication.placement.Copysets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,7 +24,8 @@ import java.util.stream.IntStream;
  * <p>It chooses no logs and judges no disks. Each shard gets the newest record that any disk
  * remembers, and then reopens by an ordinary takeover, as after a power cut (D4). That record may
  * be older than the lost one. But if its voters are enough for T3, then R2 shows that no later
- * voters were ever in charge without them. If they are not enough, the shard stays shut.
+ * voters were ever in charge without them. R2 does not cover a disk that was replaced, so the shard
+ * stays shut unless every voter's disk is there (R7).
  */
 public final class Rebuild {
   /** Versions start again with each generation, but epochs only rise. */
@@ -39,27 +39,29 @@ public final class Rebuild {
   private final int shardCount;
   private final int replicas;
   private final Set<NodeId> declaredLost;
+  private final Set<NodeId> found;
   private final SortedMap<NodeId, DiskReport> reports = new TreeMap<>();
   private final SortedMap<Integer, ShardRecord> newest = new TreeMap<>();
-  private final SortedMap<Integer, Map<NodeId, ShardRecord>> remembered = new TreeMap<>();
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
 
   /**
    * @param declaredLost the nodes that the operator says are switched off for good
+   * @param found the nodes that the operator says are back with their latest disks, whatever other
+   *     disks remember of them
    */
   public Rebuild(
-      int shardCount, int replicas, Collection<DiskReport> reports, Set<NodeId> declaredLost) {
+      int shardCount,
+      int replicas,
+      Collection<DiskReport> reports,
+      Set<NodeId> declaredLost,
+      Set<NodeId> found) {
+    this.found = found;
     this.shardCount = shardCount;
     this.replicas = replicas;
     this.declaredLost = declaredLost;
     reports.forEach(report -> this.reports.put(report.self().node(), report));
     for (DiskReport report : this.reports.values()) {
-      for (ShardRecord record : report.remembered().records()) {
-        newest.merge(record.shard(), record, NEWER);
-        remembered
-            .computeIfAbsent(record.shard(), _ -> new TreeMap<>())
-            .put(report.self().node(), record);
-      }
+      report.remembered().records().forEach(it -> newest.merge(it.shard(), it, NEWER));
       report.remembered().members().forEach(it -> members.merge(it.node(), it, Rebuild::barredOf));
     }
     newest.values().stream()
@@ -67,6 +69,10 @@ public final class Rebuild {
         .forEach(seat ->
             members.putIfAbsent(seat.node(), new Member(seat, UNKNOWN_ZONE, Member.State.ACTIVE)));
     this.reports.forEach((node, report) -> members.merge(node, report.self(), Rebuild::barredOf));
+    reports.stream()
+        .map(DiskReport::self)
+        .filter(self -> found.contains(self.node()))
+        .forEach(self -> members.put(self.node(), self));
     declaredLost.forEach(
         node -> members.computeIfPresent(node, (_, member) -> member.in(Member.State.BARRED)));
   }
@@ -85,19 +91,33 @@ public final class Rebuild {
     if (!silent.isEmpty()) {
       return Optional.of("there is no report from %s".formatted(silent));
     }
+    List<NodeId> notFound = sorted(found, node -> !reports.containsKey(node));
+    if (!notFound.isEmpty()) {
+      return Optional.of("there is no report from %s".formatted(notFound));
+    }
     List<NodeId> strangers = sorted(declaredLost, node -> !members.containsKey(node));
     if (!strangers.isEmpty()) {
       return Optional.of("no disk has heard of %s".formatted(strangers));
     }
-    return newest.values().stream().flatMap(record -> forkBefore(record).stream()).findFirst();
+    var conflicts = new Conflicts(reports.values(), newest.values());
+    return conflicts
+        .barredHolders(this::isBarred)
+        .or(() ->
+            conflicts.replacedDisks(disk -> hasReported(disk) && !found.contains(disk.node())))
+        .or(conflicts::twoHistories);
   }
 
   /**
-   * The shards that cannot reopen, because too few of their voters' disks have reported. R2 says
-   * nothing of these: they may have moved on to nodes that no reporting disk has heard of.
+   * Whether most of each shard's disks have reported. R2 says nothing of any other shard: it may
+   * have moved on to nodes that no reporting disk has heard of.
    */
+  public boolean hasEveryMajority() {
+    return IntStream.range(0, shardCount).allMatch(this::hasMajority);
+  }
+
+  /** The shards that cannot reopen by themselves, because a voter's disk has not reported (R7). */
   public List<Integer> shardsLeftShut() {
-    return IntStream.range(0, shardCount).filter(it -> !hasMajority(it)).boxed().toList();
+    return IntStream.range(0, shardCount).filter(it -> !hasEveryVoter(it)).boxed().toList();
   }
 
   /** A generation that every disk which has reported can promise. */
@@ -125,38 +145,11 @@ public final class Rebuild {
     return Copysets.place(living.size() < replicas ? members() : living, shardCount, replicas)
         .stream()
         .map(placed -> {
-          ShardRecord found = newest.get(placed.shard());
-          return found == null
+          ShardRecord known = newest.get(placed.shard());
+          return known == null
               ? placed.rebuilt(generation, _ -> false)
-              : found.rebuilt(generation, this::hasReported);
+              : known.rebuilt(generation, this::hasReported);
         })
-        .toList();
-  }
-
-  /**
-   * D7: nodes that ran under a rolled-back coordinator began a second history of the shard. If both
-   * have the same voters, T3 finds the best log. If not, the higher epoch may name the wrong ones.
-   */
-  private Optional<String> forkBefore(ShardRecord latest) {
-    List<NodeId> others =
-        holdersOf(
-            latest.shard(),
-            it ->
-                it.isOfGenerationOf(latest)
-                    && !latest.mayFollow(it)
-                    && !it.voters().equals(latest.voters()));
-    if (others.isEmpty()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "shard %d has two histories, one on %s and one on %s, because nodes ran under a coordinator whose data had gone back in time. Move the data folders of one side away, and keep them"
-            .formatted(latest.shard(), others, holdersOf(latest.shard(), latest::equals)));
-  }
-
-  private List<NodeId> holdersOf(int shard, Predicate<ShardRecord> which) {
-    return remembered.getOrDefault(shard, Map.of()).entrySet().stream()
-        .filter(held -> which.test(held.getValue()))
-        .map(Map.Entry::getKey)
         .toList();
   }
 
@@ -165,6 +158,12 @@ public final class Rebuild {
     return record != null
         && record.electorates().stream()
             .allMatch(set -> set.stream().filter(this::hasReported).count() > set.size() / 2);
+  }
+
+  private boolean hasEveryVoter(int shard) {
+    ShardRecord record = newest.get(shard);
+    return record != null
+        && record.electorates().stream().flatMap(List::stream).allMatch(this::hasReported);
   }
 
   private boolean hasReported(ReplicaId disk) {
@@ -178,8 +177,8 @@ public final class Rebuild {
   }
 
   /**
-   * Any disk's word bars a node, since that is never undone. A drain can be, so it is not carried
-   * over: the node's own report, which says that it is active, comes last.
+   * Any disk's word bars a node, since only a rebuild undoes that. A drain is easily undone, so it
+   * is not carried over: the node's own report, which says that it is active, comes last.
    */
   private static Member barredOf(Member known, Member other) {
     return known.state() == Member.State.BARRED ? known : other;

@@ -36,10 +36,9 @@ final class Takeover {
       }
       int majority = voters.size() / 2 + 1;
       boolean allAnswered = trusted + unproven + lost == voters.size();
-      boolean enoughSurvive = lost < majority || record.lossAccepted();
       // The operator has accepted the loss of what is gone, not of what a slow voter still has.
       boolean trustedMajority = trusted >= majority && !record.lossAccepted();
-      if (!trustedMajority && !(allAnswered && enoughSurvive)) {
+      if (!trustedMajority && !(allAnswered && isEnoughLeft(end, record, lost, majority))) {
         return false;
       }
     }
@@ -53,6 +52,15 @@ final class Takeover {
         reports,
         Comparator.comparing(Report::end)
             .thenComparingInt(r -> -electors.indexOf(r.from().node())));
+  }
+
+  private static boolean isEnoughLeft(LogPoint end, ShardRecord record, int lost, int majority) {
+    LogPoint waiver = record.waiver();
+    if (waiver != null) {
+      return end.compareTo(waiver) >= 0;
+    }
+    // R7: one lost disk may be all that knew that the others had been replaced.
+    return record.provisional() ? lost == 0 : lost < majority;
   }
 
   private static @Nullable Trust wordOf(

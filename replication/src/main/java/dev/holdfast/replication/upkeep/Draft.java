@@ -132,7 +132,8 @@ final class Draft {
     return new Message.HandOver(record, to.member.node());
   }
 
-  private long inZoneOf(Station station, ShardRecord record, Station leaving) {
+  /** How many of the copies that would stay are in the zone of {@code station}. */
+  long inZoneOf(Station station, ShardRecord record, Station leaving) {
     String zone = station.member.zone();
     return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
   }

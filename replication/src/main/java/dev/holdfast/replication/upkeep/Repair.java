@@ -1,6 +1,7 @@
 package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
@@ -11,10 +12,12 @@ import dev.holdfast.replication.shard.Replica;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Each owner replaces its own shards' voters that are gone, barred or draining. */
 public final class Repair {
@@ -67,16 +70,40 @@ public final class Repair {
 
   private void replace(List<Replica> needy, long changesMax) {
     var replacements = new Replacements(host.roster(), host.map());
+    Set<NodeId> standIns = mayLackTheirVolumes();
     long begun = 0;
     for (Iterator<Replica> each = needy.iterator(); each.hasNext() && begun < changesMax; ) {
       Replica replica = each.next();
       ShardRecord record = replica.record();
       ReplicaId leaving = toReplace(replica).orElseThrow();
-      Optional<ReplicaId> newcomer = replacements.choose(record, leaving.node(), this::mayJoin);
+      Optional<ReplicaId> newcomer =
+          replacements.choose(
+              record, leaving.node(), node -> mayJoin(node) && !standIns.contains(node));
       if (newcomer.isPresent() && replica.move(record.votersWith(newcomer.get(), leaving))) {
         begun++;
       }
     }
+  }
+
+  /**
+   * R6: the nodes whose disks a rebuild missed, for as long as a shard is shut for that. What they
+   * were given would vanish when the operator mounts those disks.
+   */
+  private Set<NodeId> mayLackTheirVolumes() {
+    var nodes = new HashSet<NodeId>();
+    for (int shard = 0; shard < host.map().shardCount(); shard++) {
+      ShardRecord record = host.map().record(shard);
+      if (record == null && Generation.numberOf(host.self().run()) > 0) {
+        return host.roster().members().keySet();
+      }
+      if (record != null && record.provisional()) {
+        record
+            .seats()
+            .filter(it -> it.disk() == ReplicaId.NO_DISK)
+            .forEach(it -> nodes.add(it.node()));
+      }
+    }
+    return nodes;
   }
 
   /** A voter that is gone comes before one that is draining, which still holds a good copy. */

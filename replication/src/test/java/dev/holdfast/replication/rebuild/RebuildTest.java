@@ -11,6 +11,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
@@ -40,7 +41,7 @@ class RebuildTest {
 
   @Test
   void anAcceptedLossIsRememberedButExcusesNoOther() {
-    ShardRecord accepted = FIRST.acceptingLoss(seats(A, B, C));
+    ShardRecord accepted = FIRST.acceptingLoss(seats(A, B, C), LogPoint.ORIGIN);
 
     ShardRecord rebuilt = rebuild(report(A, accepted), report(B), report(C)).records(NEW).get(0);
 
@@ -52,7 +53,7 @@ class RebuildTest {
   void seatsAreEmptiedIfTheirDisksDidNotReportOrNoDiskKnowsTheShard() {
     var reports = List.of(report(A, FIRST), report(member("b", 9)), report(D));
 
-    List<ShardRecord> records = new Rebuild(2, 3, reports, Set.of(C.node())).records(NEW);
+    List<ShardRecord> records = new Rebuild(2, 3, reports, Set.of(C.node()), Set.of()).records(NEW);
 
     assertThat(records.get(0).voters()).extracting(ReplicaId::disk).containsExactly(1L, 0L, 0L);
     assertThat(records.get(1).voters()).extracting(ReplicaId::disk).containsExactly(0L, 0L, 0L);
@@ -117,13 +118,47 @@ class RebuildTest {
         .isEmpty();
   }
 
+  @Test
+  void aRosterThatHasOtherDisksForMostOfAShardStopsTheRebuild() {
+    var roster = List.of(A, member("b", 8), member("c", 9), D);
+    var witness = new DiskReport(D, NEW, new Remembered(1, List.of(), roster));
+    var reports = List.of(report(A, FIRST), report(B, FIRST), report(C, FIRST), witness);
+
+    assertThat(obstacle(reports)).contains("other disks for [b, c]");
+    assertThat(new Rebuild(1, 3, reports, Set.of(), Set.of(B.node(), C.node())).obstacle())
+        .isEmpty();
+  }
+
+  @Test
+  void foldersThatStoodInDuringAnEarlierRebuildDoNotSpeakAgainstTheVolumes() {
+    var roster = List.of(A, member("b", 8), member("c", 9), D);
+    long run = new Generation(1, 5).floor() + 1;
+    var witness = new DiskReport(D, NEW, new Remembered(run, List.of(), roster));
+
+    assertThat(obstacle(List.of(report(A, FIRST), report(B, FIRST), report(C, FIRST), witness)))
+        .isEmpty();
+  }
+
+  @Test
+  void aBarIsLiftedOnlyForANodeThatIsNamedAndReports() {
+    var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(C.in(BARRED))));
+    var reports = List.of(knowing, report(B), report(C));
+    var found = Set.of(C.node());
+
+    assertThat(obstacle(reports)).contains("[c] had been declared lost", "--found");
+    assertThat(new Rebuild(1, 3, reports.subList(0, 2), Set.of(), found).obstacle())
+        .contains("there is no report from [c]");
+    assertThat(new Rebuild(1, 3, reports, Set.of(), found).records(NEW).getFirst().voters())
+        .isEqualTo(seats(A, B, C));
+  }
+
   private static String obstacle(List<DiskReport> reports, String... lost) {
     var names = Set.copyOf(Stream.of(lost).map(NodeId::new).toList());
-    return new Rebuild(1, 3, reports, names).obstacle().orElse("");
+    return new Rebuild(1, 3, reports, names, Set.of()).obstacle().orElse("");
   }
 
   private static Rebuild rebuild(DiskReport... reports) {
-    return new Rebuild(1, 3, List.of(reports), Set.of());
+    return new Rebuild(1, 3, List.of(reports), Set.of(), Set.of());
   }
 
   private static DiskReport report(Member self, ShardRecord... records) {

@@ -5,6 +5,7 @@ import static dev.holdfast.replication.recovery.Trust.TRUSTED;
 import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -38,7 +39,25 @@ class TakeoverTest {
     Report[] reports = {says("a", TRUSTED), says("b", LOST), says("c", LOST)};
 
     assertThat(allows(ABC, reports)).isFalse();
-    assertThat(allows(ABC.acceptingLoss(ABC.voters()), reports)).isTrue();
+    assertThat(allows(ABC.acceptingLoss(ABC.voters(), END), reports)).isTrue();
+  }
+
+  @Test
+  void anAcceptedLossExcusesNoLogThatIsWorseThanTheOneThatWasLeft() {
+    var better = new LogPoint(END.epoch(), END.position() + 1);
+    Report[] reports = {says("a", LOST), says("b", LOST), says("c", LOST)};
+
+    assertThat(allows(ABC.acceptingLoss(ABC.voters(), better), reports)).isFalse();
+  }
+
+  @Test
+  void underARebuiltRecordNoVoterMayBeLost() {
+    ShardRecord rebuilt = ABC.rebuilt(new Generation(1, 1), _ -> true);
+
+    assertThat(allows(rebuilt, says("a", UNPROVEN), says("b", UNPROVEN), says("c", LOST)))
+        .isFalse();
+    assertThat(allows(rebuilt, says("a", UNPROVEN), says("b", UNPROVEN), says("c", UNPROVEN)))
+        .isTrue();
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancingTest {
   private static final int SHARDS = 256;
@@ -38,6 +40,27 @@ class BalancingTest {
         assertThat(record.voters().stream().map(v -> draft.stationOf(v).member.zone()))
             .doesNotHaveDuplicates();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12, 60})
+  void shardsThatDoubledUpWhileAZoneWasAwaySpreadOutAgain(int nodes) {
+    found(members(nodes));
+    // The load is even, so it gives no reason to move anything.
+    for (int shard = 0; shard < SHARDS; shard++) {
+      Member first = members(nodes).get(3 * shard % nodes + shard % 3);
+      Member second = members(nodes).get((3 * shard + 3) % nodes + shard % 3);
+      Member third = members(nodes).get(3 * shard % nodes + (shard + 1) % 3);
+      var seats = List.of(first.replica(), second.replica(), third.replica());
+      map.learn(ownedBy(map.record(shard).planning(seats).joint().settled(), first.node()));
+    }
+
+    Draft draft = settle(members(nodes), Map.of(7, OwnerMoves.weightOf(40_000)));
+
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(map.record(shard).voters().stream().map(v -> draft.stationOf(v).member.zone()))
+          .doesNotHaveDuplicates();
     }
   }
 
@@ -122,7 +145,7 @@ class BalancingTest {
     ShardRecord old = map.record(0);
     var shut =
         new ShardRecord(
-            0, old.version() + 1, 9, null, old.voters(), List.of(), List.of(), false, 0, true);
+            0, old.version() + 1, 9, null, old.voters(), List.of(), List.of(), null, 0, true);
     map.learn(shut);
     List<Member> grown = withLarge(members(6).reversed(), 1);
 

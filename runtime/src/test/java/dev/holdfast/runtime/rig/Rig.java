@@ -14,6 +14,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
@@ -228,7 +229,7 @@ public final class Rig implements Clock {
 
   /** A takeover after an operator has accepted a loss. The test sets the store back itself. */
   public void acceptLoss(Site successor) {
-    record = record.acceptingLoss(record.voters()).recovered();
+    record = record.acceptingLoss(record.voters(), LogPoint.ORIGIN).recovered();
     takeOver(successor);
   }
 

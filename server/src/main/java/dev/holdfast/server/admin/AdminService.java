@@ -116,6 +116,7 @@ public final class AdminService implements Service {
     route("PUT", node + "/drain", (at, it) -> at.orders.drain(it.name(1)));
     route("DELETE", node + "/drain", (at, it) -> at.orders.undrain(it.name(1)));
     route("PUT", node + "/lost", (at, it) -> at.orders.declareLost(it.name(1), it.text()));
+    route("GET", "/losses", (at, _) -> at.orders.losses());
     route("POST", "/accept-loss", (at, it) -> at.orders.acceptLoss(it.text()));
 
     route(

@@ -6,6 +6,12 @@ enum Condition {
       true,
       "A majority of their copies is lost (%s), and confirmed writes may be gone with them.",
       "Run holdfast accept-loss to go on from what is left, but first look for their disks."),
+  REBUILT_WITHOUT_A_COPY(
+      true,
+      "The coordinator was rebuilt without their copy on %s, which alone may have known that their"
+          + " other disks had been replaced.",
+      "Look for that disk, and rebuild again with it. If it is gone, run holdfast accept-loss,"
+          + " which loses nothing here if the other nodes have their latest disks."),
   WAITING_FOR_NODES(
       true,
       "They cannot be sure of having every confirmed write without %s.",

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +91,7 @@ public final class Orders {
   }
 
   /**
-   * Rule D4. It touches only shards whose every voter has answered or is barred. Under a
+   * Rule D4. It touches only shards whose every member has answered or is barred. Under a
    * provisional record, that must hold for every node of the cluster (R6).
    */
   CompletableFuture<Response> acceptLoss(String confirmation) {
@@ -100,18 +101,22 @@ public final class Orders {
     return census.take().thenCompose(this::acceptLoss);
   }
 
+  CompletableFuture<Response> losses() {
+    return census.take().thenApply(survey -> Inspector.ok(Losses.of(survey)));
+  }
+
   private CompletableFuture<Response> acceptLoss(Survey survey) {
     var survivors = new Survivors(survey);
     var proposals = new ArrayList<ShardRecord>();
     var withoutCopy = new HashSet<Integer>();
     for (ShardHealth shard : survey.shards()) {
-      if (shard.is(Condition.MAJORITY_LOST)) {
+      if (shard.awaitsAcceptedLoss()) {
         var voters = survivors.votersFor(shard);
         if (voters.isEmpty()) {
           return refuse("Too few nodes are left to make a majority. Add a node first.");
         }
-        proposals.add(shard.record().acceptingLoss(voters.get()));
-        if (shard.reports().values().stream().allMatch(it -> it.end().position() == 0)) {
+        proposals.add(shard.record().acceptingLoss(voters.get(), shard.bestLogOf(voters.get())));
+        if (shard.hasNoCopy()) {
           withoutCopy.add(shard.record().shard());
         }
       }
@@ -121,10 +126,9 @@ public final class Orders {
         .thenApply(_ -> {
           // A record that has moved on since the census is left for the operator to look at again.
           List<Integer> accepted =
-              outcomes.stream()
-                  .map(CompletableFuture::join)
-                  .filter(ShardRecord::lossAccepted)
-                  .map(ShardRecord::shard)
+              IntStream.range(0, proposals.size())
+                  .filter(i -> outcomes.get(i).join().lossEpoch() >= proposals.get(i).lossEpoch())
+                  .mapToObj(i -> proposals.get(i).shard())
                   .toList();
           List<Integer> empty = accepted.stream().filter(withoutCopy::contains).toList();
           acceptedLosses.add(accepted.size());

@@ -63,7 +63,7 @@ final class LocalCluster implements AutoCloseable {
       var outcome =
           await(
               "the rebuild",
-              () -> Rebuilding.run(servers, security, all, Set.of(), REPORT_PATIENCE));
+              () -> Rebuilding.run(servers, security, all, Set.of(), Set.of(), REPORT_PATIENCE));
       System.out.println(RebuildCoordinatorCommand.describe(outcome));
     }
     if (!beginning.backup().equals(shape.backup())

@@ -46,9 +46,20 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
   boolean switchedOff;
 
   @Option(
+      names = "--found",
+      split = ",",
+      paramLabel = "NODE",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Nodes that are back with their latest disks, though they were declared lost or other"
+              + " nodes remember other disks for them. Any bar is lifted.")
+  List<String> found = new ArrayList<>();
+
+  @Option(
       names = "--wait",
       paramLabel = "TIME",
-      description = "For the nodes to report. All of it is used if any shard would stay shut.")
+      description =
+          "For the nodes to report. All of it is used if a shard lacks most of its disks.")
   Duration patience = Duration.ofSeconds(30);
 
   @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
@@ -69,6 +80,7 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
                 tls == null ? Security.OFF : Security.load(tls),
                 Set.of(),
                 lost.stream().map(NodeId::new).collect(Collectors.toSet()),
+                found.stream().map(NodeId::new).collect(Collectors.toSet()),
                 patience)));
     return 0;
   }
@@ -90,14 +102,9 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
     if (!outcome.withoutData().isEmpty()) {
       lines.add("These nodes had no shard on their disks: " + outcome.withoutData());
     }
-    if (!barred.isEmpty() || !outcome.withoutData().isEmpty()) {
-      lines.add(
-          "Without their disks, an old disk that was put back in another node can pass for a"
-              + " current one. See docs/runbook.md#rebuilding-the-coordinator");
-    }
     if (!outcome.shut().isEmpty()) {
       lines.add(
-          "%d shards stay shut, since too few of their disks reported. If a node or a volume was missing, empty no disk and accept no loss."
+          "%d shards stay shut, since not all of their disks reported. If a node or a volume was missing, empty no disk and accept no loss. If those disks are gone for good, holdfast accept-loss reopens the shards."
               .formatted(outcome.shut().size()));
       lines.add(
           "Before you start a node on a volume that you have found, follow"

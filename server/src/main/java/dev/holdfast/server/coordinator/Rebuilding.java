@@ -34,13 +34,14 @@ public final class Rebuilding {
 
   private final Connection connection;
   private final Set<NodeId> declaredLost;
+  private final Set<NodeId> found;
   private final Duration patience;
 
   /**
    * What was rebuilt.
    *
    * @param withoutData the nodes that reported a disk with no shard on it
-   * @param shut the shards of which too few disks reported
+   * @param shut the shards of which a voter's disk did not report
    */
   public record Outcome(
       ClusterSettings settings,
@@ -52,7 +53,9 @@ public final class Rebuilding {
   private record Answers(
       Request request, ClusterSettings old, Rebuild plan, Map<NodeId, NodeReport> reports) {}
 
-  private Rebuilding(Connection connection, Set<NodeId> declaredLost, Duration patience) {
+  private Rebuilding(
+      Connection connection, Set<NodeId> declaredLost, Set<NodeId> found, Duration patience) {
+    this.found = found;
     this.connection = connection;
     this.declaredLost = declaredLost;
     this.patience = patience;
@@ -60,6 +63,7 @@ public final class Rebuilding {
 
   /**
    * @param everyNode all the nodes that there are, or empty if only the disks can say
+   * @param found the nodes that the operator says are back with their latest disks
    * @param patience how long to wait for the nodes' reports, each time that they are asked
    * @throws IOException if it is refused. The message says why, in words for an operator.
    */
@@ -68,11 +72,12 @@ public final class Rebuilding {
       Security security,
       Set<NodeId> everyNode,
       Set<NodeId> declaredLost,
+      Set<NodeId> found,
       Duration patience)
       throws IOException, InterruptedException {
     Founding.makeChroot(servers, security);
     try (var connection = new Connection(servers, security)) {
-      return new Rebuilding(connection, declaredLost, patience).run(everyNode);
+      return new Rebuilding(connection, declaredLost, found, patience).run(everyNode);
     }
   }
 
@@ -87,7 +92,8 @@ public final class Rebuilding {
 
   /**
    * R3. A stale disk's roster may be complete without the nodes that hold the data now. So if any
-   * shard would stay shut, and nobody knows whom to expect, this waits for as long as it may.
+   * shard lacks most of its disks, and nobody knows whom to expect, this waits for as long as it
+   * may.
    */
   private Answers gather(Request request, Set<NodeId> expected)
       throws IOException, InterruptedException {
@@ -108,11 +114,12 @@ public final class Rebuilding {
       Optional<ClusterSettings> old = settingsOn(reports.values());
       if (old.isPresent()) {
         var disks = reports.values().stream().map(NodeReport::disk).toList();
-        var plan = new Rebuild(old.get().shards(), old.get().replicas(), disks, declaredLost);
+        var plan =
+            new Rebuild(old.get().shards(), old.get().replicas(), disks, declaredLost, found);
         List<NodeId> awaited =
             expected.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
         boolean hasHeardAll =
-            expected.isEmpty() ? isLate || plan.shardsLeftShut().isEmpty() : awaited.isEmpty();
+            expected.isEmpty() ? isLate || plan.hasEveryMajority() : awaited.isEmpty();
         if (plan.obstacle().isEmpty() && hasHeardAll) {
           return new Answers(request, old.get(), plan, reports);
         }
@@ -203,10 +210,10 @@ public final class Rebuilding {
   }
 
   private IOException alreadyFounded() throws InterruptedException {
-    var found = connection.retry(znodes -> znodes.read(Layout.SETTINGS, ClusterSettings::read));
+    var held = connection.retry(znodes -> znodes.read(Layout.SETTINGS, ClusterSettings::read));
     return new IOException(
         "nothing was rebuilt: the coordinator already holds cluster %s, in generation %d. A rebuild needs an empty one"
-            .formatted(found.id(), found.generation().number()));
+            .formatted(held.id(), held.generation().number()));
   }
 
   private static IOException overtaken() {

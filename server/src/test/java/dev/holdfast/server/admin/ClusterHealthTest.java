@@ -5,6 +5,7 @@ import static dev.holdfast.replication.recovery.Trust.TRUSTED;
 import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -171,7 +172,7 @@ class ClusterHealthTest {
   @Test
   void aMajorityIsNotLostAfterARebuildWhileAnyNodeThatMayHoldACopyIsSilent() {
     ShardRecord rebuilt =
-        new ShardRecord(0, 0, 9, null, RECORD.voters(), List.of(), List.of(), false, 0, true);
+        new ShardRecord(0, 0, 9, null, RECORD.voters(), List.of(), List.of(), null, 0, true);
     var empty = new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, false);
     Stream.of("a", "b", "c").forEach(name -> reports(name, empty));
     Stream.of("d", "e").forEach(this::join);
@@ -190,6 +191,56 @@ class ClusterHealthTest {
     silence("d");
 
     assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
+  @Test
+  void aMajorityIsNotLostWhileALearnerIsSilent() {
+    ShardRecord moving = RECORD.planning(seats("a", "b", "d"));
+    Stream.of("a", "b", "c").forEach(name -> holds(name, moving, LOST, LogPoint.ORIGIN));
+    join("d");
+    silence("d");
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [d]");
+
+    bar("d");
+    assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
+  @Test
+  void aLossCanBeAcceptedAgainIfANewVoterDiesBeforeItHasItsCopy() {
+    var best = new LogPoint(1, 9);
+    ShardRecord waived = RECORD.acceptingLoss(seats("a", "d", "c"), best);
+    Stream.of("b", "c").forEach(this::bar);
+    Stream.of("d", "e").forEach(this::join);
+    holds("a", waived, TRUSTED, best);
+    holds("d", waived, LOST, LogPoint.ORIGIN);
+    assertThat(trouble()).isEqualTo("changing_owner []");
+
+    bar("d");
+
+    assertThat(trouble()).isEqualTo("majority_lost [c, d]");
+    assertThat(survivors().orElseThrow()).containsAll(seats("a", "e"));
+  }
+
+  @Test
+  void theLossOfTheCopyThatWasLeftMustBeAcceptedToo() {
+    ShardRecord waived = RECORD.acceptingLoss(RECORD.voters(), new LogPoint(1, 9));
+    Stream.of("a", "b", "c").forEach(name -> holds(name, waived, LOST, LogPoint.ORIGIN));
+
+    assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
+  @Test
+  void aShardThatWasRebuiltWithoutOneCopyAwaitsAnOperator() {
+    ShardRecord rebuilt = RECORD.rebuilt(new Generation(1, 1), it -> !it.node().name().equals("c"));
+    Stream.of("a", "b").forEach(name -> holds(name, rebuilt, UNPROVEN, new LogPoint(1, 9)));
+    holds("c", rebuilt, LOST, LogPoint.ORIGIN);
+
+    assertThat(trouble()).isEqualTo("rebuilt_without_a_copy [c]");
+    assertThat(survey(1).shards().getFirst().awaitsAcceptedLoss()).isTrue();
+  }
+
+  private void holds(String name, ShardRecord record, Trust trust, LogPoint end) {
+    reports(name, new ReplicaReport(record, trust, end, false, false, false, false));
   }
 
   private static List<ReplicaId> seats(String... names) {

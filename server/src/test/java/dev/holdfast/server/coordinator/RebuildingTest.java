@@ -71,8 +71,9 @@ class RebuildingTest extends CoordinatorFixture {
     awaitRebuild("n0", old);
     var lost = Set.of(new NodeId("n1"), new NodeId("n2"));
     var rebuild =
-        meanwhile(
-            () -> Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), lost, PATIENT));
+        meanwhile(() ->
+            Rebuilding.run(
+                ensemble.connectString(), Security.OFF, Set.of(), lost, Set.of(), PATIENT));
     eventually().until(() -> reportsMade.get() > 0);
     assertThatThrownBy(() -> rebuild.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
@@ -155,7 +156,8 @@ class RebuildingTest extends CoordinatorFixture {
   }
 
   private Rebuilding.Outcome rebuild(Duration patience) throws IOException, InterruptedException {
-    return Rebuilding.run(ensemble.connectString(), Security.OFF, Set.of(), Set.of(), patience);
+    return Rebuilding.run(
+        ensemble.connectString(), Security.OFF, Set.of(), Set.of(), Set.of(), patience);
   }
 
   /** Starts a node whose disk has every shard of a cluster of three. */

@@ -95,7 +95,12 @@ class UpgradeIT {
       cluster.install(WithRenamedNote.class);
       List<Future<NodeServer>> starts = cluster.startNodes();
       Rebuilding.run(
-          cluster.coordinator(), Security.OFF, Set.of(), Set.of(), Duration.ofSeconds(100));
+          cluster.coordinator(),
+          Security.OFF,
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          Duration.ofSeconds(100));
       assertThat(starts)
           .allSatisfy(
               start -> assertThatThrownBy(start::get).hasMessageContainingAll("note", "memo"));

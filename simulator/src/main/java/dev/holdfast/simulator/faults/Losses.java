@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -23,8 +22,6 @@ final class Losses {
 
   /** For each node with a lost disk, how far that disk had each shard's log. */
   private final Map<NodeId, long[]> owed = new TreeMap<>();
-
-  private final Set<NodeId> everLost = new TreeSet<>();
 
   /** A node that dies before it has ever saved its copies lacks them, and says "lost" too (D3). */
   private final List<Machine> unfounded;
@@ -47,38 +44,14 @@ final class Losses {
     if (lost.size() > cluster.layout().replicas() / 2) {
       return false;
     }
-    everLost.add(machine.id());
     long[] ends = owed.computeIfAbsent(machine.id(), _ -> new long[cluster.layout().shards()]);
     Arrays.setAll(ends, shard -> Math.max(ends[shard], machine.folder().survivors().end(shard)));
     return true;
   }
 
-  /**
-   * Returns whether the coordinator may lose its disks now. That undoes any change of seats which
-   * the nodes have yet to save, and so any recovery that rested on one.
-   */
+  /** Before its first nodes have saved anything, a cluster would simply be made again. */
   boolean claimCoordinator() {
-    // Before its first nodes have saved anything, a cluster would simply be made again.
-    if (!unfounded.stream().allMatch(this::hasSavedItsFirstCopies)) {
-      return false;
-    }
-    if (cluster.coordinator().records().stream().allMatch(this::areSeatsSaved)) {
-      return true;
-    }
-    if (everLost.size() > cluster.layout().replicas() / 2) {
-      return false;
-    }
-    everLost.forEach(node -> owed.putIfAbsent(node, new long[cluster.layout().shards()]));
-    return true;
-  }
-
-  private boolean areSeatsSaved(ShardRecord record) {
-    long savers =
-        record.voters().stream()
-            .map(voter -> cluster.machine(voter.node()).folder().survivors().record(record.shard()))
-            .filter(saved -> saved != null && saved.electorates().equals(record.electorates()))
-            .count();
-    return savers > record.voters().size() / 2;
+    return unfounded.stream().allMatch(this::hasSavedItsFirstCopies);
   }
 
   private boolean hasSavedItsFirstCopies(Machine machine) {

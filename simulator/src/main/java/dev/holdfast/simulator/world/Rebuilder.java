@@ -24,6 +24,7 @@ public final class Rebuilder {
   private final Cluster cluster;
   private final Predicate<Machine> declaredLost;
   private final Map<NodeId, DiskReport> reports = new TreeMap<>();
+  private final Set<NodeId> found = new TreeSet<>();
   private Generation asked = Generation.FIRST;
 
   public Rebuilder(Cluster cluster, Predicate<Machine> declaredLost) {
@@ -33,10 +34,16 @@ public final class Rebuilder {
 
   /**
    * Follows the runbook until the coordinator is back: restarts the nodes, and runs the command
-   * again whenever it is cut short. The machines that are destroyed are declared lost.
+   * again whenever it is cut short. The machines that are destroyed are declared lost, and the
+   * others are vouched for. Then it accepts the loss of the disks that the rebuild missed.
    */
   public static void persist(Cluster cluster, Dice dice) {
     new Rebuilder(cluster, Machine::isDestroyed).stepLater(dice);
+  }
+
+  /** The operator says that this node is back with its latest disk. */
+  public void vouchFor(Machine machine) {
+    found.add(machine.id());
   }
 
   /** Takes the report of a node that is waiting for a coordinator. */
@@ -80,8 +87,11 @@ public final class Rebuilder {
         machine.start();
       }
     }
+    found.clear();
+    found.addAll(reports.keySet());
     advance();
     if (!cluster.coordinator().isLost()) {
+      new LossAcceptor(cluster).persist();
       return;
     }
     if (dice.chance(0.05)) {
@@ -103,6 +113,7 @@ public final class Rebuilder {
   }
 
   private Rebuild planWithout(Set<NodeId> lost) {
-    return new Rebuild(cluster.layout.shards(), cluster.layout.replicas(), reports.values(), lost);
+    return new Rebuild(
+        cluster.layout.shards(), cluster.layout.replicas(), reports.values(), lost, found);
   }
 }

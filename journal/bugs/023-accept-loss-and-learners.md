@@ -1,0 +1,13 @@
+# `accept-loss` did not wait for a learner that had the data
+
+**Fixed.** It waits for every member of the record that is not barred.
+
+**How it showed.** The three voters lost their disks while a learner with every write was restarting. The command said that no copy was left, and the shard opened empty.
+
+**Cause.** `ShardHealth` waited for silent voters only, though `Survivors` would have used the learner.
+
+**Fix.** A silent learner makes the shard "waiting for nodes", which `accept-loss` leaves alone.
+
+**Test.** `ClusterHealthTest.aMajorityIsNotLostWhileALearnerIsSilent`.
+
+**Cost.** A dead learner must be declared lost first, like a dead voter.

@@ -1,0 +1,20 @@
+# A rebuild took replaced disks for current ones
+
+**Fixed, with one limit.** After a rebuild, a shard that lacks any voter's disk stays shut until an operator accepts the loss. A rebuild is refused if a roster shows most of a shard's disks to be replaced ones (R7).
+
+**How it showed.** Two followers got new disks and more writes were saved. The coordinator was lost with the owner's disk, and the two old disks were put back. The shard reopened with five writes of ten, and `status` exited with 0.
+
+**Cause.** The owner and a new disk can give that disk its seat between them, so the other disks need not know. Two old disks of three then look like a sound majority. A bystander's roster did know, and the rebuild overwrote it.
+
+**Fix.** Under a provisional record T3 allows no lost voter, and `status` has a condition of its own for that. `Conflicts` compares each roster with the reports. It heeds only rosters of the record's own generation,
+since later ones name the folders that stood in for missing volumes. Disks have no order, so a stale roster can raise a false alarm, which `--found` overrules.
+
+**The limit.** If every voter reports an old disk and no roster knows better, nothing can tell.
+
+**Tests.** `RebuildStoriesTest.aReplacedDiskThatIsPutBackDoesNotPassForCurrent`, which replaces a story that asserted the loss; `RebuildTest`, `TakeoverTest`, `ClusterHealthTest` and `RebuildIT`.
+The storm may now lose the coordinator while a change of seats is unsaved, which `Losses` had forbidden. Its operator then accepts the loss, and no check forgives anything for it.
+
+**Cost.** Availability. A rebuild with even one dead disk or barred voter now needs `accept-loss` for that disk's shards, and they are listed as having had a loss for good, though they have usually lost nothing.
+That command takes all shut shards at once, so those shards also wait while the operator looks for the volumes of others.
+
+**What we did not do.** Making a new disk's seat wait for a majority of the old ones would leave a shard shut whenever its owner is the only old disk left, and would not cover an accepted loss.

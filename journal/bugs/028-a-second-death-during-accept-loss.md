@@ -1,0 +1,13 @@
+# A second death during `accept-loss` left the shard shut for good
+
+**Fixed.** The loss can be accepted again.
+
+**How it showed.** Two of three nodes were lost, one was added, and the loss was accepted. The new node died before it had its copy. `status` said to wait, and `accept-loss` did nothing.
+
+**Cause.** `ShardHealth` never called a majority lost under a waiver, though with most seats barred no barrier can become durable.
+
+**Fix.** Under a waiver, a majority is lost if the seats that are not barred are none.
+
+**Test.** `ClusterHealthTest.aLossCanBeAcceptedAgainIfANewVoterDiesBeforeItHasItsCopy`.
+
+**Cost.** None.

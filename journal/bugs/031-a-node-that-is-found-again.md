@@ -1,0 +1,14 @@
+# A rebuild ignored a node that was found again
+
+**Fixed.** `rebuild-coordinator --found n3` lifts the bar of a node that reports (R8).
+
+**How it showed.** A rebuild went ahead with `--lost n3`, and left a shard shut. n3 was found with the newest writes, and the rebuild was repeated as the runbook says. It stayed barred, and ten writes became five.
+
+**Cause.** Any disk's word barred a node for good.
+
+**Fix.** The flag lifts the bar. That is safe in a rebuild alone, because the node has restarted and the new generation shuts its earlier runs out. Without the flag, a barred node that reports
+a disk with a seat stops the rebuild, and the message names the flag.
+
+**Tests.** `RebuildStoriesTest.aNodeThatWasDeclaredLostIsTakenBackOnTheOperatorsWord`, and `RebuildTest.aBarIsLiftedOnlyForANodeThatIsNamedAndReports`.
+
+**Cost.** A new flag, and one more reason for a refusal.
