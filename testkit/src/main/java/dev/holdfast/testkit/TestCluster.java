@@ -62,7 +62,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void beforeEach(ExtensionContext context) {
     Blueprint first = Blueprint.of(application, settings);
     history = admit(SchemaHistory.EMPTY, first);
-    stage = new Stage(first, seed);
+    stage = new Stage(first.withPartlyChecked(history.partlyCheckedTypes()), seed);
   }
 
   @Override
@@ -137,13 +137,14 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void upgradeTo(Application next) {
     Blueprint blueprint = Blueprint.of(next, settings);
     history = admit(history, blueprint);
-    stage().upgradeTo(blueprint);
+    stage().upgradeTo(blueprint.withPartlyChecked(history.partlyCheckedTypes()));
   }
 
   /**
    * Fails the test, and names each component at fault, if a cluster that has run {@code earlierJar}
    * would refuse this application. It also fails if a constructor throws, which hides what that
-   * declares. The jar is given the same settings. This starts no node.
+   * declares. The jar needs the libraries that its manifest names, and is given the same settings.
+   * This starts no node.
    */
   public void assertCanFollow(Path earlierJar) {
     try (var jar = new EarlierJar(earlierJar, application.getClass().getClassLoader())) {
@@ -154,6 +155,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
       assertWhollyChecked(next, "this application");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (NoClassDefFoundError e) {
+      throw new AssertionError(
+          earlierJar + " lacks a class, as do its libraries: " + e.getMessage(), e);
     }
   }
 
@@ -176,7 +180,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
       throw new AssertionError(
           """
           In %s, the constructors of %s threw, so what they declare cannot be checked. A \
-          constructor must accept an empty object with the id "0".\
+          constructor must accept an empty object with the id "0", and find all its classes.\
           """
               .formatted(which, unfinished));
     }

@@ -7,6 +7,7 @@ import dev.holdfast.api.Application;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Feed;
+import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,6 +50,54 @@ class KeepingValuesTest {
     cluster.advance(Duration.ofMinutes(1));
 
     assertThat(answers).containsExactly(new NotedItem("a", 7));
+  }
+
+  @Test
+  void aRenamedCellDoesNotSeemEmptyAlthoughTheCheckAtStartCannotSeeIt() {
+    cluster.upgradeTo(counting(true, "balance"));
+    run();
+
+    for (boolean parsesId : List.of(true, false)) {
+      cluster.upgradeTo(counting(parsesId, "cents"));
+      assertThat(cluster.get("/boxes/a").status()).isEqualTo(503);
+      assertThat(cluster.post("/boxes/a" + parsesId, "").body()).isEqualTo("1");
+    }
+
+    cluster.upgradeTo(app -> {
+      app.retired("box/cents");
+      counting(true, "balance", "added").define(app);
+    });
+    assertThat(run().body()).isEqualTo("2");
+    assertThat(cluster.post("/boxes/atrue", "").body()).isEqualTo("1");
+  }
+
+  @Test
+  void aMessageForATypeThatAJarLacksWaitsForOneThatHasIt() {
+    var note = new Message<>("shelf", "note", Item.class);
+    Application sending =
+        boxes(self -> {
+          Sender<Item> notes = self.sender(note);
+          return () -> {
+            notes.send("s", new Item("a"));
+            return "";
+          };
+        });
+    cluster.upgradeTo(sending);
+    run();
+    cluster.advance(Duration.ofSeconds(20));
+
+    cluster.upgradeTo(app -> {
+      sending.define(app);
+      app.type(
+          "shelf",
+          self -> {
+            self.on(note, answers::add);
+            return self;
+          });
+    });
+    cluster.advance(Duration.ofSeconds(20));
+
+    assertThat(answers).containsExactly(new Item("a"));
   }
 
   @Test
@@ -108,6 +158,21 @@ class KeepingValuesTest {
         return "";
       };
     });
+  }
+
+  /** A box that counts in the first of these cells. */
+  private static Application counting(boolean parsesId, String... cells) {
+    return app ->
+        app.type(
+                "box",
+                self -> {
+                  if (parsesId && !self.id().startsWith("a")) {
+                    throw new IllegalArgumentException("not the id of a box");
+                  }
+                  return Stream.of(cells).map(self::counter).toList().getFirst();
+                })
+            .get("/boxes/{id}", (count, _) -> Reply.ok(count.get()))
+            .post("/boxes/{id}", (count, _) -> Reply.ok(count.next()));
   }
 
   private Answer run() {

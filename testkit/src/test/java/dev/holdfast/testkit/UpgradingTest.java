@@ -15,6 +15,8 @@ import dev.holdfast.api.StoredAs;
 import dev.holdfast.api.Timers;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +109,19 @@ class UpgradingTest {
     assertThatThrownBy(() -> next.assertCanFollow(unsafe))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("wallet/money, value.cents is stored as int");
+  }
+
+  @Test
+  void aClassThatTheEarlierJarLacksIsNotTakenFromTheNewCode(@TempDir Path folder)
+      throws IOException {
+    Path thin = earlierWallets(folder, "int cents");
+    try (FileSystem contents = FileSystems.newFileSystem(thin)) {
+      Files.delete(contents.getPath("dev/holdfast/testkit/Wallets$Money.class"));
+    }
+
+    assertThatThrownBy(() -> TestCluster.of(new Wallets()).assertCanFollow(thin))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("In the earlier jar");
   }
 
   @Test

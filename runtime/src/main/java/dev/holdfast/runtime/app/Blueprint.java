@@ -21,6 +21,7 @@ public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
   private final Map<String, Destination> destinations;
   private final Set<String> retired;
+  private final Set<String> partlyChecked;
   private final Router router;
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable Doorkeeper doorkeeper;
@@ -31,6 +32,7 @@ public final class Blueprint {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
     retired = Set.copyOf(declared.retired);
+    partlyChecked = Set.of();
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
@@ -39,13 +41,17 @@ public final class Blueprint {
   }
 
   private Blueprint(
-      Blueprint original, Map<String, Destination> destinations, Authenticator authenticator) {
+      Blueprint original,
+      Map<String, Destination> destinations,
+      @Nullable Doorkeeper doorkeeper,
+      Set<String> partlyChecked) {
     constructors = original.constructors;
     this.destinations = destinations;
     retired = original.retired;
     router = original.router;
     rehearsal = original.rehearsal;
-    doorkeeper = original.doorkeeper == null ? null : new Doorkeeper(authenticator);
+    this.doorkeeper = doorkeeper;
+    this.partlyChecked = partlyChecked;
     classLoader = original.classLoader;
     build = original.build;
   }
@@ -81,7 +87,18 @@ public final class Blueprint {
       UnaryOperator<Destination> replacement, Authenticator authenticator) {
     var replaced = new TreeMap<>(destinations);
     replaced.replaceAll((_, destination) -> replacement.apply(destination));
-    return new Blueprint(this, replaced, authenticator);
+    return new Blueprint(
+        this, replaced, doorkeeper == null ? null : new Doorkeeper(authenticator), partlyChecked);
+  }
+
+  /** Returns the same application, for a cluster that could check these types only in part. */
+  public Blueprint withPartlyChecked(Set<String> types) {
+    return new Blueprint(this, destinations, doorkeeper, Set.copyOf(types));
+  }
+
+  /** Returns whether a cell or a map of a type may have been renamed unnoticed. */
+  public boolean isPartlyChecked(String type) {
+    return partlyChecked.contains(type);
   }
 
   /** Returns the application's sample traffic, if it has any. */

@@ -5,7 +5,6 @@ import dev.holdfast.runtime.upgrade.Declaration.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -26,12 +25,13 @@ record ChangingRoute(String type, String shape) {
         .toList();
   }
 
-  /** Returns a reason for each pair of routes that would take one request to different objects. */
-  static List<String> conflicts(
-      Collection<Declaration> earlier, Collection<Declaration> present, Set<String> retired) {
-    // Later jars may have run without a retired route, so it cannot be said to hide another.
-    List<ChangingRoute> before =
-        among(earlier).stream().filter(it -> !retired.contains(it.name())).toList();
+  /**
+   * Returns a reason for each pair of routes that would take one request to different objects.
+   * Nothing excuses one, since either jar may run again at any time. So all earlier jars agree on
+   * each request's object, and their routes can be taken together.
+   */
+  static List<String> conflicts(Collection<Declaration> earlier, Collection<Declaration> present) {
+    List<ChangingRoute> before = among(earlier);
     List<ChangingRoute> now = among(present);
     var conflicts = new ArrayList<String>();
     for (ChangingRoute was : before) {
@@ -95,8 +95,7 @@ record ChangingRoute(String type, String shape) {
 
   private String conflictFollowing(ChangingRoute was) {
     return ("Its route %s of the type %s takes requests that %s of the type %s took to another"
-            + " object, so a repeat would run twice. Use a new path or, if no client has sent such"
-            + " a request for an hour, call app.retired(\"%s\").")
-        .formatted(shape, type, was.shape, was.type, was.name());
+            + " object, so a repeat would run twice. Use a new path.")
+        .formatted(shape, type, was.shape, was.type);
   }
 }

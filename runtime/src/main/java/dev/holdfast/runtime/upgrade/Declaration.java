@@ -26,7 +26,9 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     QUESTION("question", "question", "answer"),
     ASKER("asker", "question", "answer"),
     FEED("feed", "view", "change"),
-    ROUTE("route");
+    ROUTE("route"),
+    /** A type whose constructor threw, and so may declare more than is recorded. */
+    UNFINISHED("type");
 
     private final String noun;
     private final List<String> parts;

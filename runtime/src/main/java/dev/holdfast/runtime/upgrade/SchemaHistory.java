@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -46,16 +47,22 @@ public final class SchemaHistory {
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
   public SchemaHistory admit(JarSchema jar) {
-    if (jars.contains(jar.fingerprint())) {
-      return this;
-    }
-    List<String> conflicts = jar.conflictsFollowing(declarations);
+    List<String> conflicts =
+        jars.contains(jar.fingerprint()) ? List.of() : jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
       throw new IllegalArgumentException(
           "this jar cannot safely use what earlier jars have stored:\n  "
               + String.join("\n  ", conflicts));
     }
     return merge(new SchemaHistory(List.of(jar.fingerprint()), jar.declarations()));
+  }
+
+  /** Returns the types that some jar's constructor threw for, so that names may be missing here. */
+  public Set<String> partlyCheckedTypes() {
+    return declarations.stream()
+        .filter(it -> it.kind() == Declaration.Kind.UNFINISHED)
+        .map(Declaration::name)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns a history of all that is in either. */

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -216,6 +217,16 @@ class UpgradeTest {
         });
 
     assertThat(handled.getFirst()).isSameAs(handled.getLast());
+  }
+
+  @Test
+  void aValueThatACellKeepsDecodedCountsTowardsItsObjectsMemory() {
+    record Letters(List<String> all) {}
+    run(cell(Letters.class), cell -> cell.set(new Letters(Collections.nCopies(10_000, "a"))));
+
+    run(cell(Letters.class), Cell::get);
+
+    assertThat(rig.owner().shards.stats().cachedBytes()).isGreaterThan(10_000 * 48);
   }
 
   private <V> void changeWhatIsRead(Class<V> type, V value, Consumer<V> change) {

@@ -13,9 +13,12 @@ import dev.holdfast.api.StoredAs;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.ZonedDateTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -133,14 +136,13 @@ class SchemaHistoryTest {
   }
 
   @Test
-  void aChangingRouteKeepsItsTypeUnlessItIsRetiredThere() {
+  void aChangingRouteKeepsItsTypeEvenIfItIsRetired() {
     start(routes("a /pay/{id}"));
 
-    assertRefused(routes("b /pay/{other}"), "POST /pay/{}", "app.retired(\"a/POST /pay/{}\")");
+    assertRefused(routes("b /pay/{other}"), "POST /pay/{} of the type a", "Use a new path");
     start(routes());
-    assertRefused(routes("b /pay/{id}"), "a/POST /pay/{}");
-    start(retiring("a/POST /pay/{}", routes("b /pay/{id}")));
-    assertRefused(retiring("a/POST /pay/{}", routes("c /pay/{id}")), "b/POST /pay/{}");
+    assertRefused(routes("b /pay/{id}"), "POST /pay/{} of the type a");
+    assertRefused(retiring("a/POST /pay/{}", routes("b /pay/{id}")), "POST /pay/{} of the type a");
   }
 
   @Test
@@ -148,19 +150,43 @@ class SchemaHistoryTest {
     start(routes("a /x/{id}/{verb}", "b /x/{id}/pay", "a /{id}/y/z/{n}"));
 
     start(routes("a /x/{id}/{verb}", "b /x/{id}/pay", "a /x/{id}/more", "c /new/{id}"));
-    assertRefused(routes("a /x/{id}/{verb}"), "b/POST /x/{}/pay");
-    assertRefused(routes("b /x/{id}/hold"), "a/POST /x/{}/{}");
-    assertRefused(routes("a /w/y/z/{id}"), "a/POST /{}/y/z/{}");
+    assertRefused(routes("a /x/{id}/{verb}"), "POST /x/{}/pay of the type b");
+    assertRefused(routes("b /x/{id}/hold"), "POST /x/{}/{} of the type a");
+    assertRefused(routes("a /w/y/z/{id}"), "POST /{}/y/z/{} of the type a");
   }
 
   @Test
-  void aRetiredRouteDoesNotHideTheOneThatTookItsRequests() {
-    start(routes("a /buy/{id}/now"));
-    start(retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}")));
-
-    assertRefused(
-        retiring("a/POST /buy/{}/now", routes("b /buy/{id}/{how}", "c /buy/{id}/now")),
-        "b/POST /buy/{}/{}");
+  void allJarsThatAreAdmittedTakeARequestToTheSameType() {
+    var random = new Random(1);
+    List<String> paths =
+        List.of("/x/{id}/{p}/{q}", "/x/{id}/m/{q}", "/x/{id}/{p}/m", "/x/{id}/m/m");
+    for (int family = 0; family < 300; family++) {
+      history = SchemaHistory.EMPTY;
+      var typesByRequest = new HashMap<String, String>();
+      for (int jars = 0; jars < 8; jars++) {
+        var types = new TreeMap<String, String>();
+        for (int routes = 0; routes < 2; routes++) {
+          types.put(paths.get(random.nextInt(paths.size())), random.nextBoolean() ? "a" : "b");
+        }
+        Application jar =
+            routes(
+                types.keySet().stream().map(it -> types.get(it) + " " + it).toArray(String[]::new));
+        try {
+          start(retiring("a/POST /x/{}/m/m", jar));
+        } catch (IllegalArgumentException refused) {
+          continue;
+        }
+        for (String request : List.of("/x/1/m/m", "/x/1/m/n", "/x/1/n/m", "/x/1/n/n")) {
+          // A literal segment sorts before a parameter, and wins.
+          types.keySet().stream()
+              .filter(path -> request.matches(path.replaceAll("\\{\\w+}", "[^/]+")))
+              .findFirst()
+              .map(types::get)
+              .ifPresent(type ->
+                  assertThat(typesByRequest.computeIfAbsent(request, _ -> type)).isEqualTo(type));
+        }
+      }
+    }
   }
 
   @Test

@@ -51,6 +51,17 @@ public final class Schemas {
   }
 
   /**
+   * Returns the history that {@link #admit} would make, and changes nothing. A process may still be
+   * refused for other reasons, and a jar that never ran must not count against later ones.
+   *
+   * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
+   */
+  public static SchemaHistory check(JarSchema jar, SchemaRecord shared, SchemaFile own)
+      throws IOException, InterruptedException {
+    return with(jar, shared.read().history().merge(own.read()));
+  }
+
+  /**
    * Adds a starting node's jar to the history. It waits for as long as the coordinator is away.
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
@@ -60,12 +71,7 @@ public final class Schemas {
     SchemaHistory onDisk = own.read();
     while (true) {
       SchemaRecord.Found found = shared.read();
-      SchemaHistory next = found.history().merge(onDisk).admit(jar);
-      if (next.encode().length > SchemaRecord.BYTES_MAX) {
-        throw new IllegalArgumentException(
-            "the schemas of this jar and the earlier ones exceed %d bytes"
-                .formatted(SchemaRecord.BYTES_MAX));
-      }
+      SchemaHistory next = with(jar, found.history().merge(onDisk));
       if (shared.compareAndSet(found, next)) {
         return new Schemas(shared, own, next);
       }
@@ -81,6 +87,16 @@ public final class Schemas {
   /** Returns the history for a backup: the coordinator's if it answers, or else the node's copy. */
   CompletableFuture<Encoded> export() {
     return shared.merge(known).exceptionally(_ -> known).thenApply(Encoded::of);
+  }
+
+  private static SchemaHistory with(JarSchema jar, SchemaHistory earlier) {
+    SchemaHistory next = earlier.admit(jar);
+    if (next.encode().length > SchemaRecord.BYTES_MAX) {
+      throw new IllegalArgumentException(
+          "the schemas of this jar and the earlier ones exceed %d bytes"
+              .formatted(SchemaRecord.BYTES_MAX));
+    }
+    return next;
   }
 
   private synchronized void keep(SchemaHistory more) {

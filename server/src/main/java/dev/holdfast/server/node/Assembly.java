@@ -44,6 +44,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGeneratorFactory;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +113,8 @@ final class Assembly {
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
-  Engine join(Membership membership) throws IOException, InterruptedException {
+  Engine join(Membership membership, Set<String> partlyCheckedTypes)
+      throws IOException, InterruptedException {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
     data = folder;
@@ -143,7 +145,7 @@ final class Assembly {
                         found,
                         new Ports(network, wal, mark, folder.store(), membership),
                         config.replication(),
-                        blueprint,
+                        blueprint.withPartlyChecked(partlyCheckedTypes),
                         runtime,
                         config.limits())))
         .join();

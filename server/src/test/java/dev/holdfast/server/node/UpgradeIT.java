@@ -9,6 +9,7 @@ import dev.holdfast.api.Reply;
 import dev.holdfast.server.coordinator.Rebuilding;
 import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.security.Security;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,6 +132,21 @@ class UpgradeIT {
       assertThat(cluster.command("restore", backup)).isEmpty();
       assertThat(cluster.call("GET", "/purses/p").body())
           .isEqualTo("{\"limit\":5000,\"currency\":null,\"balance\":100}");
+    }
+  }
+
+  @Test
+  void theJarOfAProcessThatWasRefusedDoesNotCountAgainstLaterOnes() throws Exception {
+    try (var cluster = new TestCluster(folder, First.class, "--shards=4")) {
+      cluster.nodes.getLast().close();
+      Path data = folder.resolve("data2");
+      Path aside = Files.move(data, folder.resolve("aside"));
+      Files.createSymbolicLink(data, folder.resolve("data0"));
+      assertThatThrownBy(() -> cluster.restartLast(WithNote.class)).isInstanceOf(IOException.class);
+      Files.delete(data);
+      Files.move(aside, data);
+
+      cluster.restartLast(WithRenamedNote.class);
     }
   }
 
