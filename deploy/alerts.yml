@@ -124,6 +124,14 @@ groups:
           summary: "The application's handlers keep throwing."
           runbook: docs/runbook.md#holdfasthandlersthrowing
 
+      - alert: HoldfastObjectsWaiting
+        expr: sum by (job) (holdfast_waiting_objects) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} objects wait for a jar that knows all of their values."
+          runbook: docs/runbook.md#holdfastobjectswaiting
+
       - alert: HoldfastEventsParked
         expr: sum by (job) (holdfast_parked_events) > 0
         for: 5m

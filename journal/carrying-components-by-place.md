@@ -1,5 +1,7 @@
 # Unknown components are carried place by place, and rebuilt parts are paired as they are read
 
+**Replaced.** Nothing is carried any more: [a jar uses a value only if it knows all of it](bugs/035-old-code-gave-away-components.md).
+
 **Decision.** The parts that a record's constructor rebuilds get their sources when the record is read, and not when it is written.
 The layout of a write is widened for each place in the value, and not for each Java class. A component that was only carried is never
 taken for a rename. All three came of a second round of upgrades and rollbacks on a real cluster, after

@@ -1,5 +1,7 @@
 # A change keeps its object across upgrades
 
+**Changed since.** `app.retired` [no longer excuses a route](bugs/044-a-moved-route-paid-twice.md).
+
 **Decision.** A node refuses a jar that sends a request other than a GET to another object than an earlier jar did, unless the jar
 retires the old route. An owner that routes a request differently from the node that forwarded it answers 503, and keeps nothing.
 

@@ -1,5 +1,7 @@
 # Schemas by name: changing stored records, and keeping what old code does not know
 
+**Changed since.** Old code no longer keeps what it does not know: [it does not use such a value](bugs/035-old-code-gave-away-components.md).
+
 **Decision.** A value is still written by position, but it now starts with the number of its schema, and the schema has the names.
 An object keeps its schemas in one row of its own. Code with another schema reads by name, and keeps the components that it lacks
 when it writes. A node refuses a jar that cannot follow the cluster's earlier ones. [The guide](../docs/guide.md#changing-the-application)

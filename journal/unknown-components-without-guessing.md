@@ -1,8 +1,10 @@
 # Unknown components are kept by identity or by place, never by resemblance
 
+**Replaced.** Nothing is carried any more: [a jar uses a value only if it knows all of it](bugs/035-old-code-gave-away-components.md).
+
 **Decision.** Old code keeps the components that it lacks in a record that it read, and in one that it builds over another in the
 same named place. It no longer compares records to find which one a new record continues. Where the two rules leave a doubt, the
-write fails with an error that says what to do. [The guide](../docs/guide.md#old-code-keeps-what-it-does-not-know) has the rule.
+write fails with an error that says what to do. The guide had the rule.
 
 ## The problem
 

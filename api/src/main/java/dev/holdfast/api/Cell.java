@@ -13,15 +13,14 @@ public interface Cell<V> {
   Optional<V> get();
 
   /**
-   * Updates the value, and keeps any components that another version of the code has stored in it.
-   * It fails if it is not certain where those belong, as when an element of a list is rebuilt. The
-   * whole of it is logged, so keep what grows in an {@link OrderedMap}.
+   * Updates the value. If the old one holds something that this jar does not know, the turn waits
+   * for another jar. The whole of it is logged, so keep what grows in an {@link OrderedMap}.
    */
   void set(V value);
 
   /**
-   * Stores a value that has nothing to do with the old one, so that nothing of that is kept. If it
-   * throws, the old value stays.
+   * Stores a value that has nothing to do with the old one, and so does not wait if this jar cannot
+   * read that. If it throws, the old value stays.
    */
   void replace(V value);
 

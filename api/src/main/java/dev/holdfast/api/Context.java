@@ -25,12 +25,14 @@ import java.util.function.Supplier;
  *
  * <p>An {@code Optional} may not be null, and records may nest 100 deep. Whatever is accepted reads
  * back the same on any node, even text that is cut in the middle of a surrogate pair. A value is
- * copied as it is stored, so changing an array afterwards changes nothing.
+ * copied as it is stored, so changing an array afterwards changes nothing. One that would not read
+ * back the same is refused, as when a record's constructor would change its own result again.
  *
- * <p>Components and enum constants are matched by name. A later version may add, remove and reorder
- * components, and code keeps those that it does not know. A node refuses a jar that changes a type,
- * or seems to rename something: see {@link StoredAs}, {@link Retired} and the guide's "Changing the
- * application".
+ * <p>Components and enum constants are matched by name, and a later version may add, reorder and
+ * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the
+ * turn is undone, whatever its handler catches, and its event waits for a jar that does. A node
+ * refuses a jar that changes a type, or seems to rename something: see {@link StoredAs} and the
+ * guide's "Changing the application".
  */
 public interface Context {
   /** Returns the object's id. */

@@ -28,11 +28,10 @@ public interface Definition {
   /**
    * Says that things which an earlier jar declared are gone on purpose. Without this, a node
    * refuses a jar that has lost a type, a destination or a handler, or that has lost a cell or a
-   * map and gained another, or that sends a request other than a GET to another object. Nothing is
-   * deleted, and work that still arrives for a retired handler is kept.
+   * map and gained another. Nothing is deleted, and work that still arrives for a retired handler
+   * is parked.
    *
-   * @param names of types or destinations, or {@code "type/name"} for what a constructor declared,
-   *     or a route's former type, method and path, as in {@code "show/POST /shows/{}/holds"}
+   * @param names of types or destinations, or {@code "type/name"} for what a constructor declared
    * @see Retired
    */
   void retired(String... names);

@@ -19,14 +19,14 @@ public interface OrderedMap<K, V> {
   Optional<V> get(K key);
 
   /**
-   * Sets the value of {@code key}, and keeps any components that another version of the code has
-   * stored there. It reads the old value only if such a version has written to this map.
+   * Sets the value of {@code key}. If the old one holds something that this jar does not know, the
+   * turn waits for another jar. It reads the old value only if another version has written here.
    */
   void put(K key, V value);
 
   /**
-   * Stores a value that has nothing to do with the old one, so that nothing of that is kept. If it
-   * throws, the old value stays.
+   * Stores a value that has nothing to do with the old one, and so does not wait if this jar cannot
+   * read that. If it throws, the old value stays.
    */
   void replace(K key, V value);
 

@@ -10,9 +10,12 @@ import java.lang.annotation.Target;
  * Names the components that a {@linkplain Context stored record} has lost on purpose, or the
  * constants that a stored enum has.
  *
- * <p>A record needs this once it has both lost a component and gained one, since that could also be
- * a rename. An enum needs it for every constant that it loses, and a value that still holds such a
- * constant cannot be read.
+ * <p>Each component and constant that is lost needs this, and its name can never be used again. A
+ * value that still holds such a constant cannot be read. One that holds such a component can.
+ * Before it is overwritten or removed, it is copied as it is to the cell or map {@code
+ * name.retired}, which a later jar may declare with the earlier record.
+ *
+ * <p>A jar that still has the component cannot use the values that this record has stored.
  *
  * @see Definition#retired
  */

@@ -93,6 +93,24 @@ class RollbackTest {
   }
 
   @Test
+  void oldCodeCannotMoveAComponentToWhereItHasAnotherType() {
+    record NumberedBuyer(String name, long card) {}
+    record Pair(Buyer left, Buyer right) {}
+    record SplitPair(CardBuyer left, NumberedBuyer right) {}
+    var pair = new SplitPair(ALICE, new NumberedBuyer("bob", 7));
+    run(SplitPair.class, shop -> shop.served.set(pair));
+
+    assertWaits(
+        Pair.class,
+        shop -> {
+          Buyer left = shop.served.get().orElseThrow().left;
+          shop.served.set(new Pair(left, left));
+        });
+
+    run(SplitPair.class, shop -> assertThat(shop.served.get()).contains(pair));
+  }
+
+  @Test
   void oldCodeUsesEveryValueThatItKnowsAllOf() {
     run(
         CardBuyer.class,

@@ -1,0 +1,17 @@
+# An ordinary rolling upgrade parked messages
+
+**Fixed.** An event that needs another jar waits, and is never parked for that.
+
+**How it showed.** Ten of twelve confirmed tickets had not reached their service 30 s after every node was new.
+
+**Cause.** An old node could not send a ticket on without its new component. That counted as the handler's failure, so the message was parked, and
+later ones queued behind it.
+
+**Fix.** A conflict of schemas, an unknown handler and an unknown type now lead to `Event.awaitAnotherJar`. A request gets a 503 that is not kept. A message
+is sent again, a timer is put off by two seconds, and a call is repeated under its key. `status`, `parked` and the gauge `waiting_objects` show the
+object and what its jar lacks. A handler or type that the jar has retired will never come back, so its events are still parked, and can be dropped.
+
+**Tests.** `RollbackTest`'s tests of what waits unparked, and `KeepingValuesTest.aMessageForATypeThatAJarLacksWaitsForOneThatHasIt`.
+
+**Cost.** What waits is tried again every few seconds, and each try constructs its object anew. It counts towards its shard's backlog of messages or calls.
+A waiting call relies on the service to remember its key for that long. A message for a handler that no jar has waits until that name is retired.

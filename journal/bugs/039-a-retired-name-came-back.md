@@ -1,0 +1,12 @@
+# A rename to a name that was once retired was misread
+
+**Fixed.** A retired name never returns.
+
+**How it showed.** `price` became `newPrice`, and later `price` again. A price of 5000 read as 0 in one object, and as an old 100 in another.
+
+**Cause.** The retirement excused the returning name, so the jar seemed only to have lost a component.
+
+**Fix.** The check at start refuses a component that an earlier jar has retired. Under [the one rule](035-old-code-gave-away-components.md), a read also refuses a value whose
+schema has retired one of the reader's components.
+
+**Test.** `SchemaChangeTest.aRetiredNameNeverReturns`. **Cost.** The name is spent, though `@StoredAs` lets the Java name be used again.

@@ -1,0 +1,19 @@
+# A retired component was gone after a rollback
+
+**Fixed: it is never misread, and never gone. It does not come back by itself.**
+
+**How it showed.** A jar retired `discount` and changed a line of a list. After a rollback, a discount of 5000 read as 0.
+
+**Cause.** A write dropped a retired component wherever it could not tell which record that belonged to.
+
+**Fix.** Under [the one rule](035-old-code-gave-away-components.md), the old jar waits rather than read a value of the retiring jar. And before the retiring jar overwrites or removes
+a value that holds the component, it copies the whole value to `name.retired`, in the same entry. That is an ordinary cell or map, so backups have it, and a
+later jar can declare it with the earlier record and put the data where its author knows that it belongs.
+
+**Tests.** `RollbackTest.whatARetiredComponentHeldIsKeptWhenItsValueIsOverwrittenOrRemoved` and `aValueThatIsKeptNeverTakesThePlaceOfAnother`.
+
+**Cost.** After a rollback across a retirement, every value that the newer jar wrote gets 503. Each value that held the component stays on disk once more,
+until it is cleared or its object is deleted. The copy counts towards the 4 MiB of an entry, so a turn that would rewrite more than half of that fails, and
+changes nothing. A retired component of a message is not kept once the message is handled.
+
+**Not taken.** Putting the component back into the new value is the guess that gave Bob Alice's card. Refusing the write would [stop writes for good](038-a-removal-stopped-writes.md).

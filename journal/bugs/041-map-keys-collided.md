@@ -1,0 +1,11 @@
+# Map keys collided after an upgrade
+
+**Fixed.** A record inside a map's key may neither lose nor gain a component.
+
+**How it showed.** A jar dropped `row` from a seat that was a key, was admitted, and every read of a show with 1A and 1B got 500.
+
+**Cause.** The check at start treated a key like any other record.
+
+**Fix.** `Compatibility` compares the names within a key exactly, also where the same class was already compared outside one.
+
+**Test.** `SchemaChangeTest.aMapsKeyKeepsItsComponents`. **Cost.** Other keys need another map.

@@ -1,0 +1,12 @@
+# A record's constructor changed its value again at each read
+
+**Fixed.** A value that would not read back the same is refused as it is stored.
+
+**How it showed.** A record that escapes its text read back `&amp;amp;`. **Cause.** Every read runs the constructor again.
+
+**Fix.** `Codec.encode` decodes what it wrote, and encodes that. If the bytes differ it compares the contents, since a constructor may reorder a map.
+
+**Tests.** `CodecTest.aValueThatItsConstructorWouldChangeAgainIsRefused`, and `aConstructorMayTidyItsComponentsAndReorderAMap` for what must still pass.
+
+**Cost.** Each record that is stored, sent or published is encoded twice and decoded once, on the hot path too. That has not been timed. A constructor
+that is changed by a later jar is not checked against older values.

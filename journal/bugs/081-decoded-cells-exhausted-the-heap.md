@@ -1,0 +1,11 @@
+# Decoded cells exhausted the heap
+
+**Fixed.** A value that a cell keeps decoded is charged to its object.
+
+**How it showed.** At 256 MB, 29 reads of objects that each had 250,000 tags of one letter killed a node.
+
+**Cause.** Only the stored bytes were counted, and such a value takes over twenty times as much once it is decoded.
+
+**Fix.** `Footprint` estimates the decoded value, so the object is evicted in time. A value that cannot be shared is no longer held at all.
+
+**Test.** `UpgradeTest.aValueThatACellKeepsDecodedCountsTowardsItsObjectsMemory`. **Cost.** One more walk of a value when a cell decodes it, which has not been timed.
