@@ -6,10 +6,15 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A shard's objects whose turns have lately needed another jar, for an operator to see. */
+/**
+ * A shard's objects whose turns have lately needed another jar, for an operator to see. For the
+ * loop only, but where a method says otherwise.
+ */
 public final class WaitingObjects {
   private static final int OBJECTS_MAX = 64;
   private static final int REASON_LENGTH_MAX = 300;
@@ -24,13 +29,14 @@ public final class WaitingObjects {
   /** The one that was met longest ago is first. */
   private final SequencedMap<ObjectAddress, Wait> waits = new LinkedHashMap<>();
 
+  private final Set<ObjectAddress> forWorkers = ConcurrentHashMap.newKeySet();
+
   WaitingObjects(Clock clock) {
     this.clock = clock;
   }
 
   /** Returns the objects, each with what its last such turn lacked. */
   public Stream<StoppedObject> list(long nowNanos) {
-    forgetOld(nowNanos);
     return waits.entrySet().stream()
         .map(it ->
             new StoppedObject(
@@ -40,21 +46,26 @@ public final class WaitingObjects {
                 nowNanos - it.getValue().sinceNanos));
   }
 
+  /** Any thread may ask. */
+  public boolean contains(ObjectAddress object) {
+    return forWorkers.contains(object);
+  }
+
   void add(ObjectAddress object, SchemaConflictException conflict) {
     long now = clock.nanos();
-    forgetOld(now);
     String reason = String.valueOf(conflict.getMessage());
     reason = reason.substring(0, Math.min(reason.length(), REASON_LENGTH_MAX));
     Wait earlier = waits.get(object);
     waits.putLast(object, new Wait(reason, earlier == null ? now : earlier.sinceNanos, now));
+    forWorkers.add(object);
     if (waits.size() > OBJECTS_MAX) {
-      waits.pollFirstEntry();
+      forWorkers.remove(waits.pollFirstEntry().getKey());
     }
   }
 
-  private void forgetOld(long nowNanos) {
+  void forgetOld(long nowNanos) {
     while (!waits.isEmpty() && nowNanos - waits.firstEntry().getValue().lastNanos > MEMORY_NANOS) {
-      waits.pollFirstEntry();
+      forWorkers.remove(waits.pollFirstEntry().getKey());
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.holdfast.api.Retired;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ class RollbackTest {
   private static final CardBuyer ALICE = new CardBuyer("alice", "card of alice");
   private static final CardBuyer BOB = new CardBuyer("bob", "card of bob");
 
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
   private final List<Object> handled = new ArrayList<>();
 
   /** What each jar declares, with its own class of buyer. */
@@ -229,6 +230,25 @@ class RollbackTest {
     assertThat(rig.turn("y", _ -> shops.get("y").served.set(new Buyer("b"))).status).isEqualTo(200);
     rig.passMillis(61_000);
     assertThat(rig.owner().shards.stopped()).isEmpty();
+  }
+
+  @Test
+  void answersThatWaitLeaveTheirNeighboursRoomForCalls() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withBacklog(20));
+    rig.service = call -> call.done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    Map<String, Calls<Long>> calls =
+        install(self -> {
+          Cell<Buyer> served = self.cell("served", Buyer.class);
+          return self.calls("tip", "service", Long.class, Long.class, (_, _) -> served.get());
+        });
+
+    for (int i = 0; i < 30; i++) {
+      rig.turn("x", _ -> calls.get("x").post("/", 1L));
+      rig.passMillis(100);
+    }
+
+    assertThat(rig.turn("y", _ -> calls.get("y").post("/", 1L)).status).isEqualTo(200);
   }
 
   @Test
