@@ -30,9 +30,10 @@ public interface Request {
    * Reads the JSON body, usually into a record.
    *
    * <p>Unknown fields are ignored. A missing field is null, or a bad request if it is a primitive.
-   * Values are not coerced: {@code "7"} and {@code 7.5} are not integers. To validate further,
-   * throw {@link IllegalArgumentException} from the record's constructor; the client sees its
-   * message.
+   * Values are not coerced: {@code "7"} and {@code 7.5} are not integers, {@code 0} is no enum's
+   * constant and no time, and {@code "NaN"} and {@code 1e999} are not doubles. A decimal's scale
+   * must be within 1,000 of zero, and no two keys of a map may be equal. To validate further, throw
+   * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
    */
   <B> B body(Class<B> type);
 }

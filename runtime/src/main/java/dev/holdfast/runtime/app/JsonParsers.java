@@ -16,11 +16,11 @@ final class JsonParsers {
   private JsonParsers() {}
 
   static JsonParser of(byte[] json) {
-    return newFactory().createParser(ObjectReadContext.empty(), json);
+    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }
 
   static JsonParser of(InputStream json) {
-    return newFactory().createParser(ObjectReadContext.empty(), json);
+    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }
 
   private static JsonFactory newFactory() {

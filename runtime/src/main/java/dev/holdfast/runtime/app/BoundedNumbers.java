@@ -1,0 +1,78 @@
+package dev.holdfast.runtime.app;
+
+import java.math.BigDecimal;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.util.JsonParserDelegate;
+
+/**
+ * Refuses the numbers that pass a handler's checks and then do harm, whatever type they are read
+ * into. {@code 1e999} would be infinite, and adding {@code 1e-300000000} to a balance takes hours.
+ */
+final class BoundedNumbers extends JsonParserDelegate {
+  /** As many digits as the parser lets a number spell out. Every double fits. */
+  private static final int SCALE_MAX = 1_000;
+
+  BoundedNumbers(JsonParser parser) {
+    super(parser);
+  }
+
+  static boolean isInBounds(Number number) {
+    return switch (number) {
+      case BigDecimal decimal -> decimal.scale() >= -SCALE_MAX && decimal.scale() <= SCALE_MAX;
+      case Double _, Float _ -> Double.isFinite(number.doubleValue());
+      default -> true;
+    };
+  }
+
+  @Override
+  public double getDoubleValue() {
+    return checked(super.getDoubleValue());
+  }
+
+  @Override
+  public float getFloatValue() {
+    return checked(super.getFloatValue());
+  }
+
+  @Override
+  public BigDecimal getDecimalValue() {
+    try {
+      return checked(super.getDecimalValue());
+    } catch (NumberFormatException exponentOverflows) {
+      throw outOfBounds();
+    }
+  }
+
+  @Override
+  public Number getNumberValue() {
+    return checked(super.getNumberValue());
+  }
+
+  @Override
+  public Number getNumberValueExact() {
+    return hasToken(JsonToken.VALUE_NUMBER_FLOAT) ? getDecimalValue() : getNumberValue();
+  }
+
+  /** What is buffered is later read by another parser, as any type, so it must suit them all. */
+  @Override
+  public Object getNumberValueDeferred() {
+    Object deferred = super.getNumberValueDeferred();
+    if (hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      checked(getDecimalValue().doubleValue());
+    }
+    return deferred;
+  }
+
+  private <N extends Number> N checked(N number) {
+    if (!isInBounds(number)) {
+      throw outOfBounds();
+    }
+    return number;
+  }
+
+  private StreamReadException outOfBounds() {
+    return new StreamReadException(this, "the number is out of bounds");
+  }
+}

@@ -1,0 +1,119 @@
+package dev.holdfast.runtime.app;
+
+import java.util.HashSet;
+import java.util.Set;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jackson.JsonValueSerializer;
+import tools.jackson.databind.type.MapType;
+
+/** The rules for the keys of a map that are not strings, since JSON has no other kind. */
+final class MapKeys {
+  private MapKeys() {}
+
+  /** Refuses two spellings of one key, such as "1" and "01". One would replace the other. */
+  static final class Distinct extends ValueDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueDeserializer<?> modifyMapDeserializer(
+        DeserializationConfig config,
+        MapType type,
+        BeanDescription.Supplier bean,
+        ValueDeserializer<?> usual) {
+      return isText(type.getKeyType()) ? usual : new OneMap(usual);
+    }
+
+    @Override
+    public KeyDeserializer modifyKeyDeserializer(
+        DeserializationConfig config, JavaType type, KeyDeserializer usual) {
+      return isText(type) ? usual : new OneKey(usual, type.getRawClass());
+    }
+
+    private static boolean isText(JavaType type) {
+      return type.isTypeOrSuperTypeOf(String.class);
+    }
+  }
+
+  /** Refuses to write a key by a {@code toString()} that renaming its class would change. */
+  static final class Scalar extends ValueSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueSerializer<?> modifyKeySerializer(
+        SerializationConfig config,
+        JavaType type,
+        BeanDescription.Supplier bean,
+        ValueSerializer<?> usual) {
+      boolean hasParts = type.isRecordType() || type.isContainerType() || type.isReferenceType();
+      boolean hasText = usual instanceof JsonValueSerializer || type.hasRawClass(byte[].class);
+      return hasParts && !hasText ? new Refusal() : usual;
+    }
+  }
+
+  private static final class Refusal extends ValueSerializer<Object> {
+    @Override
+    public void serialize(Object key, JsonGenerator out, SerializationContext context) {
+      throw new IllegalArgumentException(
+          key.getClass().getName()
+              + " cannot be the key of a map in a call's JSON. Use a String, or a list of records");
+    }
+  }
+
+  /** The keys of the map that is being read. */
+  private record Seen(Set<Object> keys) {}
+
+  private static final class OneMap extends DelegatingDeserializer {
+    OneMap(ValueDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+      return new OneMap(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      Object enclosing = context.getAttribute(Seen.class);
+      context.setAttribute(Seen.class, new Seen(new HashSet<>()));
+      Object map = super.deserialize(in, context);
+      context.setAttribute(Seen.class, enclosing);
+      return map;
+    }
+  }
+
+  private static final class OneKey extends KeyDeserializer {
+    private final KeyDeserializer usual;
+    private final Class<?> type;
+
+    OneKey(KeyDeserializer usual, Class<?> type) {
+      this.usual = usual;
+      this.type = type;
+    }
+
+    @Override
+    public Object deserializeKey(String text, DeserializationContext context) {
+      Object key = usual.deserializeKey(text, context);
+      if (key == null
+          || (key instanceof Number number && !BoundedNumbers.isInBounds(number))
+          || (context.getAttribute(Seen.class) instanceof Seen seen && !seen.keys.add(key))) {
+        throw context.weirdKeyException(
+            type, text, "empty, out of bounds, or the same as an earlier key");
+      }
+      return key;
+    }
+  }
+}
