@@ -23,8 +23,14 @@ final class KeyUse {
   private static final byte[] ANONYMOUS = {};
   private static final int CALLER_BYTES = 16;
 
+  /** It is stored in one field with the caller, whose length tells which of the two it holds. */
+  private static final int DIGEST_BYTES = 15;
+
   /** A checksum of the method, path, query and body. */
   private final long fingerprint;
+
+  /** A digest of the same, since a checksum can be matched on purpose. Older rows have none. */
+  private final byte[] digest;
 
   /** A digest of the caller's name. It is empty if there was no authenticator. */
   private final byte[] caller;
@@ -32,7 +38,8 @@ final class KeyUse {
   /** Like the fingerprint, but without the query, where credentials may be. Zero if anonymous. */
   private final long content;
 
-  private KeyUse(long fingerprint, byte[] caller, long content) {
+  private KeyUse(long fingerprint, byte[] digest, byte[] caller, long content) {
+    this.digest = digest;
     this.fingerprint = fingerprint;
     this.caller = caller;
     this.content = content;
@@ -40,20 +47,27 @@ final class KeyUse {
 
   static KeyUse of(ObjectRequest request) {
     long fingerprint = checksum(request, request.target());
+    byte[] digest = digest(DIGEST_BYTES, line(request, request.target()), request.body());
     String name = request.caller();
     return name == null
-        ? new KeyUse(fingerprint, ANONYMOUS, 0)
-        : new KeyUse(fingerprint, digest(name), checksum(request, request.path()));
+        ? new KeyUse(fingerprint, digest, ANONYMOUS, 0)
+        : new KeyUse(
+            fingerprint,
+            digest,
+            digest(CALLER_BYTES, Wtf8.encode(name)),
+            checksum(request, request.path()));
   }
 
   static KeyUse read(Decoder in) {
     long fingerprint = in.number();
-    byte[] caller = in.bytes();
-    return new KeyUse(fingerprint, caller, caller.length == 0 ? 0 : in.number());
+    int length = in.length();
+    byte[] digest = in.raw(length % CALLER_BYTES);
+    byte[] caller = in.raw(length - digest.length);
+    return new KeyUse(fingerprint, digest, caller, caller.length == 0 ? 0 : in.number());
   }
 
   void write(Encoder out) {
-    out.number(fingerprint).bytes(caller);
+    out.number(fingerprint).number(digest.length + caller.length).raw(digest).raw(caller);
     if (!isAnonymous()) {
       out.number(content);
     }
@@ -70,6 +84,7 @@ final class KeyUse {
   /** An anonymous reply was open to anybody who repeated its request, and so it stays. */
   boolean mayHaveReplyOf(KeyUse earlier) {
     return fingerprint == earlier.fingerprint
+        && (earlier.digest.length == 0 || Arrays.equals(digest, earlier.digest))
         && (earlier.isAnonymous() || Arrays.equals(caller, earlier.caller));
   }
 
@@ -89,7 +104,7 @@ final class KeyUse {
 
   /** Two checksums that processors compute directly. They guard against mistakes, not attacks. */
   private static long checksum(ObjectRequest request, String target) {
-    byte[] line = (request.method() + " " + target + "\n").getBytes(UTF_8);
+    byte[] line = line(request, target);
     var high = new CRC32C();
     high.update(line);
     high.update(request.body());
@@ -99,10 +114,17 @@ final class KeyUse {
     return high.getValue() << Integer.SIZE | low.getValue();
   }
 
-  private static byte[] digest(String name) {
+  private static byte[] line(ObjectRequest request, String target) {
+    return (request.method() + " " + target + "\n").getBytes(UTF_8);
+  }
+
+  private static byte[] digest(int length, byte[]... parts) {
     try {
-      byte[] whole = MessageDigest.getInstance("SHA-256").digest(Wtf8.encode(name));
-      return Arrays.copyOf(whole, CALLER_BYTES);
+      var sha = MessageDigest.getInstance("SHA-256");
+      for (byte[] part : parts) {
+        sha.update(part);
+      }
+      return Arrays.copyOf(sha.digest(), length);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

@@ -1,0 +1,61 @@
+package dev.holdfast.runtime.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyUseTest {
+  private static final String BODY = "a".repeat(70);
+
+  /** It has the CRC32 and the CRC32C of {@link #BODY}. */
+  private static final String TWIN =
+      "caaaccacaaccacccaccaaacacccaacaaacaacaacccaccacaacccaccacacccacccaaaaa";
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "ann")
+  void aBodyThatWasCraftedToHaveTheSameChecksumsIsAnotherRequest(String caller) {
+    KeyUse first = KeyUse.read(stored(use(BODY, caller)));
+
+    assertThat(stored(use(TWIN, caller)).number()).isEqualTo(stored(first).number());
+    assertThat(use(TWIN, caller).mayHaveReplyOf(first)).isFalse();
+    assertThat(use(BODY, caller).mayHaveReplyOf(first)).isTrue();
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "ann")
+  void aRowFromBeforeThereWereDigestsStillAnswersItsRepeat(String caller) {
+    Decoder today = stored(use(BODY, caller));
+    var row = new Encoder().number(today.number());
+    byte[] digests = today.bytes();
+    row.bytes(Arrays.copyOfRange(digests, 15, digests.length)).raw(today.raw(today.remaining()));
+
+    var in = new Decoder(row.toBytes());
+    KeyUse old = KeyUse.read(in);
+
+    in.expectEnd();
+    assertThat(use(BODY, caller).mayHaveReplyOf(old)).isTrue();
+    assertThat(use("other", caller).mayHaveReplyOf(old)).isFalse();
+  }
+
+  private static KeyUse use(String body, String caller) {
+    var object = new ObjectAddress("thing", "a");
+    return KeyUse.of(
+        new ObjectRequest(object, "POST", "/a", body.getBytes(UTF_8), "k", true, caller, null));
+  }
+
+  private static Decoder stored(KeyUse use) {
+    var out = new Encoder();
+    use.write(out);
+    return new Decoder(out.toBytes());
+  }
+}
