@@ -8,6 +8,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -33,6 +35,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long heldBytes;
   private boolean awaitingFlush;
   private boolean lastRequestRead;
+
+  /** What follows a WebSocket's handshake is not HTTP to a proxy, whatever the answer is. */
+  private boolean handshakeRead;
 
   /** Nothing more will be written. */
   private boolean finished;
@@ -64,6 +69,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     line.add(new Exchange(this, head, body, weightBytes));
     if (!HttpUtil.isKeepAlive(head) || thread.isDraining()) {
       readNoMore();
+    } else if (head.headers()
+        .containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
+      handshakeRead = true;
+      reader.stop();
     }
     serveWaiting();
   }
@@ -123,6 +132,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         break;
       }
       line.removeFirst();
+      lastRequestRead |= handshakeRead && line.isEmpty();
       write(next, answer);
       serveWaiting();
     }

@@ -35,6 +35,8 @@ class HttpServerTest {
   private static final int BODY_MAX = 100_000;
   private static final int DEPTH_MAX = 4;
   private static final Duration LONG = Duration.ofMinutes(5);
+  private static final String HANDSHAKE =
+      " HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
   private static final String POST = "POST /echo HTTP/1.1\r\n";
 
   private final BlockingQueue<Runnable> deferred = new LinkedBlockingQueue<>();
@@ -83,6 +85,41 @@ class HttpServerTest {
     RawClient client = start().send(POST + headers + "\r\n\r\n0\r\n\r\n").get("/next");
 
     assertRefused(client, 400, "bad_request");
+  }
+
+  @Test
+  void soDoesAnObsoleteHandshakeThatWouldSwallowTheStartOfTheNextRequest() throws Exception {
+    String draft = "GET / HTTP/1.1\r\nSec-WebSocket-Key1: 1\r\nSec-WebSocket-Key2: 2\r\n\r\n";
+    RawClient client = start().send(draft + "PROPFIND" + POST + "\r\n");
+
+    assertRefused(client, 400, "bad_request");
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void whatFollowsAHandshakeIsNotServed() throws Exception {
+    RawClient client = start().get("/later/1").send("GET /upgrade" + HANDSHAKE + POST + "\r\n");
+    deferred.take().run();
+
+    assertThat(client.read().body()).isEqualTo("/later/1");
+    assertThat(new String(client.in.readNBytes(4), ISO_8859_1)).isEqualTo("mine");
+    assertThat(served).hasValue(2);
+  }
+
+  @Test
+  void notEvenIfTheHandshakeIsRefused() throws Exception {
+    RawClient client = start().send("GET /busy" + HANDSHAKE + POST + "\r\n");
+
+    assertThat(client.read().headers()).containsEntry("connection", "close");
+    assertThat(client.isAtEnd()).isTrue();
+    assertThat(served).hasValue(1);
+  }
+
+  @Test
+  void anOfferOfHttp2LeavesTheConnectionAsItWas() throws Exception {
+    RawClient client = start().send("GET /a" + HANDSHAKE.replace("websocket", "h2c")).get("/b");
+
+    assertThat(List.of(client.read().body(), client.read().body())).containsExactly("/a", "/b");
   }
 
   @Test
