@@ -16,7 +16,6 @@ final class Console {
       """
       content-security-policy: default-src 'self'; img-src data:; frame-ancestors 'none'\r
       x-content-type-options: nosniff\r
-      cache-control: no-cache\r
       """;
 
   private Console() {}

@@ -10,12 +10,15 @@ import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Logs;
 import dev.holdfast.server.security.Security;
+import dev.holdfast.server.security.WebNames;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -118,6 +121,26 @@ final class NodeCommand implements Callable<Integer> {
               + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
   Duration rehearsal = REHEARSAL;
 
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Pages of these origins, such as https://shop.example.com, may call and watch with their"
+              + " visitors' cookies, as the node's own pages may.")
+  List<String> origins = new ArrayList<>();
+
+  @Option(
+      names = "--admin-host",
+      paramLabel = "NAME",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Without --tls the admin port answers to these names, and otherwise only to IP addresses,"
+              + " localhost, --host and --bind.")
+  List<String> adminHosts = new ArrayList<>();
+
   @Mixin SecurityOptions guard;
 
   @Mixin LogOptions logs;
@@ -170,6 +193,7 @@ final class NodeCommand implements Callable<Integer> {
         new InetSocketAddress(local, port + 2),
         InetSocketAddress.createUnresolved(advertised, port + 2),
         security,
+        WebNames.of(origins, adminHosts),
         application.jar(),
         application.settingsWithSecrets(),
         heap.fit(Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20)),

@@ -6,7 +6,6 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Router;
-import dev.holdfast.runtime.port.Response;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,29 +25,36 @@ public final class Atlas {
 
   private static final int UNKNOWN = -1;
 
+  private final String cluster;
   private final ShardMap map;
   private final Router router;
   private final Function<NodeId, @Nullable InetSocketAddress> addresses;
-  private @Nullable Response latest;
+  private @Nullable Answer latest;
   private long madeAtNanos;
 
   /**
+   * @param cluster its id, which a client sends back, since an address may pass to another cluster
    * @param nodes the host and port of each node that owns anything
    * @param owners for each shard, an index into {@code nodes}, or -1
    */
-  private record Page(List<String> nodes, int[] owners, Map<String, String> types) {}
+  private record Page(
+      String cluster, List<String> nodes, int[] owners, Map<String, String> types) {}
 
   /** {@code addresses} says where a node serves clients, and must not block. */
   public Atlas(
-      ShardMap map, Router router, Function<NodeId, @Nullable InetSocketAddress> addresses) {
+      String cluster,
+      ShardMap map,
+      Router router,
+      Function<NodeId, @Nullable InetSocketAddress> addresses) {
+    this.cluster = cluster;
     this.map = map;
     this.router = router;
     this.addresses = addresses;
   }
 
-  synchronized Response page() {
+  synchronized Answer page() {
     if (latest == null || System.nanoTime() - madeAtNanos > FRESH_NANOS) {
-      latest = new Response(200, Json.write(draw()));
+      latest = Answer.success(200, "application/json", Json.write(draw()));
       madeAtNanos = System.nanoTime();
     }
     return latest;
@@ -64,7 +70,7 @@ public final class Atlas {
       owners[shard] =
           owner == null ? UNKNOWN : indexes.computeIfAbsent(owner.node(), node -> add(node, nodes));
     }
-    return new Page(nodes, owners, router.typesByRoute());
+    return new Page(cluster, nodes, owners, router.typesByRoute());
   }
 
   private int add(NodeId node, List<String> nodes) {

@@ -26,6 +26,7 @@ public final class Gateway implements Service {
 
   private final Router router;
   private final @Nullable Authentication authentication;
+  private final Doorstep doorstep;
   private final Atlas atlas;
   private final BiConsumer<Exchange, Routed.ToFeed> watchers;
   private final Courier<Trip> outward;
@@ -41,6 +42,7 @@ public final class Gateway implements Service {
       Loop httpLoop,
       Loop nodeLoop,
       Blueprint application,
+      Doorstep doorstep,
       Atlas atlas,
       BiConsumer<ObjectRequest, Consumer<Response>> node,
       BiConsumer<Exchange, Routed.ToFeed> watchers,
@@ -52,6 +54,7 @@ public final class Gateway implements Service {
             .doorkeeper()
             .map(keeper -> new Authentication(httpLoop, keeper, this::dispatch))
             .orElse(null);
+    this.doorstep = doorstep;
     this.atlas = atlas;
     this.watchers = watchers;
     outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
@@ -62,7 +65,11 @@ public final class Gateway implements Service {
   public void serve(Exchange exchange) {
     Routed routed =
         router.route(exchange.method(), exchange.target(), exchange.body(), keyOf(exchange));
-    if (authentication == null) {
+    boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
+    Response refusal = doorstep.refusalOf(exchange.head().headers(), isAuthenticated);
+    if (refusal != null) {
+      exchange.respond(refusal);
+    } else if (authentication == null) {
       dispatch(exchange, routed);
     } else {
       authentication.add(exchange, routed);
@@ -74,7 +81,7 @@ public final class Gateway implements Service {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);
       case Routed.Asset(String type, byte[] content) ->
-          exchange.respond(new Answer(200, type, content));
+          exchange.respond(Answer.success(200, type, content));
       case Routed.ToAtlas _ -> exchange.respond(atlas.page());
       case Routed.WrongMethod(var allowed) -> exchange.respond(Answer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);

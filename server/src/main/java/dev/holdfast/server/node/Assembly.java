@@ -20,9 +20,11 @@ import dev.holdfast.server.disk.SegmentedLog;
 import dev.holdfast.server.feed.FeedLimits;
 import dev.holdfast.server.feed.Watchers;
 import dev.holdfast.server.http.Atlas;
+import dev.holdfast.server.http.Doorstep;
 import dev.holdfast.server.http.Gateway;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
+import dev.holdfast.server.http.Origins;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Pace;
@@ -163,8 +165,11 @@ final class Assembly {
 
   HttpServer serveClients(Engine engine, Tls tls) throws IOException {
     Node node = engine.node();
+    String cluster = engine.membership().clusterId();
+    var doorstep = new Doorstep(cluster, new Origins(!tls.equals(Tls.OFF), config.web().origins()));
     var atlas =
-        new Atlas(node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
+        new Atlas(
+            cluster, node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
     var heap = HeapBudget.ofThisProcess();
     SocketBudget clients = sockets.part(heap.connectionsMax());
     var limits = HttpLimits.forClients(clients, heap.bytes(HeapBudget.Share.HTTP));
@@ -178,7 +183,14 @@ final class Assembly {
         thread -> {
           thread.keepPace(new Pace(LOOP_BEAT_NANOS));
           return new Gateway(
-              thread, loop, blueprint, atlas, node::submit, watchers::accept, tripBytesMax);
+              thread,
+              loop,
+              blueprint,
+              doorstep,
+              atlas,
+              node::submit,
+              watchers::accept,
+              tripBytesMax);
         };
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
     instruments.watch(http);

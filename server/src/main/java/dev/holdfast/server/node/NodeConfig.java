@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.coordinator.Addresses;
 import dev.holdfast.server.security.Security;
+import dev.holdfast.server.security.WebNames;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Map;
  * @param peer where other nodes are served
  * @param advertisedPeer where other nodes are told to find {@code peer}; it may be unresolved
  * @param security guards all three ports, and the way to the coordinator
+ * @param web the names that browsers may use, besides the node's own
  * @param application the application's jar
  * @param settings for the application
  * @param replication the protocol's timings and bounds
@@ -41,6 +43,7 @@ public record NodeConfig(
     InetSocketAddress peer,
     InetSocketAddress advertisedPeer,
     Security security,
+    WebNames web,
     Path application,
     Map<String, String> settings,
     Settings replication,

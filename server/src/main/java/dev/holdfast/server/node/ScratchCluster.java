@@ -117,6 +117,7 @@ final class ScratchCluster {
         anyPort,
         anyPort,
         real.security(),
+        real.web(),
         real.application(),
         Map.of(),
         real.replication(),

@@ -101,6 +101,16 @@ class NodeServerIT {
   }
 
   @Test
+  void aPageOfAnotherSiteCannotUseTheAdminPort() throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (basePort + 1) + "/cluster"))
+            .header("Origin", "http://evil.test");
+
+    assertThat(client.send(request.build(), HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
   void aNodeThatIsStoppingCanBeScrapedUntilItsPortCloses() throws Exception {
     Future<?> stopping = threads.submit(nodes.getFirst()::close);
 

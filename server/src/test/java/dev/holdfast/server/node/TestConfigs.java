@@ -4,6 +4,7 @@ import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.security.Security;
+import dev.holdfast.server.security.WebNames;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +41,7 @@ record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
         new InetSocketAddress("127.0.0.1", port + 2),
         InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
         Security.OFF,
+        WebNames.NONE,
         folder.resolve(application),
         destinations,
         build.replication,

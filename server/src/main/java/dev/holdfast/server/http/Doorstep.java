@@ -1,0 +1,39 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns away what must not reach the application at all: requests that are meant for another
+ * cluster, and those that another site's page makes in a visitor's name.
+ */
+public record Doorstep(String cluster, Origins origins) {
+  private static final AsciiString CLUSTER = AsciiString.cached("holdfast-cluster");
+
+  /** The client's own cluster may be well at another address, so it is told to try again. */
+  private static final Response WRONG_CLUSTER =
+      Problems.of(
+          503,
+          "wrong_cluster",
+          "This node is of another cluster than the one that the client first reached. If that one"
+              + " has been replaced, as by a restore, build a new client.");
+
+  private static final Response FOREIGN_ORIGIN =
+      Problems.of(
+          403,
+          "foreign_origin",
+          "A page of another origin may not use the visitor's cookies. If the page is yours, start"
+              + " the nodes with --allow-origin and its origin.");
+
+  /** Returns the refusal, if any. Cookies matter only if the request {@code isAuthenticated}. */
+  @Nullable Response refusalOf(HttpHeaders headers, boolean isAuthenticated) {
+    String meant = headers.get(CLUSTER);
+    if (meant != null && !meant.equals(cluster)) {
+      return WRONG_CLUSTER;
+    }
+    return isAuthenticated && origins.isForged(headers) ? FOREIGN_ORIGIN : null;
+  }
+}

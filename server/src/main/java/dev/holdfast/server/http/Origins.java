@@ -1,0 +1,41 @@
+package dev.holdfast.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Tells the requests that a browser makes for another site's page from those of the port's own
+ * pages. A script can neither set nor remove the headers that say so.
+ *
+ * @param encrypted whether the port speaks TLS, so that a plain page under its name is not its own
+ * @param allowed further origins that count as its own, in lower case
+ */
+public record Origins(boolean encrypted, Set<String> allowed) {
+  /** A request that names no origin is not a page's, or is a read whose answer it cannot see. */
+  public boolean isForeign(HttpHeaders headers) {
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin == null || allowed.contains(origin.toLowerCase(Locale.ROOT))) {
+      return false;
+    }
+    // The browser's own word holds behind a proxy that changes Host, but it is not always given.
+    String site = headers.get("sec-fetch-site");
+    if (site != null) {
+      return !site.equals("same-origin");
+    }
+    String host = headers.get(HttpHeaderNames.HOST, "");
+    return !origin.equalsIgnoreCase("https://" + host)
+        && (encrypted || !origin.equalsIgnoreCase("http://" + host));
+  }
+
+  /** Whether another site's page sent it with credentials that the browser added by itself. */
+  boolean isForged(HttpHeaders headers) {
+    if (!isForeign(headers)) {
+      return false;
+    }
+    String login = headers.get(HttpHeaderNames.AUTHORIZATION);
+    return headers.contains(HttpHeaderNames.COOKIE)
+        || (login != null && !login.toLowerCase(Locale.ROOT).startsWith("bearer "));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.holdfast.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Reply;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.server.admin.BrowserGuard;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.SocketBudget;
+import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.security.WebNames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the two ports let through, and what they add to an answer. A ";" parts two headers. */
+@Timeout(120)
+class GatewayTest {
+  private final AtomicInteger reached = new AtomicInteger();
+  private boolean authenticates;
+  private boolean encrypted;
+
+  @Test
+  void aSuccessIsMarkedAsTheClustersOwn() throws IOException {
+    assertThat(ask("POST /things/200", "").headers()).containsKey("holdfast-success");
+    assertThat(ask("POST /things/204", "").headers()).containsKey("holdfast-success");
+    assertThat(ask("GET /.holdfast/map", "").headers()).containsKey("holdfast-success");
+    assertThat(ask("POST /things/409", "").headers()).doesNotContainKey("holdfast-success");
+  }
+
+  @Test
+  void noCacheMayKeepAnAnswer() throws IOException {
+    for (String request : List.of("GET /things/200", "GET /things/410", "GET /no/route")) {
+      assertThat(ask(request, "").headers()).containsEntry("cache-control", "no-store");
+    }
+  }
+
+  @Test
+  void aRequestForAnotherClusterIsNeitherRunNorSettled() throws IOException {
+    RawClient.Reply reply = ask("POST /things/200", "Holdfast-Cluster: theirs");
+
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.headers()).doesNotContainKeys("holdfast-refusal", "holdfast-success");
+    assertThat(reached).hasValue(0);
+    assertThat(ask("POST /things/200", "Holdfast-Cluster: ours").status()).isEqualTo(200);
+    assertThat(ask("GET /.holdfast/map", "").body()).contains("\"cluster\":\"ours\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          403 | Cookie: s=1;Origin: http://shop.test:8000
+          403 | Cookie: s=1;Origin: https://blog.shop.test
+          403 | Cookie: s=1;Origin: null
+          403 | Cookie: s=1;Origin: http://shop.test;Sec-Fetch-Site: cross-site
+          403 | Authorization: Basic YTpi;Origin: https://evil.test
+          200 | Cookie: s=1
+          200 | Cookie: s=1;Origin: http://shop.test
+          200 | Cookie: s=1;Origin: https://shop.test
+          200 | Cookie: s=1;Origin: https://front.test;Sec-Fetch-Site: same-origin
+          200 | Cookie: s=1;Origin: https://friend.test;Sec-Fetch-Site: cross-site
+          200 | Authorization: Bearer t;Origin: https://other.test
+          200 | Origin: https://other.test
+          """)
+  void anotherSitesPageCannotActAsItsVisitor(int status, String headers) throws IOException {
+    authenticates = true;
+
+    RawClient.Reply reply = ask("POST /things/200", "Host: shop.test;" + headers);
+
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reached).hasValue(status == 200 ? 1 : 0);
+    assertThat(reply.body().contains("--allow-origin")).isEqualTo(status == 403);
+  }
+
+  @Test
+  void norCanAPlainPageUnderTheNameOfAnEncryptedPort() throws IOException {
+    authenticates = true;
+    encrypted = true;
+    String headers = "Host: shop.test;Cookie: s=1;Origin: ";
+
+    assertThat(ask("POST /things/200", headers + "http://shop.test").status()).isEqualTo(403);
+    assertThat(ask("POST /things/200", headers + "https://shop.test").status()).isEqualTo(200);
+  }
+
+  @Test
+  void cookiesMeanNothingWithoutAnAuthenticator() throws IOException {
+    String headers = "Host: shop.test;Cookie: s=1;Origin: https://other.test";
+
+    assertThat(ask("POST /things/200", headers).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          403 | POST /drop        | Host: 127.0.0.1:7001;Origin: http://evil.test
+          403 | POST /drop        | Host: 127.0.0.1:7001;Origin: http://127.0.0.1:7000
+          403 | POST /drop        | Host: 127.0.0.1:7001;Origin: null
+          403 | POST /drop        | Host: evil.test:7001;Origin: http://evil.test:7001
+          403 | GET /cluster      | Host: evil.test
+          403 | GET /cluster      | Host: printer:7001
+          403 | GET /cluster      | Host: evil.localhost:7001
+          403 | GET /cluster      | Host: 127.0.0.1.evil.test:7001
+          200 | GET /health/ready | Host: balancer.test
+          200 | POST /drop        | Host: 10.0.0.1:7001
+          200 | POST /drop        | Host: [::1]:7001;Origin: http://[::1]:7001
+          200 | POST /drop        | Host: localhost:9000;Origin: http://localhost:9000
+          200 | POST /drop        | Host: Node1.test:7001;Origin: http://node1.test:7001
+          200 | GET /metrics      | Host: upstream
+          """)
+  void noWebPageButTheConsoleReachesAnAdminPortWithoutAToken(
+      int status, String request, String headers) throws IOException {
+    Service routes = exchange -> exchange.respond(new Response(200, new byte[0]));
+
+    RawClient.Reply reply =
+        ask(_ -> new BrowserGuard(List.of("node1.TEST"), routes), request, headers);
+
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reply.body().contains("--admin-host")).isEqualTo(status == 403);
+  }
+
+  private RawClient.Reply ask(String request, String headers) throws IOException {
+    Application things =
+        app -> {
+          if (authenticates) {
+            app.authenticator(_ -> Optional.of("ann"));
+          }
+          app.type("thing", _ -> new Object())
+              .get("/things/{id}", (_, _) -> Reply.noContent())
+              .post("/things/{id}", (_, _) -> Reply.noContent());
+        };
+    var blueprint = Blueprint.of(things, Map.of());
+    var atlas = new Atlas("ours", new ShardMap(1), blueprint.router(), _ -> null);
+    var friends = WebNames.of(List.of("https://Friend.test:443/"), List.of()).origins();
+    var doorstep = new Doorstep("ours", new Origins(encrypted, friends));
+    try (var node = new Loop("node")) {
+      return ask(
+          loop ->
+              new Gateway(loop, node, blueprint, doorstep, atlas, this::run, (_, _) -> {}, 1 << 20),
+          request,
+          headers);
+    }
+  }
+
+  private static RawClient.Reply ask(
+      Function<Loop, Service> service, String request, String headers) throws IOException {
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
+    try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
+        var client = new RawClient(server.address())) {
+      String lines = headers.isEmpty() ? "" : headers.replace(";", "\r\n") + "\r\n";
+      return client.send(request + " HTTP/1.1\r\n" + lines + "\r\n").read();
+    }
+  }
+
+  /** An object answers with the status that is its id. */
+  private void run(ObjectRequest request, Consumer<Response> answer) {
+    reached.incrementAndGet();
+    answer.accept(new Response(Integer.parseInt(request.object().id()), "{}".getBytes(UTF_8)));
+  }
+}
