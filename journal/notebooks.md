@@ -73,4 +73,4 @@ The third run then failed in the same way. After a partition and a SIGTERM of tw
 Notebooks has no handler that can harm a node. The bug has since been [mended](quarantine-needs-a-cause-of-death.md).
 
 **The TypeScript client did little for half of the run.** A quarter of all calls ended as `OutcomeUnknown`, most of them that client's. In a second run with TLS, Node's one thread was busy
-all the time and held up to 1,600 descriptors, since each call that times out closes its connection and the next needs a handshake. The load now sends a call through the Java client when 32 are under way in Node.
+all the time and held up to 1,600 descriptors, since each call that times out closes its connection and the next needs a handshake. For a while the load sent a call through the Java client when 32 were under way in Node. The client has since been [mended](bugs/typescript-client-chokes-on-handshakes.md).

@@ -19,12 +19,30 @@ export interface CallOptions {
     key?: string;
     /** Gives up, as if time had run out. */
     signal?: AbortSignal;
+    /**
+     * No attempt begins after this time, by `Date.now()`, as when a key that was sent before expires.
+     * A signal's timer would not do for that, since it stands still while a machine sleeps.
+     */
+    deadline?: number;
 }
 export interface Listener {
     /** Takes each message: text of a JSON feed, or else bytes. A connection's first is a whole view. */
     onMessage(message: string | Uint8Array): void;
-    /** The connection is lost, has fallen silent, or could not be made. Another is on its way. */
-    onDisconnect?(): void;
+    /**
+     * The connection is lost, has fallen silent, or could not be made. Another is on its way.
+     * If the path, the credentials or `openSocket` failed, `cause` says how.
+     */
+    onDisconnect?(cause?: unknown): void;
+}
+/**
+ * A decimal that a `number` would round. It is sent back as it came, and arithmetic on it throws.
+ * (A whole number beyond 2^53 arrives as a `bigint`.)
+ */
+export declare class Decimal {
+    readonly text: string;
+    constructor(text: string);
+    toString(): string;
+    valueOf(): never;
 }
 /** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
 export declare class Refused extends Error {
@@ -80,7 +98,7 @@ export declare class Holdfast {
      */
     watch(path: string | (() => string), listener: Listener): () => void;
     /** Like `watch`, but keeps the view of a JSON feed. `apply` does what the feed's own does. */
-    watchView<V, C>(path: string | (() => string), apply: (view: V, change: C) => V, onView: (view: V, version: number) => void, onDisconnect?: () => void): () => void;
+    watchView<V, C>(path: string | (() => string), apply: (view: V, change: C) => V, onView: (view: V, version: number) => void, onDisconnect?: (cause?: unknown) => void): () => void;
 }
 /** Makes an idempotency key. Unlike `crypto.randomUUID`, it works on a page without TLS. */
 export declare function newKey(): string;

@@ -23,13 +23,39 @@ export interface CallOptions {
   key?: string;
   /** Gives up, as if time had run out. */
   signal?: AbortSignal;
+  /**
+   * No attempt begins after this time, by `Date.now()`, as when a key that was sent before expires.
+   * A signal's timer would not do for that, since it stands still while a machine sleeps.
+   */
+  deadline?: number;
 }
 
 export interface Listener {
   /** Takes each message: text of a JSON feed, or else bytes. A connection's first is a whole view. */
   onMessage(message: string | Uint8Array): void;
-  /** The connection is lost, has fallen silent, or could not be made. Another is on its way. */
-  onDisconnect?(): void;
+  /**
+   * The connection is lost, has fallen silent, or could not be made. Another is on its way.
+   * If the path, the credentials or `openSocket` failed, `cause` says how.
+   */
+  onDisconnect?(cause?: unknown): void;
+}
+
+/**
+ * A decimal that a `number` would round. It is sent back as it came, and arithmetic on it throws.
+ * (A whole number beyond 2^53 arrives as a `bigint`.)
+ */
+export class Decimal {
+  constructor(readonly text: string) {
+    if (!DECIMAL.test(text)) throw new TypeError(`This is not a number in JSON: ${text}`);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+
+  valueOf(): never {
+    throw new TypeError(`A number cannot hold ${this.text}. Use its text.`);
+  }
 }
 
 /** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
@@ -78,6 +104,13 @@ const SILENCE_MILLIS = 7_000;
 const SILENCE_MILLIS_MAX = 120_000;
 /** HTTP would trim outer spaces and replace other characters, so that two keys became one. */
 const KEY = /^[!-~]([ -~]{0,254}[!-~])?$/;
+const DECIMAL = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
+/** A double keeps every number that has fewer digits, and a shorter exponent. */
+const MAY_BE_ROUNDED = /[\d.]{16}|\d[eE][-+]?\d{3}/;
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** Node closes a connection that has been idle for this long. */
+const IDLE_MILLIS = 4_000;
+const HANDSHAKE_GAP_MILLIS = 5;
 
 /** Sends calls under idempotency keys, and repeats them through failures until it has an answer. */
 export class Holdfast {
@@ -118,36 +151,57 @@ export class Holdfast {
     const { key = newKey() } = options;
     checkKey(key);
     checkPath(path);
+    const body = stringify(value);
     const patience = Math.min(this.#options.patienceMillis ?? 30_000, PATIENCE_MILLIS_MAX);
-    const over = either(AbortSignal.timeout(patience), options.signal);
-    const wallDeadline = Date.now() + WALL_MILLIS_MAX;
-    const [writes, body] = [method !== "GET", JSON.stringify(value)];
+    return within(patience, options.signal, (over) => this.#deliver(method, path, body, key, options, over));
+  }
+
+  async #deliver<A>(
+    method: string,
+    path: string,
+    body: string | undefined,
+    key: string,
+    options: CallOptions,
+    over: AbortSignal,
+  ): Promise<A> {
+    const wallDeadline = Math.min(Date.now() + WALL_MILLIS_MAX, options.deadline ?? Infinity);
+    const writes = method !== "GET";
     const isOwnKey = options.key !== undefined; // It may have been sent before this call.
-    const ended = new Promise<undefined>((resolve) => over.addEventListener("abort", () => resolve(undefined)));
     const hasTime = () => !over.aborted && Date.now() < wallDeadline;
     let sent = false; // Whether some attempt may have left this process.
     let timeoutMillis = FIRST_TIMEOUT_MILLIS;
     let cause: unknown;
 
     for (let failures = 0; hasTime(); failures++) {
-      const node = this.#node;
+      let node = this.#node;
       const sentBefore = sent;
       let restMillis = 0;
       let refusal: Refused | undefined;
       try {
-        const headers = new Headers(await Promise.race([this.#options.credentials?.(), ended]));
+        const headers = new Headers(await unless(over, this.#options.credentials?.()));
+        do {
+          node = this.#node;
+          await Handshakes.of(node)?.turn(over);
+        } while (node !== this.#node && hasTime());
         if (!hasTime()) break;
         if (writes) {
           headers.set("Content-Type", "application/json");
           headers.set("Idempotency-Key", key);
         }
-        const signal = either(AbortSignal.timeout(timeoutMillis), over);
         // A redirect that was followed would turn a change into a GET, and pass off that one's answer.
-        const init: RequestInit = { method, headers, body, signal, cache: "no-store", redirect: "manual" };
+        const init: RequestInit = { method, headers, body, cache: "no-store", redirect: "manual" };
         sent = true;
-        const response = await (this.#options.fetch ?? fetch)(new URL(path, node), init);
-        const [status, text] = [response.status, await response.text()];
-        if (response.ok) return text ? JSON.parse(text) : (undefined as A);
+        const [response, text] = await within(timeoutMillis, over, async (signal) => {
+          const head = await (this.#options.fetch ?? fetch)(new URL(path, node), { ...init, signal });
+          return [head, await head.text()] as const;
+        });
+        Handshakes.of(node)?.giveBack();
+        const status = response.status;
+        if (response.ok) {
+          if (response.headers.get("Holdfast-Success") === "final") return (text ? parse(text) : undefined) as A;
+          // A proxy answers some requests itself, as with a challenge or a page that asks for a login.
+          throw new Error(`${node} answered ${status}, but not as a node does, with Holdfast-Success`);
+        }
 
         refusal = new Refused(status, problemIn(text));
         cause = refusal;
@@ -167,7 +221,7 @@ export class Holdfast {
         if (refusal && error === refusal) throw error;
         cause = error;
         // Even a refused connection leaves `sent` as it is: it may be the second that `fetch` made, as after a 421.
-        if ((Object(error) as { name?: string }).name === "TimeoutError") timeoutMillis *= 2;
+        if (isTimeout(error)) timeoutMillis *= 2;
         this.#leave(node);
       }
       await backOff(failures, restMillis, over);
@@ -202,15 +256,25 @@ export class Holdfast {
     const stop = new AbortController();
     (async () => {
       let firstMessageMillis = SILENCE_MILLIS;
+      let credentialsMillis = SILENCE_MILLIS;
       for (let failures = 0; !stop.signal.aborted; failures++) {
         const node = this.#node;
-        const ending = await this.#follow(new URL(nextTarget(), node), listener, firstMessageMillis, stop.signal);
-        if (ending === "heard") [failures, firstMessageMillis] = [0, SILENCE_MILLIS];
-        // A script sees nothing of a message until all of it is there, and a large view may be slow.
-        if (ending === "slow") firstMessageMillis = Math.min(2 * firstMessageMillis, SILENCE_MILLIS_MAX);
+        let cause: unknown;
+        try {
+          const headers = await within(credentialsMillis, stop.signal, (late) => unless(late, this.#options.credentials?.()));
+          if (stop.signal.aborted) return;
+          const ending = await this.#follow(new URL(nextTarget(), node), headers ?? {}, listener, firstMessageMillis, stop.signal);
+          if (ending === "heard") [failures, firstMessageMillis] = [0, SILENCE_MILLIS];
+          // A script sees nothing of a message until all of it is there, and a large view may be slow.
+          if (ending === "slow") firstMessageMillis = Math.min(2 * firstMessageMillis, SILENCE_MILLIS_MAX);
+        } catch (error) {
+          cause = error;
+          if (isTimeout(error)) credentialsMillis = Math.min(2 * credentialsMillis, SILENCE_MILLIS_MAX);
+        }
         if (stop.signal.aborted) return;
         this.#leave(node);
-        listener.onDisconnect?.();
+        // What the listener throws is reported as any callback's is, and does not end the watch.
+        queueMicrotask(() => stop.signal.aborted || listener.onDisconnect?.(cause));
         await backOff(failures, 0, stop.signal);
       }
     })();
@@ -222,13 +286,13 @@ export class Holdfast {
     path: string | (() => string),
     apply: (view: V, change: C) => V,
     onView: (view: V, version: number) => void,
-    onDisconnect?: () => void,
+    onDisconnect?: (cause?: unknown) => void,
   ): () => void {
     let view: V;
     return this.watch(path, {
       onDisconnect,
       onMessage(text) {
-        const message: { version: number; view: V; changes?: C[] } = JSON.parse(text as string);
+        const message = parse(text as string) as { version: number; view: V; changes?: C[] };
         view = message.changes ? message.changes.reduce((old, change) => apply(old, change), view) : message.view;
         onView(view, message.version);
       },
@@ -239,9 +303,7 @@ export class Holdfast {
    * Reads one connection until it closes or falls silent. Returns "heard" if it brought a message,
    * "slow" if it opened and time ran out before the first, and otherwise "failed".
    */
-  async #follow(url: URL, listener: Listener, firstMessageMillis: number, stop: AbortSignal) {
-    const headers = await (async () => (await this.#options.credentials?.()) ?? {})().catch(() => null);
-    if (headers === null || stop.aborted) return "failed";
+  #follow(url: URL, headers: Record<string, string>, listener: Listener, firstMessageMillis: number, stop: AbortSignal) {
     const address = url.href.replace(/^http/, "ws");
     const socket = this.#options.openSocket?.(address, headers) ?? new WebSocket(address);
     socket.binaryType = "arraybuffer";
@@ -288,6 +350,54 @@ export class Holdfast {
   }
 }
 
+/**
+ * Paces the TLS handshakes with one node. An attempt that times out loses its connection. If all those of a stall
+ * made new ones at once, the handshakes would fill Node's one thread, and so time out the next attempts too.
+ * So an attempt takes the connection that an answered one has left, or waits for its turn to make one.
+ */
+class Handshakes {
+  /** Clients share these, as they share the connections of `fetch` and the thread. */
+  static readonly #byNode = new Map<string, Handshakes>();
+
+  /** When each spare connection was left, oldest first. */
+  readonly #spareSince: number[] = [];
+  /** Calls, each for no longer than its patience. */
+  readonly #waiting = new Set<() => void>();
+  #pausing = false;
+
+  /** A browser bounds its own connections, and makes them on other threads. */
+  static of(node: string): Handshakes | undefined {
+    if (globalThis.location || !node.startsWith("https:")) return undefined;
+    if (!Handshakes.#byNode.has(node)) Handshakes.#byNode.set(node, new Handshakes());
+    return Handshakes.#byNode.get(node);
+  }
+
+  async turn(over: AbortSignal): Promise<void> {
+    if (performance.now() - (this.#spareSince.pop() ?? -Infinity) < IDLE_MILLIS) return;
+    this.#spareSince.length = 0;
+    if (!this.#pausing) return this.#pause();
+    let wake = () => {};
+    const woken = new Promise<void>((resolve) => this.#waiting.add((wake = resolve)));
+    await unless(over, woken).finally(() => this.#waiting.delete(wake));
+  }
+
+  giveBack() {
+    if (!this.#wakeOne()) this.#spareSince.push(performance.now());
+  }
+
+  /** A busy thread fires its timers late, so the pace falls to what the thread can do. */
+  #pause() {
+    this.#pausing = true;
+    setTimeout(() => (this.#wakeOne() ? this.#pause() : (this.#pausing = false)), HANDSHAKE_GAP_MILLIS);
+  }
+
+  #wakeOne(): boolean {
+    const [first] = this.#waiting;
+    first?.();
+    return this.#waiting.delete(first);
+  }
+}
+
 /** Makes an idempotency key. Unlike `crypto.randomUUID`, it works on a page without TLS. */
 export function newKey(): string {
   const bytes = crypto.getRandomValues(new Uint8Array(16));
@@ -318,20 +428,79 @@ function withParameter(path: string, name: string, value: string): string {
 
 function problemIn(text: string): Refused["problem"] {
   try {
-    return Object(JSON.parse(text));
+    return Object(parse(text));
   } catch {
     return {}; // A proxy's own page.
   }
 }
 
-/** Returns a signal that aborts when either does. */
-function either(first: AbortSignal, second?: AbortSignal): AbortSignal {
-  const both = new AbortController();
-  for (const signal of second ? [first, second] : [first]) {
-    if (signal.aborted) both.abort(signal.reason);
-    signal.addEventListener("abort", () => both.abort(signal.reason), { signal: both.signal });
+/** Like `JSON.parse`, but it rounds no number. Node 20 shows a reviver no digits, so they pass through it as strings. */
+function parse(text: string): unknown {
+  const rounded = JSON.parse(text);
+  if (!MAY_BE_ROUNDED.test(text)) return rounded;
+  let mark: string | undefined;
+  const marked = text.replace(STRING_OR_NUMBER, (it) => (it[0] === '"' || fitsNumber(it) ? it : `"${(mark ??= newKey())}${it}"`));
+  if (mark === undefined) return rounded;
+  return JSON.parse(marked, (_, value) => {
+    if (typeof value !== "string" || !value.startsWith(mark!)) return value;
+    const digits = value.slice(mark!.length);
+    return /[.eE]/.test(digits) ? new Decimal(digits) : BigInt(digits);
+  });
+}
+
+/** Whether a `number` would be written back with the same value, and if it is whole, could be counted with. */
+function fitsNumber(text: string): boolean {
+  const number = Number(text);
+  if (!/[.eE]/.test(text)) return Number.isSafeInteger(number);
+  return Number.isFinite(number) && magnitudeOf(String(number)) === magnitudeOf(text);
+}
+
+/** Spells equal decimals alike, whatever their sign. */
+function magnitudeOf(text: string): string {
+  const [, whole, fraction = "", exponent = "0"] = DECIMAL.exec(text)!;
+  const digits = (whole + fraction).replace(/^0+/, "");
+  return digits && `${digits.replace(/0+$/, "")}e${Number(exponent) + digits.length - fraction.length}`;
+}
+
+/** Like `JSON.stringify`, but it writes what `parse` reads, and does not send null for a number. */
+function stringify(whole: unknown): string | undefined {
+  let mark: string | undefined;
+  const text = JSON.stringify(whole, (_, value) => {
+    if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}.`);
+    return typeof value === "bigint" || value instanceof Decimal ? (mark ??= newKey()) + String(value) : value;
+  });
+  return mark === undefined ? text : text.replace(new RegExp(`"${mark}([^"]*)"`, "g"), "$1");
+}
+
+/** Gives `work` a signal that aborts after `millis`, or when `outer` does. It leaves no timer or listener behind. */
+async function within<T>(millis: number, outer: AbortSignal | undefined, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const inner = new AbortController();
+  const follow = () => inner.abort(outer?.reason);
+  const timer = setTimeout(() => inner.abort(new DOMException("Time ran out.", "TimeoutError")), millis);
+  if (outer?.aborted) follow();
+  outer?.addEventListener("abort", follow);
+  try {
+    return await work(inner.signal);
+  } finally {
+    clearTimeout(timer);
+    outer?.removeEventListener("abort", follow);
   }
-  return both.signal;
+}
+
+/** Waits for `pending`, or throws the reason of `signal` if that aborts first. */
+function unless<T>(signal: AbortSignal, pending: T | Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    Promise.resolve(pending)
+      .finally(() => signal.removeEventListener("abort", abort))
+      .then(resolve, reject);
+  });
+}
+
+function isTimeout(error: unknown): boolean {
+  return (Object(error) as { name?: string }).name === "TimeoutError";
 }
 
 /** Waits longer after each failure, and at random, so that a crowd does not return all at once. */

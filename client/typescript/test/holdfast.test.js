@@ -2,20 +2,21 @@
 // in a browser, against a real one.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { WebSocket, WebSocketServer } from "ws";
-import { Holdfast, NotRun, OutcomeUnknown, Refused } from "../dist/holdfast.js";
+import { Decimal, Holdfast, NotRun, OutcomeUnknown, Refused } from "../dist/holdfast.js";
 
 const HANG_UP = [0];
 const FINAL = { "Holdfast-Refusal": "final" };
+const SUCCESS = { "Holdfast-Success": "final" };
 
 /** A node that gives each of `answers` in turn, and then the last one again and again. */
 async function node(context, ...answers) {
   const seen = [];
   const server = createServer((request, response) => {
-    const [status, body, headers] = answers[Math.min(seen.length, answers.length - 1)];
+    const [status, body, headers = status < 300 ? SUCCESS : {}] = answers[Math.min(seen.length, answers.length - 1)];
     seen.push({ ...request.headers, url: request.url });
     if (status) response.writeHead(status, headers).end(JSON.stringify(body));
     else request.socket.destroy();
@@ -64,6 +65,98 @@ test("no other refusal settles a change, as a proxy may have sent it twice", asy
 
     await assert.rejects(clientOf(one, { fetch: fetchOnce }).post("/a", {}, { signal: stop.signal }), OutcomeUnknown);
   }
+});
+
+test("a proxy's own 2xx is no success", async (t) => {
+  const one = await node(t, [202, undefined, {}], [200, { back: "soon" }, {}], [201, { hold: "h1" }]);
+
+  assert.deepEqual(await clientOf(one).post("/a", {}), { hold: "h1" });
+});
+
+test("numbers are read and sent back with every digit", async () => {
+  const exact = '{"id":-1234567890123456789,"sums":[1234.567890123456789012,1E-400,1E+400],"note":"\\" 12345678901234567890"}';
+  const plain = "[9007199254740991,0.30000000000000004,1.0E300,10.500000000000000000,0.0000000000000000]";
+  const fetch = async (url, { body }) => new Response(body, url.pathname === "/no" ? { status: 409, headers: FINAL } : { headers: SUCCESS });
+  const answering = (text) => clientOf({ url: "http://node" }, { fetch: (url) => fetch(url, { body: text }) });
+  let sent;
+  const echoing = clientOf({ url: "http://node" }, { fetch: (url, init) => ((sent = init.body), fetch(url, init)) });
+
+  const read = await answering(exact).get("/a");
+  await echoing.put("/a", read);
+
+  assert.deepEqual([read.id, read.sums[0], sent], [-1234567890123456789n, new Decimal("1234.567890123456789012"), exact]);
+  assert.throws(() => read.sums[0] + 1, TypeError);
+  assert.deepEqual(await answering(plain).get("/a"), JSON.parse(plain));
+  await assert.rejects(answering(exact).get("/no"), { problem: read });
+  await assert.rejects(echoing.put("/a", { sum: NaN }), TypeError);
+});
+
+test("a call that has ended leaves no timer, and no listener on its signal", async (t) => {
+  const [timeouts, set, cleared] = [t.mock.method(AbortSignal, "timeout"), t.mock.method(globalThis, "setTimeout"), t.mock.method(globalThis, "clearTimeout")];
+  const { signal } = new AbortController();
+  const fetch = async () => new Response(null, { status: 404 });
+
+  await assert.rejects(clientOf({ url: "http://node" }, { fetch }).get("/a", { signal }), Refused);
+
+  const left = set.mock.calls.filter(({ result }) => !cleared.mock.calls.some((it) => it.arguments[0] === result));
+  assert.deepEqual([timeouts.mock.callCount(), left.length, getEventListeners(signal, "abort").length], [0, 0, 0]);
+});
+
+test("a crowd of calls makes its TLS connections one at a time, and uses those that it has at once", async () => {
+  const answers = [];
+  let isStalled = true;
+  const answer = () => new Response("1", { headers: SUCCESS });
+  const fetch = async () => (isStalled && (await new Promise((it) => answers.push(it))), answer());
+  const crowd = (size) => Array.from({ length: size }, () => clientOf({ url: "https://node" }, { fetch }).get("/a"));
+  // No timer fires while only promises are awaited.
+  const settle = async () => {
+    for (let i = 0; i < 1000; i++) await null;
+  };
+
+  const calls = crowd(100);
+  await settle();
+  assert.equal(answers.length, 1);
+
+  // Calls that are stuck hold up no others.
+  while (answers.length < 10) await new Promise(setImmediate);
+  isStalled = false;
+  answers.forEach((it) => it());
+  assert.equal((await Promise.all(calls)).length, 100);
+
+  [isStalled, answers.length] = [true, 0];
+  const more = crowd(10);
+  await settle();
+  assert.equal(answers.length, 10);
+  answers.forEach((it) => it());
+  await Promise.all(more);
+});
+
+test("a change is not repeated after its deadline, though no timer ran meanwhile", async (t) => {
+  const one = await node(t, HANG_UP, [201, {}]);
+  const start = Date.now();
+  t.mock.method(Date, "now", () => start + one.seen.length * 20 * 60_000);
+
+  await assert.rejects(clientOf(one).post("/a", {}, { key: "k", deadline: start + 5 * 60_000 }), OutcomeUnknown);
+});
+
+test("a watch outlasts a path that throws, credentials that never come, and a socket that cannot be made", { timeout: 60_000 }, async (t) => {
+  const failsOnce = (failure, then, failed = false) => () => (failed ? then() : ((failed = true), failure()));
+  const socket = { close() {} };
+  let opened;
+  const open = new Promise((resolve) => (opened = resolve));
+  const holdfast = new Holdfast({
+    nodes: ["http://node"],
+    credentials: failsOnce(() => new Promise(() => {}), () => ({})),
+    openSocket: failsOnce(() => assert.fail("no socket"), () => (opened(), socket)),
+  });
+  const [causes, views] = [[], []];
+
+  const path = failsOnce(() => assert.fail("no token"), () => "/w");
+  t.after(holdfast.watchView(path, (it) => it, (it) => views.push(it), (it) => causes.push(it.message)));
+  await open;
+  socket.onmessage({ data: '{"version":1,"view":1234567890123456789}' });
+
+  assert.deepEqual([causes, views], [["Time ran out.", "no token", "no socket"], [1234567890123456789n]]);
 });
 
 test("a malformed change is in doubt, as a proxy may have altered only its duplicate", async (t) => {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** Why a call has no answer to return. Which of the four it is says what you may do next. */
 public abstract sealed class HoldfastException extends RuntimeException {
@@ -15,12 +14,12 @@ public abstract sealed class HoldfastException extends RuntimeException {
   /** The answer is no, as for a seat that is taken. It is final: no attempt can still succeed. */
   public static final class Refused extends HoldfastException {
     private final int status;
-    private final transient JsonNode problem;
+    private final byte[] body;
 
     Refused(int status, byte[] body) {
       super(status + " " + new String(body, UTF_8), null);
       this.status = status;
-      problem = parse(body);
+      this.body = body;
     }
 
     /** Returns the HTTP status. It is 500 if the handler threw, which changes nothing. */
@@ -30,20 +29,20 @@ public abstract sealed class HoldfastException extends RuntimeException {
 
     /** Returns the problem's {@code code}, such as {@code seat_taken}, or else "". */
     public String code() {
-      return problem.path("code").asString("");
-    }
-
-    /** Reads the whole problem, with whatever fields the application added. */
-    public <T> T as(Class<T> type) {
-      return Holdfast.JSON.treeToValue(problem, type);
-    }
-
-    private static JsonNode parse(byte[] body) {
       try {
-        return Holdfast.JSON.readTree(body);
+        return Holdfast.JSON.readTree(body).path("code").asString("");
       } catch (JacksonException notOurs) {
-        return Holdfast.JSON.missingNode();
+        return "";
       }
+    }
+
+    /**
+     * Reads the whole problem, with whatever fields the application added.
+     *
+     * @throws JacksonException if it does not fit the type, or is not JSON, as a proxy's may not be
+     */
+    public <T> T as(Class<T> type) {
+      return Holdfast.JSON.readValue(body, type);
     }
   }
 

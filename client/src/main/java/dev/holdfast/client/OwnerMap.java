@@ -2,11 +2,28 @@ package dev.holdfast.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
-/** What a node serves at {@code /.holdfast/map}. It is a hint: a stale one only costs a hop. */
-record OwnerMap(List<String> nodes, int[] owners, Map<String, String> types) {
-  static final OwnerMap EMPTY = new OwnerMap(List.of(), new int[0], Map.of());
+/**
+ * What a node serves at {@code /.holdfast/map}. It is a hint: a stale one only costs a hop, since a
+ * node of any other {@code cluster} refuses what is sent by it.
+ */
+record OwnerMap(String cluster, List<String> nodes, int[] owners, Map<String, String> types) {
+  static final OwnerMap EMPTY = new OwnerMap("", List.of(), new int[0], Map.of());
+
+  /** Other JSON, such as a proxy's own page, is no map. */
+  OwnerMap {
+    Objects.requireNonNull(cluster);
+    Objects.requireNonNull(owners);
+    nodes = List.copyOf(nodes);
+    types = Map.copyOf(types);
+  }
+
+  /** A client stays with the first cluster that it hears of. */
+  boolean mayFollow(OwnerMap earlier) {
+    return earlier.cluster.isEmpty() || earlier.cluster.equals(cluster);
+  }
 
   /** Returns the host and port of the node that owns the object of a call. */
   Optional<String> ownerOf(Call<?, ?> call) {

@@ -3,18 +3,22 @@ package dev.holdfast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,8 @@ public final class Watch implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofSeconds(4);
 
   private static final Duration HANDSHAKE = Duration.ofSeconds(5);
+  private static final long CREDENTIALS_MILLIS_MAX = 120_000;
+  private static final System.Logger LOG = System.getLogger(Watch.class.getName());
 
   private final Wire wire;
   private final Guide guide;
@@ -35,6 +41,9 @@ public final class Watch implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
   private final Thread thread;
   private int failures;
+
+  /** It doubles, so that a slow supplier gets its time. */
+  private long credentialsMillis = HANDSHAKE.toMillis();
 
   /** Hears a JSON feed. */
   public interface Listener<V, C> {
@@ -71,10 +80,13 @@ public final class Watch implements AutoCloseable {
   private void run() {
     try {
       while (!ended.isDone() && !wire.isClosed()) {
-        guide.refresh();
-        URI node = guide.anyNode();
-        follow(node);
-        guide.failed(node);
+        Map<String, String> credentials = askForCredentials();
+        if (credentials != null) {
+          guide.refresh(credentials);
+          URI node = guide.anyNode();
+          follow(node, guide.headers(credentials));
+          guide.failed(node);
+        }
         Thread.sleep(Wire.backOff(failures++));
       }
       ended.complete(null);
@@ -85,17 +97,40 @@ public final class Watch implements AutoCloseable {
     }
   }
 
-  private void follow(URI node) throws InterruptedException {
+  /** Returns null if the supplier fails or hangs, which is only one more attempt that failed. */
+  private @Nullable Map<String, String> askForCredentials() throws InterruptedException {
+    var asking = new FutureTask<>(wire::credentials);
+    Thread.ofVirtual().name("credentials for " + path).start(asking);
+    try {
+      return asking.get(credentialsMillis, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException failure) {
+      if (failure instanceof TimeoutException) {
+        credentialsMillis = Math.min(2 * credentialsMillis, CREDENTIALS_MILLIS_MAX);
+      }
+      LOG.log(Level.WARNING, "A watch got no credentials, and will ask again", failure);
+      return null;
+    } finally {
+      asking.cancel(true);
+    }
+  }
+
+  private void follow(URI node, Map<String, String> headers) throws InterruptedException {
     var connection = new Connection();
-    CompletableFuture<WebSocket> opening = wire.open(node.resolve(path), HANDSHAKE, connection);
+    CompletableFuture<WebSocket> opening =
+        wire.open(node.resolve(path), headers, HANDSHAKE, connection);
     try {
       read(opening.get(), connection.events);
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof WebSocketHandshakeException refusal) {
         int status = refusal.getResponse().statusCode();
-        if (status < 500 && status != 429 && status != 408) {
-          String body = String.valueOf(refusal.getResponse().body());
-          throw new HoldfastException.Refused(status, body.getBytes(UTF_8));
+        String body = String.valueOf(refusal.getResponse().body());
+        var refused = new HoldfastException.Refused(status, body.getBytes(UTF_8));
+        // Any other status is a proxy's own page, or says to try again.
+        if (status / 100 == 4
+            && status != 429
+            && status != 408
+            && !guide.isStranger(node, refused)) {
+          throw refused;
         }
       }
     } finally {

@@ -16,6 +16,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -38,6 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
@@ -121,9 +123,10 @@ class HoldfastTest {
     assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(OutcomeUnknown.class);
   }
 
-  @Test
-  void aProxysOwnPageIsNoSuccess() throws IOException {
-    client = node("200 <html>Please log in</html>", "429 {}").build();
+  @ParameterizedTest
+  @ValueSource(strings = {"200 <html>Please log in</html>", "202?", "204?", "200?{\"back\":5}"})
+  void aProxysOwnPageIsNoSuccess(String page) throws IOException {
+    client = node(page, "429 {}").build();
 
     assertThatThrownBy(() -> client.send(Route.delete("/things/{id}", Void.class).at("a")))
         .isInstanceOf(OutcomeUnknown.class);
@@ -367,14 +370,86 @@ class HoldfastTest {
       holdfast.watch("/things/a/watch", heard::add);
 
       try (Socket silent = node.accept()) {
-        sendOneMessage(silent, 1);
+        sendOneMessage(silent, (byte) 1);
         try (Socket next = node.accept()) {
-          sendOneMessage(next, 2);
+          sendOneMessage(next, (byte) 2);
 
           assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
         }
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aWatchKeepsEveryDigitOfADecimal() throws Exception {
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("http://127.0.0.1:" + node.getLocalPort()).onlyTheseNodes().build()) {
+      var heard = new LinkedBlockingQueue<String>();
+      var listener =
+          new Watch.Listener<BigDecimal, BigDecimal>() {
+            @Override
+            public void view(long version, BigDecimal view) {
+              heard.add(version + " is " + view);
+            }
+
+            @Override
+            public void change(long version, BigDecimal change) {
+              heard.add(version + " adds " + change);
+            }
+          };
+      holdfast.watch("/things/a/watch", BigDecimal.class, BigDecimal.class, listener);
+
+      try (Socket socket = node.accept()) {
+        sendOneMessage(socket, "{\"version\":1,\"view\":1.000000000000000001}".getBytes(UTF_8));
+        send(socket, "{\"from\":1,\"version\":3,\"changes\":[10.50,1E-400]}".getBytes(UTF_8));
+
+        assertThat(List.of(heard.take(), heard.take(), heard.take()))
+            .containsExactly("1 is 1.000000000000000001", "2 adds 10.50", "3 adds 1E-400");
+      }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aWatchAsksAgainForCredentialsThatFailOrNeverCome() throws Exception {
+    var asked = new AtomicInteger();
+    Supplier<Map<String, String>> credentials =
+        () ->
+            switch (asked.incrementAndGet()) {
+              case 1 -> throw new UncheckedIOException(new IOException("no token"));
+              case 2 -> throw new Refused(403, new byte[0]);
+              case 3 -> {
+                LockSupport.parkNanos(TimeUnit.HOURS.toNanos(1));
+                throw new IllegalStateException("interrupted");
+              }
+              default -> Map.of();
+            };
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("http://127.0.0.1:" + node.getLocalPort())
+                .onlyTheseNodes()
+                .credentials(credentials)
+                .build()) {
+      node.setSoTimeout(50_000);
+      var heard = new LinkedBlockingQueue<byte[]>();
+      holdfast.watch("/things/a/watch", heard::add);
+
+      try (Socket socket = node.accept()) {
+        sendOneMessage(socket, (byte) 1);
+
+        assertThat(heard.take()).containsExactly(1);
+      }
+    }
+  }
+
+  @Test
+  void aRefusalKeepsEveryDigitOfADecimal() {
+    record Shortfall(BigDecimal missing) {}
+    var refused = new Refused(409, "{\"missing\":12345678901234567.80}".getBytes(UTF_8));
+
+    assertThat(refused.as(Shortfall.class).missing()).hasToString("12345678901234567.80");
   }
 
   @Test
@@ -456,7 +531,7 @@ class HoldfastTest {
   }
 
   /** Completes a WebSocket's handshake, and sends a message of one byte. */
-  private static void sendOneMessage(Socket socket, int message) throws Exception {
+  private static void sendOneMessage(Socket socket, byte... message) throws Exception {
     var head = new Scanner(socket.getInputStream(), UTF_8);
     head.findWithinHorizon("Sec-WebSocket-Key: ", 0);
     byte[] proof =
@@ -466,12 +541,17 @@ class HoldfastTest {
         "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
             + (Base64.getEncoder().encodeToString(proof) + "\r\n\r\n");
     socket.getOutputStream().write(accepted.getBytes(UTF_8));
-    socket.getOutputStream().write(new byte[] {(byte) 0x82, 1, (byte) message});
+    send(socket, message);
+  }
+
+  private static void send(Socket socket, byte[] message) throws IOException {
+    socket.getOutputStream().write(new byte[] {(byte) 0x82, (byte) message.length});
+    socket.getOutputStream().write(message);
   }
 
   /**
    * Gives each answer in turn, and then the last for good. "429 {}" asks for an hour's rest, and a
-   * "!" after the status marks a refusal as the object's own.
+   * "!" after the status marks a refusal as the object's own. A "?" leaves a success unmarked.
    */
   private Holdfast.Builder serve(HttpServer made, String scheme, String... answers) {
     server = made;
@@ -485,6 +565,9 @@ class HoldfastTest {
             if (answer.contains("!")) {
               exchange.getResponseHeaders().set("Holdfast-Refusal", "final");
             }
+            if (answer.startsWith("2") && !answer.contains("?")) {
+              exchange.getResponseHeaders().set("Holdfast-Success", "final");
+            }
             if (answer.equals("429 {}")) {
               exchange.getResponseHeaders().set("Retry-After", "3600");
             }
@@ -492,7 +575,7 @@ class HoldfastTest {
               exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), 0);
               exchange
                   .getResponseBody()
-                  .write(answer.substring(3).replace("!", "").getBytes(UTF_8));
+                  .write(answer.substring(3).replaceAll("[!?]", "").getBytes(UTF_8));
             }
           }
         });

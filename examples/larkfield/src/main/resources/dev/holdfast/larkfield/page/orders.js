@@ -60,15 +60,14 @@ export class Orders {
   }
 
   async #hold(order) {
-    const millisLeft = order.sentAt + KEY_LIFE_MILLIS - Date.now();
-    if (millisLeft <= 0) {
+    const deadline = order.sentAt + KEY_LIFE_MILLIS;
+    if (Date.now() >= deadline) {
       order.state = "unanswered";
       return this.#changed();
     }
-    const signal = AbortSignal.timeout(millisLeft);
     const body = { buyer: this.#buyer, seats: [order.seat] };
     try {
-      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, signal });
+      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, deadline });
       Object.assign(order, { state: "held", hold, version });
       this.refresh(order); // The feed may have run ahead of this answer.
     } catch (error) {

@@ -71,7 +71,7 @@ final class Clients implements AutoCloseable {
     var random = ThreadLocalRandom.current();
     return switch (random.nextInt(5)) {
       case 0, 1 -> java;
-      case 2, 3 -> typeScript.isCrowded() ? java : typeScript;
+      case 2, 3 -> typeScript;
       default -> via(nodes().get(random.nextInt(pinned.size())));
     };
   }

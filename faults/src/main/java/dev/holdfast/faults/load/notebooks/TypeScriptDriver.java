@@ -30,12 +30,6 @@ import tools.jackson.databind.JsonNode;
 final class TypeScriptDriver implements Driver {
   private static final String LIBRARY = "client/typescript/dist/holdfast.js";
 
-  /**
-   * Each call that times out costs its connection. With many more under way, TLS handshakes fill
-   * Node's one thread, every call times out, and the client is no longer being checked.
-   */
-  private static final int CROWD = 32;
-
   private final Process process;
   private final Writer commands;
   private final Path log;
@@ -67,10 +61,6 @@ final class TypeScriptDriver implements Driver {
   @Override
   public String name() {
     return "typescript";
-  }
-
-  boolean isCrowded() {
-    return calls.size() >= CROWD;
   }
 
   @Override
