@@ -1,0 +1,20 @@
+# JSON was coerced
+
+**Fixed.** A body, or a service's answer, is read only in the form in which its type is written.
+
+**How it showed.** `{"euros":"NaN"}` passed a handler's checks, and a million was then withdrawn against a limit of 100. `{"verdict":0}` read as the
+first constant, `1e999` as infinity, `5` as five seconds, and the keys `"1"` and `"01"` merged. An `OffsetDateTime` lost its offset, and a call sent a
+record that was a map's key as its `toString()`.
+
+**Cause.** We had turned off `ALLOW_COERCION_OF_SCALARS`, and believed that it covered everything.
+
+**Fix.** Settings remove a few of these. `StrictScalars` checks the token before Jackson's reader sees it, and stands aside for a time with a
+`@JsonFormat`. `MapKeys` refuses two spellings of one key, and a call whose key only `toString()` could write. `BoundedNumbers` refuses what is not
+finite. A decimal is still rounded to the nearest `double` if that is the declared type, or the type is `Object`.
+
+**Test.** `JsonCoercionTest`, and the Java client's `AnswersTest`.
+
+**Cost.** A client or a service that sent a time as a number now needs a `@JsonFormat` on that component. The checks were not timed.
+
+**What failed.** Demanding the spelling that a key's `toString()` gives would refuse JavaScript's `.000Z` and a UUID in capitals. Jackson shows its
+reader of `OptionalDouble` to no modifier, so that one is replaced.

@@ -1,0 +1,18 @@
+# The Java client wrote to another cluster
+
+**Fixed.** The map names its cluster, the client sends that name with every call and watch, and any other cluster answers an unmarked 503.
+
+**How it showed.** A node left, and a node of another cluster got its address. An idle client used its old map, and reported a success that its own
+cluster never saw.
+
+**Cause.** Nothing in a request or a map said which cluster it was of.
+
+**Fix.** `Doorstep` checks `Holdfast-Cluster` before the authenticator is asked. The client never takes a map of another cluster. The address may also
+pass to a server that is no node at all. Its 2xx has no mark, and its 4xx is not believed unless it has a problem's `code`, as every node's does.
+
+**Test.** `GuideTest.aChangeDoesNotGoToAnotherClusterThatHasTheOwnersAddress`, the test after it, and
+`GatewayTest.aRequestForAnotherClusterIsNeitherRunNorSettled`.
+
+**Cost.** A cluster that is restored, or made anew, at the same addresses is another cluster, and running Java clients get `wrong_cluster` until they
+are built anew. We chose that over following the seeds, whose addresses can change hands too. The addresses that the caller gives are believed until
+the first map, and always with `onlyTheseNodes()` or in TypeScript.

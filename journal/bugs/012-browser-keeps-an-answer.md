@@ -1,0 +1,11 @@
+# A browser kept an answer for ever
+
+**Fixed.** Every answer of a node has `Cache-Control: no-store`.
+
+**How it showed.** Chromium gave a handler's old 410 to a plain `fetch()`, after a confirmed write.
+
+**Cause.** No answer said anything about caching, so HTTP let any cache keep it.
+
+**Test.** `GatewayTest.noCacheMayKeepAnAnswer`.
+
+**Cost.** An answer has 25 more bytes. Assets may not be kept either, so an upgrade's page is seen at once.

@@ -1,0 +1,16 @@
+# Another body under a used key got the first one's answer
+
+**Fixed.** A key's row also holds 120 bits of the request's SHA-256.
+
+**How it showed.** A hold for another seat, with a buyer's name chosen to match the checksums, got the first hold's 201.
+
+**Cause.** Requests were compared by two CRCs, which are linear.
+
+**Fix.** The digest shares a field with the caller's, whose length tells a new row from an old one. Old rows are still compared by their CRCs until
+they expire, so a repeat across the upgrade gets its answer. The checksum that relates two callers' requests stays, since matching it only earns a
+422.
+
+**Test.** `KeyUseTest`.
+
+**Cost.** Each kept key takes 15 more bytes, and one SHA-256 of the request, which was not timed. An older build takes a new row for another caller's,
+and answers its repeat with 422.

@@ -1,0 +1,11 @@
+# The TypeScript client kept finished calls
+
+**Fixed.** A call clears its timers and listeners as it ends.
+
+**How it showed.** With a patience of 30 minutes, a heap of 128 MB ran out after 21,000 calls, made one at a time.
+
+**Cause.** `AbortSignal.timeout` cannot be cancelled, and its listeners kept the whole call until its patience had passed.
+
+**Test.** In `holdfast.test.js`, a call that has ended leaves no timer.
+
+**Cost.** None is known.

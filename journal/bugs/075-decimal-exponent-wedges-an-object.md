@@ -1,0 +1,14 @@
+# One small body wedged an object
+
+**Fixed.** A decimal whose scale is beyond 1,000 either way gets 400.
+
+**How it showed.** `1e-300000000` passed a range check, and the handler then added it to a `BigDecimal`. The object answered nothing more.
+
+**Cause.** Jackson bounds a number's length, but not its exponent.
+
+**Fix.** `BoundedNumbers` wraps the parser, so that the bound also holds in trees and in what Jackson buffers for a polymorphic type. `MapKeys`
+applies it to keys.
+
+**Test.** `JsonCoercionTest.anyOtherFormIsRefused`.
+
+**Cost.** Such decimals cannot be sent as numbers. A handler that parses one from a string must bound it itself.

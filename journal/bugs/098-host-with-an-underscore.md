@@ -1,0 +1,12 @@
+# The Java client broke on a host name with an underscore
+
+**Fixed.** The client leaves out the map's addresses that the JDK cannot call, and refuses such a seed at once, with the reason.
+
+**How it showed.** The nodes knew each other as `holdfast_node`. A client that was given their numeric addresses threw `IllegalArgumentException` from
+its calls.
+
+**Cause.** `java.net.URI` finds no host in such a name, and the map's addresses were not checked.
+
+**Test.** `GuideTest.anOwnerWhoseNameTheJdkCannotCallIsReachedThroughASeed`.
+
+**Cost.** Calls to such an owner are forwarded by another node.

@@ -1,0 +1,12 @@
+# Larkfield's page could resend an order whose key had expired
+
+**Fixed.** The page gives the client a `deadline` by the wall clock, in place of a timer.
+
+**How it showed.** It was found by reading. A tab that is reloaded 50 minutes after an unanswered order, and whose laptop then sleeps for half an
+hour, would repeat the order under a key that had been forgotten. Its buyer could be told "taken" by their own hold.
+
+**Cause.** Timers stand still while a machine sleeps, and the client's own limit by the wall clock counts from the call, not from the key's first use.
+
+**Test.** In `holdfast.test.js`, a change is not repeated after its deadline. No test puts the page itself to sleep.
+
+**Cost.** A call has one more option.
