@@ -1,6 +1,6 @@
 # Another body under a used key got the first one's answer
 
-**Fixed.** A key's row also holds 120 bits of the request's SHA-256.
+**Fixed.** A key's row holds 120 bits of the request's SHA-256, in place of its checksums.
 
 **How it showed.** A hold for another seat, with a buyer's name chosen to match the checksums, got the first hold's 201.
 
@@ -12,5 +12,5 @@ they expire, so a repeat across the upgrade gets its answer. The checksum that r
 
 **Test.** `KeyUseTest`.
 
-**Cost.** Each kept key takes 15 more bytes, and one SHA-256 of the request, which was not timed. An older build takes a new row for another caller's,
-and answers its repeat with 422.
+**Cost.** Each kept key takes about 6 more bytes, and one SHA-256 of the request, which was not timed. An older build cannot match a new row, and
+answers its repeat with 422. Keeping the checksums beside the digest made a kept refusal larger than its test allows.

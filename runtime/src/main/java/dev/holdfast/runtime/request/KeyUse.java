@@ -26,7 +26,7 @@ final class KeyUse {
   /** It is stored in one field with the caller, whose length tells which of the two it holds. */
   private static final int DIGEST_BYTES = 15;
 
-  /** A checksum of the method, path, query and body. */
+  /** A checksum of the method, path, query and body. Only rows with no digest hold one. */
   private final long fingerprint;
 
   /** A digest of the same, since a checksum can be matched on purpose. Older rows have none. */
@@ -67,7 +67,7 @@ final class KeyUse {
   }
 
   void write(Encoder out) {
-    out.number(fingerprint).number(digest.length + caller.length).raw(digest).raw(caller);
+    out.number(0).number(digest.length + caller.length).raw(digest).raw(caller);
     if (!isAnonymous()) {
       out.number(content);
     }
@@ -83,9 +83,11 @@ final class KeyUse {
 
   /** An anonymous reply was open to anybody who repeated its request, and so it stays. */
   boolean mayHaveReplyOf(KeyUse earlier) {
-    return fingerprint == earlier.fingerprint
-        && (earlier.digest.length == 0 || Arrays.equals(digest, earlier.digest))
-        && (earlier.isAnonymous() || Arrays.equals(caller, earlier.caller));
+    boolean isSame =
+        earlier.digest.length == 0
+            ? fingerprint == earlier.fingerprint
+            : Arrays.equals(digest, earlier.digest);
+    return isSame && (earlier.isAnonymous() || Arrays.equals(caller, earlier.caller));
   }
 
   /** Where this use and its reply lie, if an unrelated use has the key's own row. */

@@ -7,7 +7,10 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +28,7 @@ class KeyUseTest {
   void aBodyThatWasCraftedToHaveTheSameChecksumsIsAnotherRequest(String caller) {
     KeyUse first = KeyUse.read(stored(use(BODY, caller)));
 
-    assertThat(stored(use(TWIN, caller)).number()).isEqualTo(stored(first).number());
+    assertThat(checksums(TWIN)).isEqualTo(checksums(BODY));
     assertThat(use(TWIN, caller).mayHaveReplyOf(first)).isFalse();
     assertThat(use(BODY, caller).mayHaveReplyOf(first)).isTrue();
   }
@@ -33,11 +36,14 @@ class KeyUseTest {
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "ann")
-  void aRowFromBeforeThereWereDigestsStillAnswersItsRepeat(String caller) {
-    Decoder today = stored(use(BODY, caller));
-    var row = new Encoder().number(today.number());
-    byte[] digests = today.bytes();
-    row.bytes(Arrays.copyOfRange(digests, 15, digests.length)).raw(today.raw(today.remaining()));
+  void aRowFromBeforeThereWereDigestsStillAnswersItsRepeat(String caller) throws Exception {
+    var row = new Encoder().number(checksums(BODY));
+    if (caller == null) {
+      row.bytes(new byte[0]);
+    } else {
+      byte[] name = MessageDigest.getInstance("SHA-256").digest(caller.getBytes(UTF_8));
+      row.bytes(Arrays.copyOf(name, 16)).number(checksums(BODY));
+    }
 
     var in = new Decoder(row.toBytes());
     KeyUse old = KeyUse.read(in);
@@ -45,6 +51,15 @@ class KeyUseTest {
     in.expectEnd();
     assertThat(use(BODY, caller).mayHaveReplyOf(old)).isTrue();
     assertThat(use("other", caller).mayHaveReplyOf(old)).isFalse();
+  }
+
+  private static long checksums(String body) {
+    byte[] request = ("POST /a\n" + body).getBytes(UTF_8);
+    var high = new CRC32C();
+    high.update(request);
+    var low = new CRC32();
+    low.update(request);
+    return high.getValue() << Integer.SIZE | low.getValue();
   }
 
   private static KeyUse use(String body, String caller) {

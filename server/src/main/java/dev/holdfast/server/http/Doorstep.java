@@ -5,12 +5,15 @@ import dev.holdfast.runtime.port.Response;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns away what must not reach the application at all: requests that are meant for another
  * cluster, and those that another site's page makes in a visitor's name.
  */
 public record Doorstep(String cluster, Origins origins) {
+  private static final Logger log = LoggerFactory.getLogger(Doorstep.class);
   private static final AsciiString CLUSTER = AsciiString.cached("holdfast-cluster");
 
   /** The client's own cluster may be well at another address, so it is told to try again. */
@@ -34,6 +37,11 @@ public record Doorstep(String cluster, Origins origins) {
     if (meant != null && !meant.equals(cluster)) {
       return WRONG_CLUSTER;
     }
-    return isAuthenticated && origins.isForged(headers) ? FOREIGN_ORIGIN : null;
+    if (isAuthenticated && origins.isForged(headers)) {
+      // A browser shows its page nothing of this answer, so the operator is told too.
+      log.warn("Refused another origin's page. If it is yours, name it in --allow-origin");
+      return FOREIGN_ORIGIN;
+    }
+    return null;
   }
 }
