@@ -20,9 +20,9 @@ Whoever finds that those who say so would satisfy T3, and that its own log is th
 claims. A follower alone with a bad link never finds that, so it disturbs nobody. After a kill, both
 followers see the connection close, and the claim leaves after one message.
 
-What we give up: if the only voter with the best log can reach its peers but not the coordinator,
-and the owner is dead as well, the shard waits until one of those two faults ends. The others never
-find that they are enough, so they do not claim.
+What we gave up at first: if the only voter with the best log could reach its peers but not the coordinator,
+and the owner was dead as well, the shard waited until one of those two faults ended.
+[Another voter now claims, and fetches](bugs/056-best-log-cannot-reach-coordinator.md).
 
 ## Smaller decisions
 

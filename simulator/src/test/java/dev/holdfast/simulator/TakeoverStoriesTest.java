@@ -265,6 +265,38 @@ class TakeoverStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @Test
+  void aVoterThatIsBehindClaimsIfTheBestLogCannotReachTheCoordinator() {
+    givenReplicas(3);
+    b.kill();
+    String hold = hold(a, 14);
+    loseCoordinator(c);
+    a.kill();
+
+    restart(b);
+
+    assertThat(holder(awaitOwnerOtherThan(a), 14)).isEqualTo(hold);
+    assertThat(owner()).isSameAs(b);
+    itEndsWell();
+  }
+
+  @Test
+  @KnownBug("056-best-log-cannot-reach-coordinator")
+  void andAlsoIfItsOwnLogHasPartedFromTheBest() {
+    givenReplicas(3);
+    partition(a);
+    ask(a, 15);
+    Machine second = awaitOwnerOtherThan(a);
+    String hold = hold(second, 14);
+    loseCoordinator(second == b ? c : b);
+    second.kill();
+
+    healLinks();
+
+    assertThat(holder(awaitOwnerOtherThan(second), 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
   private long timeHolds(int firstSeat) {
     long began = world.scheduler.now();
     IntStream.range(firstSeat, firstSeat + 100).forEach(seat -> hold(a, seat));

@@ -130,6 +130,9 @@ public sealed interface Message {
       int shard, long epoch, long incarnation, long position, long round, long mark, Trust trust)
       implements AboutShard {}
 
+  /** The owner's writes take too long to reach a majority, so another voter may do better. */
+  record Lagging(int shard, long epoch) implements AboutShard {}
+
   /** An append did not fit: something before it went missing. */
   record Gap(int shard, long epoch) implements AboutShard {}
 

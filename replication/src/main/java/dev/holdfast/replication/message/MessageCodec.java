@@ -16,6 +16,7 @@ import dev.holdfast.replication.message.Message.Gap;
 import dev.holdfast.replication.message.Message.HandOver;
 import dev.holdfast.replication.message.Message.Heartbeat;
 import dev.holdfast.replication.message.Message.Invite;
+import dev.holdfast.replication.message.Message.Lagging;
 import dev.holdfast.replication.message.Message.Load;
 import dev.holdfast.replication.message.Message.Move;
 import dev.holdfast.replication.message.Message.News;
@@ -55,6 +56,7 @@ public final class MessageCodec {
   private static final int TAIL = 15;
   private static final int FETCH_SNAPSHOT = 16;
   private static final int ON_PROBATION = 17;
+  private static final int LAGGING = 18;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -115,6 +117,7 @@ public final class MessageCodec {
               .number(m.round())
               .number(m.mark())
               .choice(m.trust());
+      case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case Gap m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
         writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
@@ -187,6 +190,7 @@ public final class MessageCodec {
               in.number(),
               in.number(),
               in.choice(TRUSTS));
+      case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new Gap(in.count(), in.number());
       case SNAPSHOT_PART ->
           new SnapshotPart(

@@ -25,4 +25,12 @@ public interface Network {
 
   /** Whether the live link could take more without growing a long queue. */
   boolean hasRoom(NodeId to);
+
+  /**
+   * Whether a frame on the live link from a node has begun to arrive, and its bytes still come. The
+   * node is then alive, and its heartbeats may be waiting behind that frame.
+   */
+  default boolean isReceiving(NodeId from) {
+    return false;
+  }
 }

@@ -14,6 +14,9 @@ final class Borrower {
   /** Long enough for the sender of a snapshot to repeat a part that was lost. */
   private static final int PART_PATIENCE = 2 * SnapshotSender.PATIENCE;
 
+  /** A busy link is taken to be bringing the tail for at most this many retries' time. */
+  private static final int TAIL_PATIENCE = 150;
+
   private final Replica replica;
   private final Host host;
   private final Claimant claimant;
@@ -45,6 +48,7 @@ final class Borrower {
 
   void begin() {
     heardAt = host.now();
+    askedAt = heardAt;
     host.send(lender, new Message.Fetch(replica.shard(), replica.epoch(), end()));
   }
 
@@ -61,11 +65,21 @@ final class Borrower {
     return snapshot != null && !hasGap(0, heardAt);
   }
 
+  /** Whether the entries that were asked for may be on their way in. They can be megabytes. */
+  boolean isReceivingTail() {
+    return snapshot == null
+        && host.isReceiving(lender)
+        && !host.hasPassed(TAIL_PATIENCE * host.settings.retryNanos(), askedAt);
+  }
+
   boolean hasBegunToCopy() {
     return snapshot != null;
   }
 
   void tick() {
+    if (isReceivingTail()) {
+      heardAt = host.now();
+    }
     if (snapshot == null) {
       return;
     }

@@ -79,6 +79,8 @@ final class Claimant implements Role {
     if (borrower != null && borrower.isCopying()) {
       progressAt = host.now();
       copyingNanos += host.now() - tickedAt;
+    } else if (borrower != null && borrower.isReceivingTail()) {
+      progressAt = host.now();
     }
     tickedAt = host.now();
     if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {

@@ -48,6 +48,7 @@ final class Follower implements Role {
       case Message.SnapshotReceipt receipt -> lender.onReceipt(receipt);
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
+      case Message.Lagging _ -> watch.onOwnerLagging();
       case Message.Invite _ -> watch.claim();
       default -> {}
     }

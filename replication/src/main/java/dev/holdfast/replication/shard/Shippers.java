@@ -113,7 +113,10 @@ final class Shippers {
   boolean hearsFromMajority(List<List<ReplicaId>> electorates) {
     return electorates.stream()
         .allMatch(voters ->
-            voters.stream().filter(voter -> host.liveness.isUp(voter.node())).count()
+            voters.stream()
+                    .map(ReplicaId::node)
+                    .filter(node -> host.liveness.isUp(node) || host.isReceiving(node))
+                    .count()
                 > voters.size() / 2);
   }
 

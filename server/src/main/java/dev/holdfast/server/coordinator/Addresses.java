@@ -12,6 +12,15 @@ public record Addresses(InetSocketAddress peer, InetSocketAddress http, InetSock
   /** Those of a node that was lost before the coordinator was rebuilt. */
   static final Addresses UNKNOWN = new Addresses(NOWHERE, NOWHERE, NOWHERE);
 
+  /** Whether peers would reach both at one place, resolved or not. */
+  boolean isSameAs(Addresses other) {
+    return peerText().equals(other.peerText());
+  }
+
+  String peerText() {
+    return peer.getHostString() + ":" + peer.getPort();
+  }
+
   static Addresses read(Decoder in) {
     return new Addresses(readOne(in), readOne(in), readOne(in));
   }

@@ -28,7 +28,7 @@ final class Connection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** Three seconds is known to expire sessions in an ordinary change of ZooKeeper's leader. */
-  private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(6);
+  static final Duration SESSION_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int RETRY_MILLIS = 50;

@@ -23,6 +23,9 @@ record Registry(Layout layout) {
   /** The coordinator has forgotten a run that it counted (D7). */
   record Forgotten(Rollback rollback) implements Verdict {}
 
+  /** Another process had the name a moment ago. If that has died, its session ends in seconds. */
+  record Taken(Registrant holder) implements Verdict {}
+
   /**
    * Counts one more run of the applicant's name.
    *
@@ -45,6 +48,11 @@ record Registry(Layout layout) {
       }
       if (lastRun < applicant.lastRun()) {
         return whyBehind(applicant, lastRun);
+      }
+      if (found.isPresent()
+          && !isRestartOf(found.get(), applicant)
+          && znodes.exists(layout.session(applicant.node()), null)) {
+        return new Taken(found.get());
       }
       var member =
           new Member(
@@ -96,6 +104,12 @@ record Registry(Layout layout) {
   List<Registrant> readAll(Znodes znodes, Collection<NodeId> nodes)
       throws KeeperException, InterruptedException {
     return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);
+  }
+
+  /** A data folder has one process at a time, so this needs no wait for the last run's session. */
+  private static boolean isRestartOf(Registrant last, Applicant applicant) {
+    return last.member().replica().disk() == applicant.disk()
+        && last.addresses().isSameAs(applicant.addresses());
   }
 
   private Verdict whyBehind(Applicant applicant, long runsCounted) {

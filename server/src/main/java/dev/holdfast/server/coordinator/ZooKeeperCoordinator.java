@@ -13,6 +13,7 @@ import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,12 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
 
+  private static final Duration NAME_PAUSE = Duration.ofMillis(200);
+
+  /** The session of a process that has died is over well within so many pauses. */
+  private static final long NAME_TRIES_MAX =
+      Connection.SESSION_TIMEOUT.multipliedBy(3).dividedBy(NAME_PAUSE);
+
   private final Connection connection;
   private final Executor loop;
   private final Layout layout;
@@ -45,6 +52,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final Petitions petitions;
   private final Subscriber subscriber;
   private final RollbackGuard guard;
+  private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
 
   /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
   private final List<ShardRecord> mapAtStart = new ArrayList<>();
@@ -167,19 +175,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }
-    long token = new SecureRandom().nextLong();
-    long run =
-        switch (connection.retry(znodes -> registry.register(znodes, applicant, token))) {
-          case Registry.Admitted(Registrant admitted) -> admitted.run();
-          case Registry.Refused(String reason) -> throw new JoinRefusedException(reason);
-          case Registry.Forgotten(Rollback rollback) -> {
-            connection.retry(znodes -> {
-              guard.report(znodes, rollback);
-              return rollback;
-            });
-            throw new JoinRefusedException(rollback.explanation());
-          }
-        };
+    long run = register(applicant);
     var self = new Peer(applicant.node(), applicant.disk(), run);
     LOG.info(
         "Registered run {} of {} in cluster {}, which has {}",
@@ -188,6 +184,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
         settings().id(),
         settings().shape());
     connection.keep(new Presence(layout, self));
+    connection.keep(new NamesakeWatch(layout, self, () -> displaced.complete(null)));
     // The first news follows the placing of the last shard.
     connection.await(layout.news());
     List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
@@ -248,6 +245,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return connection.ask(z -> registry.setState(z, node, state).map(Registrant::member));
   }
 
+  /**
+   * Runs {@code action} if another process registers under this node's name, which it can while
+   * this one is paused or cut off. Peers ignore this run from then on (D1).
+   */
+  public void onDisplaced(Runnable action) {
+    displaced.thenRun(action);
+  }
+
   /** Makes this node's view of which shards have been restored from the cluster's backup. */
   public RestoreRegistry newRestoreRegistry() {
     return new RestoredShards(connection, layout, loop);
@@ -281,6 +286,37 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
       guard.remember(record);
       loop.execute(() -> asker.accept(record));
     };
+  }
+
+  /** Returns the new run's number. */
+  private long register(Applicant applicant) throws JoinRefusedException, InterruptedException {
+    long token = new SecureRandom().nextLong();
+    for (int tries = 1; ; tries++) {
+      switch (connection.retry(znodes -> registry.register(znodes, applicant, token))) {
+        case Registry.Admitted(Registrant admitted) -> {
+          return admitted.run();
+        }
+        case Registry.Refused(String reason) -> throw new JoinRefusedException(reason);
+        case Registry.Forgotten(Rollback rollback) -> {
+          connection.retry(znodes -> {
+            guard.report(znodes, rollback);
+            return rollback;
+          });
+          throw new JoinRefusedException(rollback.explanation());
+        }
+        case Registry.Taken(Registrant holder) -> {
+          String place = holder.addresses().peerText();
+          if (tries == NAME_TRIES_MAX) {
+            throw new JoinRefusedException(
+                "another process, at %s, is running as node %s; stop it, or give this one another --name"
+                    .formatted(place, holder.node()));
+          } else if (tries == 1) {
+            LOG.info("Waiting to see whether {} still runs at {}", holder.node(), place);
+          }
+          Thread.sleep(NAME_PAUSE);
+        }
+      }
+    }
   }
 
   private void watchForLoss(Znodes znodes, Watch watch)

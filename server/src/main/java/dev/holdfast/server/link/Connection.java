@@ -28,6 +28,11 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
+  /** The rest of a packet is still expected after this many ticks without a byte. */
+  private static final int GAP_TICKS_MAX = 2;
+
+  final PacketDecoder decoder = new PacketDecoder();
+
   private final Links links;
   private final Channel channel;
   private final boolean dialled;
@@ -69,6 +74,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** What has been sent, but not yet taken by the kernel. */
   long backlogBytes() {
     return stagedBytes + unsentBytes;
+  }
+
+  boolean isReceiving() {
+    return silentTicks <= GAP_TICKS_MAX && decoder.isWithinPacket();
   }
 
   void send(byte[] frame) {

@@ -57,6 +57,10 @@ final class Link {
     return (best == null ? waitingBytes : best.backlogBytes()) < ROOM_BYTES;
   }
 
+  boolean isReceiving() {
+    return open.stream().anyMatch(Connection::isReceiving);
+  }
+
   /** Returns false if the link is too full for the frame. */
   boolean send(byte[] frame) {
     // Forwarded traffic must not crowd out the appends and heartbeats that would drain it.

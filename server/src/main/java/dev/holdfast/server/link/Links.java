@@ -113,6 +113,12 @@ public final class Links implements Network {
     return link == null || link.hasRoom();
   }
 
+  @Override
+  public boolean isReceiving(NodeId from) {
+    Link link = live.get(from);
+    return link != null && link.isReceiving();
+  }
+
   /** Writes all that was sent since the last flush, with one system call for each connection. */
   public void flush() {
     for (Connection next = unflushed.poll(); next != null; next = unflushed.poll()) {
@@ -238,7 +244,7 @@ public final class Links implements Network {
           strangers.add(connection);
         }
         security.peers(dialledFor != null).protect(channel);
-        channel.pipeline().addLast(new PacketDecoder(), connection);
+        channel.pipeline().addLast(connection.decoder, connection);
         // Posted, because a write can close the channel, and no port calls back from inside a call.
         channel.closeFuture().addListener(_ -> loop.execute(() -> forget(connection)));
       }

@@ -20,6 +20,11 @@ final class PacketDecoder extends ByteToMessageDecoder {
 
   private Expecting expecting = Expecting.PREAMBLE;
 
+  /** Whether a packet has begun to arrive, and not yet ended. */
+  boolean isWithinPacket() {
+    return actualReadableBytes() > 0;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     try {

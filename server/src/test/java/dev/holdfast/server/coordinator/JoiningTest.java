@@ -13,6 +13,7 @@ import dev.holdfast.server.security.Security;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -103,6 +104,44 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void aSecondProcessIsRefusedWhileTheFirstHasItsSession() throws Exception {
+    TestNode first = form(8, 3).getFirst();
+    eventually().until(() -> first.coordinator.directory().hasSession(first.id()));
+
+    assertThatThrownBy(() -> join(ensemble.connectString(), onAnotherDisk("n0")))
+        .isInstanceOf(JoinRefusedException.class)
+        .hasMessageContaining("another process, at n0.example:7000");
+
+    first.close();
+    assertThat(join("n0").registration.self().run()).as("the refusal cost no run").isEqualTo(2);
+  }
+
+  @Test
+  void aNewDiskIsAdmittedOnceTheLastRunsSessionHasEnded() throws Exception {
+    TestNode first = form(8, 3).getFirst();
+    eventually().until(() -> first.coordinator.directory().hasSession(first.id()));
+    var second = meanwhile(() -> join(ensemble.connectString(), onAnotherDisk("n0")));
+    staysUndone(second);
+
+    first.close();
+
+    assertThat(second.get().registration.self().run()).isEqualTo(2);
+  }
+
+  @Test
+  void aRunIsToldWhenALaterOneHasTakenItsName() throws Exception {
+    List<TestNode> nodes = form(8, 3);
+    var displaced = new CopyOnWriteArrayList<NodeId>();
+    nodes.forEach(node -> node.coordinator.onDisplaced(() -> displaced.add(node.id())));
+    nodes.getFirst().coordinator.setState(nodes.getLast().id(), Member.State.DRAINING).get();
+
+    join("n0").close();
+
+    eventually().until(() -> !displaced.isEmpty());
+    assertThat(displaced).containsExactly(new NodeId("n0"));
+  }
+
+  @Test
   void aBarredNodeIsRefusedForGood() throws Exception {
     TestNode operator = form(8, 3).getFirst();
     var lost = new NodeId("n2");
@@ -168,5 +207,11 @@ class JoiningTest extends CoordinatorFixture {
     assertThat(owner.coordinator.isEveryShardOwned()).isTrue();
 
     assertThat(join("n0").coordinator.isEveryShardOwned()).isFalse();
+  }
+
+  private static Applicant onAnotherDisk(String name) {
+    Applicant usual = TestNode.applicant(name, 0, Set.of());
+    return new Applicant(
+        usual.node(), "z", 1, usual.disk() + 1, 0, usual.addresses(), Set.of(), List.of());
   }
 }

@@ -88,6 +88,37 @@ class LinksTest {
   }
 
   @Test
+  void aFrameThatHasBegunToArriveShowsThatItsSenderIsAlive() throws Exception {
+    var timeless = new LinkTimings(Duration.ofHours(1), 9999, 9999);
+    TestNode a = node("a", timeless);
+    TestNode b = node("b", timeless);
+    Wiretap tap = tap(a, b);
+    a.send("b", "whole");
+    b.next();
+    assertThat(b.isReceivingFrom(a)).isFalse();
+
+    tap.silenceAfter(100_000);
+    a.send("b", Lane.LIVE, new byte[1 << 20]);
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> b.isReceivingFrom(a));
+  }
+
+  @Test
+  void butNotOnceItsBytesHaveStopped() throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    Wiretap tap = tap(a, b);
+
+    tap.silenceAfter(100_000);
+    a.send("b", Lane.LIVE, new byte[1 << 20]);
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .during(Duration.ofSeconds(1))
+        .until(() -> !b.isReceivingFrom(a));
+  }
+
+  @Test
   void aPeerThatStopsIsReportedAndItsNextRunIsReached() throws Exception {
     TestNode a = node("a", PATIENT);
     TestNode b = node("b", PATIENT);

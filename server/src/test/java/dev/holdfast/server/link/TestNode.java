@@ -66,6 +66,10 @@ final class TestNode implements Links.Receiver, AutoCloseable {
     loop.execute(() -> links.send(new NodeId(to), lane, frame));
   }
 
+  boolean isReceivingFrom(TestNode other) {
+    return loop.ask(() -> links.isReceiving(other.self.node())).join();
+  }
+
   Heard next() throws InterruptedException {
     Heard next = heard.poll(30, TimeUnit.SECONDS);
     assertThat(next).as("a frame for " + self).isNotNull();

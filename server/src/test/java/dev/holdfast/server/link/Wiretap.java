@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A TCP proxy that counts its connections, and can let them die without a word. */
 final class Wiretap implements AutoCloseable {
@@ -16,6 +17,7 @@ final class Wiretap implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicLong bytesLeft = new AtomicLong(Long.MAX_VALUE);
   private volatile int silencedThrough;
 
   Wiretap(InetSocketAddress target) throws IOException {
@@ -29,6 +31,11 @@ final class Wiretap implements AutoCloseable {
   /** The connections made so far carry nothing more, not even their closing. New ones work. */
   void silence() {
     silencedThrough = accepted.get();
+  }
+
+  /** It carries about this much more, and then nothing. */
+  void silenceAfter(long bytes) {
+    bytesLeft.set(bytes);
   }
 
   @Override
@@ -62,7 +69,7 @@ final class Wiretap implements AutoCloseable {
     byte[] buffer = new byte[8192];
     try {
       for (int size; (size = from.getInputStream().read(buffer)) > 0; ) {
-        if (number <= silencedThrough) {
+        if (number <= silencedThrough || bytesLeft.getAndAdd(-size) <= 0) {
           return;
         }
         to.getOutputStream().write(buffer, 0, size);

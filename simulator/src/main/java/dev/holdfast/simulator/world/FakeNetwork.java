@@ -52,9 +52,11 @@ public final class FakeNetwork {
   private static final class Link {
     final Host to;
     final long[] lastArrival = new long[Lane.values().length];
+    final long[] busyUntil = new long[Lane.values().length];
     final List<Frame> held = new ArrayList<>();
     @Nullable Cut cut;
     long lastRefusal;
+    long bytesPerSecond;
 
     Link(Host to) {
       this.to = to;
@@ -92,9 +94,15 @@ public final class FakeNetwork {
     link(from, to).cut = how;
   }
 
+  /** Makes one direction so slow that each frame waits for those before it in its lane. */
+  public void throttle(NodeId from, NodeId to, long bytesPerSecond) {
+    link(from, to).bytesPerSecond = bytesPerSecond;
+  }
+
   public void heal(NodeId from, NodeId to) {
     Link link = link(from, to);
     link.cut = null;
+    link.bytesPerSecond = 0;
     link.held.forEach(frame -> travel(link, frame));
     link.held.clear();
   }
@@ -126,6 +134,14 @@ public final class FakeNetwork {
       public boolean hasRoom(NodeId to) {
         return link(self.node(), to).held.size() < HELD_FRAMES_MAX / 8
             && !dice.chance(weather.congestion());
+      }
+
+      @Override
+      public boolean isReceiving(NodeId from) {
+        Link link = host(from).linksOut.get(self.node());
+        return link != null
+            && link.cut == null
+            && link.busyUntil[Lane.LIVE.ordinal()] > scheduler.now();
       }
     };
   }
@@ -172,6 +188,11 @@ public final class FakeNetwork {
             ? dice.scaled(millis(2), millis(400))
             : dice.around(latencyNanos);
     int lane = frame.lane().ordinal();
+    if (link.bytesPerSecond > 0) {
+      long passingNanos = seconds(1) * frame.bytes().length / link.bytesPerSecond;
+      link.busyUntil[lane] = Math.max(link.busyUntil[lane], scheduler.now()) + passingNanos;
+      delay += link.busyUntil[lane] - scheduler.now();
+    }
     link.lastArrival[lane] = Math.max(link.lastArrival[lane], scheduler.now() + delay);
     scheduler.at(link.lastArrival[lane], () -> arrive(link, frame));
   }

@@ -1,0 +1,13 @@
+# A claimant on a slow link never got the entries that it lacked
+
+A claimant now waits for as long as its lender's bytes keep coming, up to 30 s for each batch of entries.
+
+**How it showed.** We suspected it from reading, and a story confirmed it: with the coordinator out of the best log's reach, the shard stayed shut.
+
+**The cause.** A claimant gave the lender's answer 200 ms, though it may be megabytes long. It then dropped the answer when that came, and asked again (`Borrower`).
+
+**The fix.** Neither the fetch nor the claim lapses while a frame from the lender is arriving (`Network.isReceiving`).
+
+**The test** is `SlowLinkStoriesTest.aClaimantWaitsForATailThatTakesSecondsToArrive`.
+
+**The cost.** If the question was lost, and the lender's link is never idle, the claimant asks again only after 30 s.

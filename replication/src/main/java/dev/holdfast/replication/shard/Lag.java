@@ -1,0 +1,57 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.message.Message;
+
+/**
+ * Times how long an owner's entries and rounds wait for a majority, and tells the voters while that
+ * is too long. They cannot see it themselves: heartbeats on a slow link are late, but keep coming.
+ */
+final class Lag {
+  private static final int SLOW_SILENCES = 5;
+
+  private final Replica replica;
+  private final Host host;
+  private final Owner owner;
+
+  private long timedPosition;
+  private long timedRound;
+  private long timedAt;
+  private long toldAt;
+
+  Lag(Replica replica, Owner owner) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.owner = owner;
+    timedAt = host.now();
+  }
+
+  /** {@code round} is the last that was sent. */
+  void tick(long round) {
+    long silenceNanos = host.settings.silenceNanos();
+    boolean answered = owner.durable() >= timedPosition && owner.confirmedRound() >= timedRound;
+    if (answered || (host.hasPassed(silenceNanos, timedAt) && lacksMajority())) {
+      timedPosition = replica.copy.log().end();
+      timedRound = round;
+      timedAt = host.now();
+    } else if (host.hasPassed(SLOW_SILENCES * silenceNanos, timedAt)
+        && host.hasPassed(host.settings.retryNanos(), toldAt)) {
+      tellTheVoters();
+    }
+  }
+
+  /** A wait for voters that are away, or are being seeded, is not the owner's fault. */
+  private boolean lacksMajority() {
+    return owner.inSync().size() <= replica.record().voters().size() / 2;
+  }
+
+  private void tellTheVoters() {
+    toldAt = host.now();
+    host.onOwnLag();
+    for (NodeId elector : replica.record().electors()) {
+      if (!host.isSelf(elector)) {
+        host.send(elector, new Message.Lagging(replica.shard(), replica.epoch()));
+      }
+    }
+  }
+}
