@@ -4,7 +4,7 @@
 import { createInterface } from "node:readline";
 
 const [library, ...nodes] = process.argv.slice(1);
-const { Holdfast, NotRun, OutcomeUnknown, Refused } = await import(library);
+const { Holdfast, NotRun, OutcomeUnknown, Refused, newKey } = await import(library);
 
 /** A client stays with one node until that fails, so it takes several to use them all. */
 const CLIENTS_PER_PATIENCE = 8;
@@ -17,8 +17,13 @@ function client(patienceMillis) {
   return clients.get(name);
 }
 
+/** `JSON.stringify` refuses a bigint, so one passes through it as a marked string. */
+const MARK = newKey();
+const MARKED = new RegExp(`"${MARK}(-?\\d+)"`, "g");
+
 function tell(id, fields) {
-  process.stdout.write(`${JSON.stringify({ id, ...fields })}\n`);
+  const line = JSON.stringify({ id, ...fields }, (_, value) => (typeof value === "bigint" ? MARK + value : value));
+  process.stdout.write(`${line.replace(MARKED, "$1")}\n`);
 }
 
 async function outcomeOf(call) {
