@@ -94,7 +94,7 @@ public final class Replicator {
         putOff.add(replica.record().shard());
       }
     }
-    host.checkpoint(() -> {
+    host.takeFirstCheckpoint(() -> {
       ready = true;
       putOff.forEach(shard -> onRecord(Objects.requireNonNull(map.record(shard))));
       putOff.clear();

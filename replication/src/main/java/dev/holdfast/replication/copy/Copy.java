@@ -228,6 +228,7 @@ public final class Copy {
     }
     List<Entry> entries = log.slice(folding, Math.min(durable, synced), bytesMax);
     folding += entries.size();
+    ledger.append(new LogRecord.Durable(shard, log.pointAt(folding)));
     return new Store.Fold(
         shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
   }
@@ -261,10 +262,21 @@ public final class Copy {
 
   /** Writes again all that the store will not have, so that no older record is needed. */
   void copyForward() {
-    ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
+    writeTrust();
     // From the store's end and in order: a restart takes any jump ahead for lost data.
     writeAfter(folding);
     awaitSync(onProgress);
+  }
+
+  /** Writes one batch of the entries after {@code after} again, and returns where it ends. */
+  long writeBatchAfter(long after) {
+    List<Entry> entries = log.slice(after, log.end(), batchBytes);
+    ledger.append(new LogRecord.Appended(shard, after, entries));
+    return after + entries.size();
+  }
+
+  void writeTrust() {
+    ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
   }
 
   void drop() {
@@ -276,9 +288,7 @@ public final class Copy {
 
   private void writeAfter(long position) {
     for (long after = position; after < log.end(); ) {
-      List<Entry> entries = log.slice(after, log.end(), batchBytes);
-      ledger.append(new LogRecord.Appended(shard, after, entries));
-      after += entries.size();
+      after = writeBatchAfter(after);
     }
     written = log.end();
   }

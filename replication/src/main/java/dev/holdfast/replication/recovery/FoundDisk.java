@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoint the store's last one, or null if the store is new
  * @param folded how far the store has folded each shard that it holds
- * @param records the checkpoint's log, from its offset up to the first record that is not intact
+ * @param records the checkpoint's log, from its offset up to the first record that is not intact.
+ *     It may be longer than the heap, so it is read anew each time, and only until the first
+ *     checkpoint
  * @param logEnd the offset after the last of {@code records}
  * @param damaged the log is missing, or shows that it once went on past {@code logEnd}, further
  *     than a torn last write would explain
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record FoundDisk(
     Store.@Nullable Checkpoint checkpoint,
     SortedMap<Integer, LogPoint> folded,
-    List<byte[]> records,
+    Iterable<byte[]> records,
     long logEnd,
     boolean damaged) {
   public static FoundDisk empty() {

@@ -3,6 +3,7 @@ package dev.holdfast.replication.recovery;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -27,6 +28,9 @@ public sealed interface LogRecord {
 
   record Dropped(int shard) implements OfCopy {}
 
+  /** The entries up to {@code through} are being folded, so a restart may fold them too (D7). */
+  record Durable(int shard, LogPoint through) implements OfCopy {}
+
   /** Kept for a rebuild of the coordinator (R1). */
   record RecordSeen(ShardRecord record) implements LogRecord {}
 
@@ -46,6 +50,7 @@ public sealed interface LogRecord {
       case Dropped r -> out.tag(4).number(r.shard);
       case RecordSeen r -> r.record.write(out.tag(5));
       case RosterSeen r -> out.tag(6).list(r.members, Member::write);
+      case Durable r -> r.through.write(out.tag(7).number(r.shard));
     }
     return out.toBytes();
   }
@@ -61,6 +66,7 @@ public sealed interface LogRecord {
           case 4 -> new Dropped(in.count());
           case 5 -> new RecordSeen(ShardRecord.read(in));
           case 6 -> new RosterSeen(in.list(Member::read));
+          case 7 -> new Durable(in.count(), LogPoint.read(in));
           default -> throw new MalformedException("unknown kind of log record");
         };
     in.expectEnd();

@@ -4,6 +4,7 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Refold;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.server.store.Catalog;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +141,7 @@ public final class DataFolder implements AutoCloseable {
     promise.write(out.toBytes());
   }
 
-  /** What the folder held. It can be large, so it is handed over once and not kept. */
+  /** What the folder held. It is handed over once, since its log is soon written over. */
   public FoundDisk takeFound() {
     FoundDisk taken = found;
     if (taken == null) {
@@ -147,6 +149,17 @@ public final class DataFolder implements AutoCloseable {
     }
     found = null;
     return taken;
+  }
+
+  /** D7: folds what {@code found} shows to be durable. It blocks, so the loop must not call it. */
+  public FoundDisk refold(FoundDisk found) {
+    return Refold.into(
+        folds -> {
+          var folded = new CompletableFuture<Void>();
+          store.fold(folds, () -> folded.complete(null));
+          folded.join();
+        },
+        found);
   }
 
   public RocksStore store() {

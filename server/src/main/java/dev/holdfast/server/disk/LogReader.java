@@ -1,9 +1,10 @@
 package dev.holdfast.server.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ final class LogReader {
   private byte[] loadedBody = new byte[0];
 
   /** The intact records from some offset on, and the offset after them. */
-  record Tail(List<byte[]> records, long end, boolean damaged) {}
+  record Tail(Iterable<byte[]> records, long end, boolean damaged) {}
 
   LogReader(List<Segment> files, LogId log) {
     this.log = log;
@@ -42,13 +43,43 @@ final class LogReader {
   }
 
   Tail read(long from) throws IOException {
-    var records = new ArrayList<byte[]>();
     long end = from;
     for (byte[] record = recordAt(end); record != null; record = recordAt(end)) {
-      records.add(record);
       end += RecordHeader.BYTES + record.length;
     }
-    return new Tail(records, end, isMissing(from) || isCutAt(end) || wasSyncedPast(end));
+    return new Tail(between(from, end), end, isMissing(from) || isCutAt(end) || wasSyncedPast(end));
+  }
+
+  /** The log may be longer than the heap, so each pass reads it from the files again. */
+  private Iterable<byte[]> between(long from, long end) {
+    return () ->
+        new Iterator<>() {
+          private long offset = from;
+
+          @Override
+          public boolean hasNext() {
+            return offset < end;
+          }
+
+          @Override
+          public byte[] next() {
+            byte[] record = readAgain(offset);
+            offset += RecordHeader.BYTES + record.length;
+            return record;
+          }
+        };
+  }
+
+  private byte[] readAgain(long offset) {
+    try {
+      byte[] record = recordAt(offset);
+      if (record == null) {
+        throw new IOException("the log has changed at offset " + offset + " since it was checked");
+      }
+      return record;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** An offset on a boundary is vouched for by either segment: the later may not have begun. */

@@ -126,7 +126,7 @@ final class Assembly {
     }
     Precedence.retireRocksThreads();
     var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
-    FoundDisk found = folder.takeFound();
+    FoundDisk found = folder.refold(folder.takeFound());
     Registration registration = membership.join(applicant(folder.disk(), found));
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);

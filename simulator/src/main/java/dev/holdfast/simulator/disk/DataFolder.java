@@ -3,6 +3,7 @@ package dev.holdfast.simulator.disk;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Refold;
 import dev.holdfast.simulator.core.Dice;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,18 @@ public final class DataFolder {
     List<byte[]> records = log.between(from.offset(), log.end());
     return new FoundDisk(
         from, flushed.folded(), records, log.end(), log.isDamagedFrom(from.offset()));
+  }
+
+  /** What a node starts from, once it has folded all that its log shows to be durable (D7). */
+  public FoundDisk refold() {
+    FoundDisk found = Refold.into(folds -> writeStore(contents -> contents.fold(folds)), open());
+    flushStore(storeWrites());
+    return found;
+  }
+
+  /** How much write-ahead log the folder holds. */
+  public long logBytes() {
+    return logsByRun.values().stream().mapToLong(LogFile::keptBytes).sum();
   }
 
   /** What would still be here after the worst power cut. */

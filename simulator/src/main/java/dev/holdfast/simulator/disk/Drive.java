@@ -13,6 +13,7 @@ public final class Drive {
   private final List<Runnable> held = new ArrayList<>();
   private int slowdown = 1;
   private boolean stalled;
+  private boolean tablesStalled;
 
   public Drive(Dice dice, long syncNanos) {
     this.dice = dice;
@@ -28,8 +29,14 @@ public final class Drive {
     stalled = true;
   }
 
+  /** The store's flushes do not complete until {@link #carryOn}, though all else does. */
+  public void stallTables() {
+    tablesStalled = true;
+  }
+
   public void carryOn() {
     stalled = false;
+    tablesStalled = false;
     held.forEach(Runnable::run);
     held.clear();
   }
@@ -39,10 +46,16 @@ public final class Drive {
     private record Job(int syncs, Runnable work) {}
 
     private final Loop loop;
+    private final boolean writesTables;
     private final ArrayDeque<Job> jobs = new ArrayDeque<>();
 
     Worker(Loop loop) {
+      this(loop, false);
+    }
+
+    Worker(Loop loop, boolean writesTables) {
       this.loop = loop;
+      this.writesTables = writesTables;
     }
 
     /**
@@ -60,7 +73,7 @@ public final class Drive {
     }
 
     private void finish() {
-      if (stalled) {
+      if (stalled || (writesTables && tablesStalled)) {
         held.add(this::begin);
         return;
       }

@@ -50,7 +50,7 @@ public final class FakeStore implements Store {
     this.story = story;
     this.inspector = inspector;
     worker = drive.new Worker(loop);
-    flusher = drive.new Worker(loop);
+    flusher = drive.new Worker(loop, true);
     callbacks = loop.newSource();
     visible = folder.readStore();
   }

@@ -23,6 +23,10 @@ final class LogFile {
     return end;
   }
 
+  long keptBytes() {
+    return end - start;
+  }
+
   long synced() {
     return synced;
   }

@@ -90,7 +90,7 @@ public final class Survivors {
       }
       case LogRecord.Truncated truncated -> shard.cutAfter(truncated.after());
       case LogRecord.TrustChanged changed -> shard.trust = changed.trust();
-      case LogRecord.Installed _ -> {}
+      case LogRecord.Installed _, LogRecord.Durable _ -> {}
       case LogRecord.Dropped _ -> {
         shard.cutAfter(0);
         shard.trust = Trust.LOST;

@@ -96,7 +96,7 @@ public final class Machine {
     var started = new Loop(cluster.scheduler, dice.fork());
     loop = started;
     cluster.network().setPowered(id, true);
-    FoundDisk found = folder().open();
+    FoundDisk found = folder().refold();
     cluster.coordinator().awaitCluster(id, started, () -> join(started, found));
   }
 

@@ -1,0 +1,98 @@
+package dev.holdfast.replication.recovery;
+
+import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Lays a shard's records over a store that may already be ahead of the first of them. */
+final class Replay {
+  final ShardLog log;
+  Trust trust = Trust.LOST;
+  boolean hasGap;
+
+  /** The records so far tell of a tail that was cut before the store got to where it is. */
+  private boolean leadsElsewhere;
+
+  /** Where the log's last epoch begins, or 0 if that is not known. */
+  private long barrier;
+
+  private long durable;
+
+  /** Is told how far a shard's log is durable, and may let go of its entries up to there. */
+  interface Listener {
+    void onDurable(int shard, ShardLog log, long position);
+  }
+
+  private Replay(LogPoint folded) {
+    log = new ShardLog(folded);
+  }
+
+  /** Replays every shard on the disk. It holds one record at a time, besides the shards' logs. */
+  static SortedMap<Integer, Replay> of(FoundDisk disk, Listener listener) {
+    var cuts = new Cuts(disk);
+    var shards = new TreeMap<Integer, Replay>();
+    disk.folded().forEach((shard, folded) -> shards.put(shard, new Replay(folded)));
+    long index = 0;
+    for (byte[] bytes : disk.records()) {
+      if (LogRecord.decode(bytes) instanceof LogRecord.OfCopy record) {
+        long kept = cuts.keptAfter(record.shard(), index);
+        if (kept != Cuts.DROPPED) {
+          Replay replay = shards.computeIfAbsent(record.shard(), _ -> new Replay(LogPoint.ORIGIN));
+          replay.apply(record);
+          // An accepted loss (D4) may have cut entries that were durable, unknown to this node.
+          listener.onDurable(record.shard(), replay.log, Math.min(replay.durable, kept));
+        }
+      }
+      index++;
+    }
+    return shards;
+  }
+
+  private void apply(LogRecord.OfCopy record) {
+    switch (record) {
+      case LogRecord.Appended(_, long after, List<Entry> entries) -> append(after, entries);
+      case LogRecord.Truncated(_, long after) -> truncate(after);
+      case LogRecord.TrustChanged(_, Trust changed) -> trust = changed;
+      case LogRecord.Installed(_, long position) -> hasGap |= log.base().position() < position;
+      case LogRecord.Durable(_, LogPoint through) -> {
+        if (log.contains(through)) {
+          durable = Math.max(durable, through.position());
+        }
+      }
+      case LogRecord.Dropped _ -> {} // All that came before it has been skipped.
+    }
+  }
+
+  private void append(long after, List<Entry> entries) {
+    LogPoint base = log.base();
+    if (after < base.position() && base.position() <= after + entries.size()) {
+      leadsElsewhere = entries.get((int) (base.position() - after - 1)).epoch() != base.epoch();
+    }
+    if (leadsElsewhere) {
+      return;
+    }
+    hasGap |= after > log.end();
+    if (!hasGap) {
+      entries.stream().skip(log.end() - after).forEachOrdered(this::append);
+    }
+  }
+
+  private void append(Entry entry) {
+    if (entry.epoch() > log.endPoint().epoch()) {
+      barrier = log.end() + 1;
+    } else {
+      durable = Math.max(durable, barrier); // T4: an owner writes nothing more until then.
+    }
+    log.append(entry);
+  }
+
+  private void truncate(long after) {
+    log.truncateAfter(Math.max(after, log.base().position()));
+    leadsElsewhere &= after >= log.base().position();
+    durable = Math.min(durable, log.end());
+    barrier = barrier <= log.end() ? barrier : 0;
+  }
+}
