@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     checkpoint
  * @param logEnd the offset after the last of {@code records}
  * @param damaged the log is missing, or shows that it once went on past {@code logEnd}, further
- *     than a torn last write would explain
+ *     than a torn last write would explain; or the disk is known to be an old copy
  */
 public record FoundDisk(
     Store.@Nullable Checkpoint checkpoint,
@@ -29,6 +29,11 @@ public record FoundDisk(
     boolean damaged) {
   public static FoundDisk empty() {
     return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
+  }
+
+  /** The same disk, known to be an old copy (D9). */
+  public FoundDisk rolledBack() {
+    return new FoundDisk(checkpoint, folded, records, logEnd, true);
   }
 
   /** The shards of which the disk has a copy, be it only in the log. */

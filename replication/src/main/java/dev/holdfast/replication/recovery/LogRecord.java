@@ -28,7 +28,7 @@ public sealed interface LogRecord {
 
   record Dropped(int shard) implements OfCopy {}
 
-  /** The entries up to {@code through} are being folded, so a restart may fold them too (D7). */
+  /** The entries up to {@code through} are being folded, so a restart may fold them too (D8). */
   record Durable(int shard, LogPoint through) implements OfCopy {}
 
   /** Kept for a rebuild of the coordinator (R1). */

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Rule D7: before a node starts, it folds all that its log shows to be durable, a bite at a time.
+ * Rule D8: before a node starts, it folds all that its log shows to be durable, a bite at a time.
  * Only the undecided entries are then left to hold and to copy forward, however long the log is.
  */
 public final class Refold {

@@ -3,12 +3,14 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.port.Coordinator;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ public interface Membership extends Coordinator {
   String clusterId();
 
   Generation generation();
+
+  /** The last run of a node that has been counted, read fresh. */
+  Optional<Peer> lastRunOf(NodeId node) throws InterruptedException;
 
   /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
   Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException;

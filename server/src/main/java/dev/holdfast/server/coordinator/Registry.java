@@ -3,6 +3,7 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.recovery.Rollback;
 import java.util.Collection;
@@ -22,6 +23,11 @@ record Registry(Layout layout) {
 
   /** The coordinator has forgotten a run that it counted (D7). */
   record Forgotten(Rollback rollback) implements Verdict {}
+  Optional<Peer> lastRunOf(Znodes znodes, NodeId node)
+      throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    return znodes.find(layout.node(node), Registrant::read).map(Registrant::peer);
+  }
 
   /** Another process had the name a moment ago. If that has died, its session ends in seconds. */
   record Taken(Registrant holder) implements Verdict {}

@@ -169,6 +169,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
+  public Optional<Peer> lastRunOf(NodeId node) throws InterruptedException {
+    return connection.retry(znodes -> registry.lastRunOf(znodes, node));
+  }
+
+  @Override
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
     Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));

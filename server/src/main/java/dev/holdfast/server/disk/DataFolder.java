@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Refold;
+import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.server.store.Catalog;
@@ -39,12 +40,14 @@ public final class DataFolder implements AutoCloseable {
   private static final String WAL = "wal";
   private static final String SETTINGS = "settings";
   private static final String PROMISE = "promise";
+  private static final String RUN_NOTE = "last-run";
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
 
   private final FolderLock lock;
   private final CheckedFile settings;
   private final CheckedFile promise;
+  private final CheckedFile runNote;
   private final Executor loop;
   private final Consumer<Throwable> stopNode;
   private final long salt = RANDOM.nextLong();
@@ -91,10 +94,15 @@ public final class DataFolder implements AutoCloseable {
     this.stopNode = stopNode;
     settings = new CheckedFile(folder, SETTINGS);
     promise = new CheckedFile(folder, PROMISE);
+    runNote = new CheckedFile(folder, RUN_NOTE);
     disk = catalog.disk();
     Path wal = folder.resolve(WAL);
     var checkpoint = catalog.checkpoint();
     List<Segment> files = Segment.list(wal);
+    // The folder itself may be a volume's root, which is not this user's to change.
+    for (String name : List.of(STORE, WAL, SET_ASIDE)) {
+      Folders.makePrivate(folder.resolve(name));
+    }
     if (checkpoint == null) {
       found = new FoundDisk(null, catalog.folded(), List.of(), 0, false);
       segments = new SegmentPool(wal, files, List.of(), stopNode);
@@ -141,6 +149,15 @@ public final class DataFolder implements AutoCloseable {
     promise.write(out.toBytes());
   }
 
+  public RunNote runNote() throws IOException {
+    return new RunNote(disk, runNote.read().map(Decoder::new).map(Decoder::number).orElse(0L));
+  }
+
+  /** D9: to be called before the coordinator counts {@code run}. */
+  public void noteRun(long run) throws IOException {
+    runNote.write(new Encoder().number(run).toBytes());
+  }
+
   /** What the folder held. It is handed over once, since its log is soon written over. */
   public FoundDisk takeFound() {
     FoundDisk taken = found;
@@ -151,7 +168,7 @@ public final class DataFolder implements AutoCloseable {
     return taken;
   }
 
-  /** D7: folds what {@code found} shows to be durable. It blocks, so the loop must not call it. */
+  /** D8: folds what {@code found} shows to be durable. It blocks, so the loop must not call it. */
   public FoundDisk refold(FoundDisk found) {
     return Refold.into(
         folds -> {
@@ -251,7 +268,7 @@ public final class DataFolder implements AutoCloseable {
     Folders.deleteTree(aside);
     Files.createDirectory(aside);
     // The identity goes first, so that a crash from here on still ends in a new disk.
-    for (String name : List.of(IDENTITY, SETTINGS, PROMISE, STORE, WAL)) {
+    for (String name : List.of(IDENTITY, SETTINGS, PROMISE, RUN_NOTE, STORE, WAL)) {
       if (Files.exists(folder.resolve(name))) {
         Files.move(folder.resolve(name), aside.resolve(name));
         Folders.sync(folder);

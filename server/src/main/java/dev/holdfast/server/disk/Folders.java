@@ -12,10 +12,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 
 /** File operations that survive a power cut. */
 public final class Folders {
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+
+  static final FileAttribute<?> PRIVATE = PosixFilePermissions.asFileAttribute(OWNER_ONLY);
+
   private Folders() {}
 
   /** Syncs a file's contents, or a folder's names. */
@@ -25,18 +34,35 @@ public final class Folders {
     }
   }
 
+  /** Makes a folder that only this user can enter, unless it is there already. */
   public static void create(Path folder) throws IOException {
+    make(folder, PRIVATE);
+  }
+
+  /** Shuts other users out of a folder, if it is there. */
+  public static void makePrivate(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) {
+      Files.setPosixFilePermissions(folder, OWNER_ONLY);
+    }
+  }
+
+  private static void make(Path folder, FileAttribute<?>... attributes) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
-      create(parent);
-      Files.createDirectories(folder);
+      make(parent);
+      Files.createDirectories(folder, attributes);
       sync(parent);
     }
   }
 
   /** Makes {@code name} appear in {@code folder} whole, or not at all. */
   public static Path publish(Path folder, String name, ByteBuffer contents) throws IOException {
-    Path draft = folder.resolve("draft");
+    return publish(folder.resolve(name + ".draft"), folder, name, contents);
+  }
+
+  /** The same, by way of a {@code draft} that no other thread uses. */
+  static Path publish(Path draft, Path folder, String name, ByteBuffer contents)
+      throws IOException {
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
       while (contents.hasRemaining()) {
         channel.write(contents);

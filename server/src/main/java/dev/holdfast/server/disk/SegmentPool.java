@@ -107,7 +107,9 @@ final class SegmentPool implements AutoCloseable {
           Files.deleteIfExists(doomed);
         } else {
           String name = UUID.randomUUID() + Segment.SUFFIX;
-          addSpare(Folders.publish(folder, name, ByteBuffer.allocate(Segment.FILE_BYTES)));
+          // One name for all drafts, or each kill would leave one behind.
+          Path draft = folder.resolve("draft");
+          addSpare(Folders.publish(draft, folder, name, ByteBuffer.allocate(Segment.FILE_BYTES)));
         }
       }
     } catch (Throwable failure) {

@@ -3,10 +3,13 @@ package dev.holdfast.server.node;
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -47,9 +50,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGeneratorFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The parts that carry a node's requests, wired together. A process has one for the node that it
@@ -57,6 +63,7 @@ import org.jspecify.annotations.Nullable;
  * code is thrown away when it meets a class, even a lambda's, that it was not compiled for.
  */
 final class Assembly {
+  private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
@@ -125,8 +132,10 @@ final class Assembly {
       throw new IOException(membership.generation().whyReplacedBy(promised.number()));
     }
     Precedence.retireRocksThreads();
-    var mark = MappedMarkFile.open(config.runFolder(), cluster, config.name());
-    FoundDisk found = folder.refold(folder.takeFound());
+    var mark =
+        MappedMarkFile.open(
+            config.runFolder(), cluster, new ReplicaId(config.name(), folder.disk()));
+    FoundDisk found = noteRun(folder, folder.refold(folder.takeFound()), membership);
     Registration registration = membership.join(applicant(folder.disk(), found));
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
@@ -210,6 +219,18 @@ final class Assembly {
     if (data != null && workers.awaitEnd(TURN_PATIENCE)) {
       data.close();
     }
+  }
+
+  /** D9. An old copy keeps its old note, so that it is known again if this run saves no verdict. */
+  private FoundDisk noteRun(DataFolder folder, FoundDisk found, Membership membership)
+      throws IOException, InterruptedException {
+    Optional<Peer> lastCounted = membership.lastRunOf(config.name());
+    if (folder.runNote().showsRollback(found, lastCounted)) {
+      LOG.warn("{} is an old copy: this node has run on a later state of it", config.data());
+      return found.rolledBack();
+    }
+    folder.noteRun(RunNote.runAfter(lastCounted, membership.generation()));
+    return found;
   }
 
   private Applicant applicant(long disk, FoundDisk found) {

@@ -11,12 +11,14 @@ import dev.holdfast.server.rehearsal.ScratchCoordinator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,7 @@ final class ScratchCluster {
 
   private final NodeConfig real;
   private final Path folder;
+  private final Path runFolder;
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
   private final SocketBudget sockets = sharedSockets();
   private final List<Assembly> nodes = new ArrayList<>();
@@ -45,6 +48,8 @@ final class ScratchCluster {
   ScratchCluster(NodeConfig real, Path folder) {
     this.real = real;
     this.folder = folder;
+    byte[] place = folder.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8);
+    runFolder = real.runFolder().resolve("rehearsal-" + UUID.nameUUIDFromBytes(place));
   }
 
   /** Returns where the nodes serve clients. */
@@ -80,6 +85,7 @@ final class ScratchCluster {
       crashLast();
     }
     Folders.deleteTree(folder);
+    Folders.deleteTree(runFolder);
   }
 
   private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {
@@ -110,7 +116,7 @@ final class ScratchCluster {
         "scratch",
         1,
         folder.resolve(name.name()),
-        folder.resolve("run"),
+        runFolder,
         "",
         anyPort,
         anyPort,

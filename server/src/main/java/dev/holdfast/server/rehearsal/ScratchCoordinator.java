@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,11 @@ public final class ScratchCoordinator {
     @Override
     public String clusterId() {
       return id;
+    }
+
+    @Override
+    public Optional<Peer> lastRunOf(NodeId node) {
+      return Optional.empty();
     }
 
     @Override

@@ -9,7 +9,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
@@ -19,8 +18,7 @@ final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final long MEMTABLE_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 128 * MIB;
-  private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB;
-  private static final long BACKGROUND_REFILL_MICROS = 2_000;
+  private static final long DELETED_BYTES_PER_SECOND = 128 * MIB;
   private static final long DELETED_AT_ONCE_BYTES = 2 * MIB;
 
   /** Past this many times the store's own size, dead tables are deleted at once after all. */
@@ -28,8 +26,6 @@ final class Tuning implements AutoCloseable {
 
   private final Cache cache = new LRUCache(CACHE_BYTES, 4, false, 0.5);
   private final BloomFilter filter = new BloomFilter(10);
-  private final RateLimiter limiter =
-      new RateLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_REFILL_MICROS);
   private final SstFileManager tables = slowDeleter();
   private final Options options = new Options();
 
@@ -81,9 +77,13 @@ final class Tuning implements AutoCloseable {
     options.setMemtableMaxRangeDeletions(1_000);
   }
 
-  /** A sync of the log waits behind whatever the disk has queued, so tables go out in sips. */
+  /**
+   * A sync of the log waits behind whatever the disk has queued, so tables go out in sips.
+   * RocksDB's rate limiter is of no use: it waits by the wall clock, and hangs when that is set
+   * back.
+   */
   private void yieldToTheLog() {
-    options.setRateLimiter(limiter).setSstFileManager(tables);
+    options.setSstFileManager(tables);
     options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
   }
@@ -95,11 +95,7 @@ final class Tuning implements AutoCloseable {
   private static SstFileManager slowDeleter() {
     try {
       return new SstFileManager(
-          Env.getDefault(),
-          null,
-          BACKGROUND_BYTES_PER_SECOND,
-          TRASH_RATIO_MAX,
-          DELETED_AT_ONCE_BYTES);
+          Env.getDefault(), null, DELETED_BYTES_PER_SECOND, TRASH_RATIO_MAX, DELETED_AT_ONCE_BYTES);
     } catch (RocksDBException e) {
       throw new IllegalStateException("it was given no folder, and so nothing to fail on", e);
     }
@@ -115,7 +111,6 @@ final class Tuning implements AutoCloseable {
   public void close() {
     options.close();
     tables.close();
-    limiter.close();
     filter.close();
     cache.close();
   }

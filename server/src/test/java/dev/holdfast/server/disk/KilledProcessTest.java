@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class KilledProcessTest {
   @TempDir Path data;
-  @TempDir Path runFolder;
   @TempDir Path temporary;
 
   @Test
@@ -25,7 +24,8 @@ class KilledProcessTest {
       long saved = awaitSaves(process, 133 * number);
       process.destroyForcibly().waitFor();
 
-      Mark mark = MappedMarkFile.open(runFolder, Run.CLUSTER, Run.NODE).read().orElseThrow();
+      Mark mark =
+          MappedMarkFile.open(RunFolders.of(data), Run.CLUSTER, Run.DISK).read().orElseThrow();
       try (var run = new Run(data, 100)) {
         assertThat(Scribe.verify(run)).isGreaterThanOrEqualTo(saved);
         assertThat(run.found.damaged()).isFalse();
@@ -59,7 +59,7 @@ class KilledProcessTest {
             System.getProperty("java.class.path"),
             Scribe.class.getName(),
             data.toString(),
-            runFolder.toString(),
+            RunFolders.of(data).toString(),
             Integer.toString(number))
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();

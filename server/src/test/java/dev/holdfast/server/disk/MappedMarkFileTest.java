@@ -1,13 +1,17 @@
 package dev.holdfast.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.port.MarkFile.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +19,13 @@ class MappedMarkFileTest {
   private static final Mark OLD = new Mark(4, 100);
   private static final Mark NEW = new Mark(4, 200);
 
-  @TempDir Path folder;
+  @TempDir Path onDisk;
+  private Path folder;
+
+  @BeforeEach
+  void findRunFolder() {
+    folder = RunFolders.of(onDisk);
+  }
 
   @Test
   void theLastMarkOutlivesItsWriter() throws IOException {
@@ -30,9 +40,44 @@ class MappedMarkFileTest {
   void aMarkOfAnotherBootClusterOrNodeIsNone() throws IOException {
     open().write(NEW);
 
-    assertThat(MappedMarkFile.open(folder, Run.CLUSTER, Run.NODE, "rebooted").read()).isEmpty();
-    assertThat(MappedMarkFile.open(folder, "cluster-b", Run.NODE).read()).isEmpty();
-    assertThat(MappedMarkFile.open(folder, Run.CLUSTER, new NodeId("n2")).read()).isEmpty();
+    assertThat(MappedMarkFile.open(folder, Run.CLUSTER, Run.DISK, "rebooted").read()).isEmpty();
+    assertThat(MappedMarkFile.open(folder, "cluster-b", Run.DISK).read()).isEmpty();
+    assertThat(
+            MappedMarkFile.open(
+                    folder, Run.CLUSTER, new ReplicaId(new NodeId("n2"), Run.DISK.disk()))
+                .read())
+        .isEmpty();
+  }
+
+  @Test
+  void eachDiskMeetsItsOwnMarkAndNoOther() throws IOException {
+    open().write(OLD);
+    var other = MappedMarkFile.open(folder, Run.CLUSTER, new ReplicaId(Run.NODE, 8));
+    assertThat(other.read()).isEmpty();
+
+    other.write(NEW);
+
+    assertThat(open().read()).contains(OLD);
+  }
+
+  @Test
+  void aCopyOfAMarkIsNone() throws IOException {
+    open().write(OLD);
+    Path file = Folders.list(folder).getFirst();
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    open().write(NEW);
+
+    Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(open().read()).isEmpty();
+  }
+
+  @Test
+  void aMarkOnADiskIsNoneSinceASnapshotCouldBringItBack() throws IOException {
+    assumeFalse(Files.getFileStore(onDisk).type().equals("tmpfs"));
+    MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).write(OLD);
+
+    assertThat(MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).read()).isEmpty();
   }
 
   @Test
@@ -55,6 +100,6 @@ class MappedMarkFileTest {
   }
 
   private MappedMarkFile open() throws IOException {
-    return MappedMarkFile.open(folder, Run.CLUSTER, Run.NODE);
+    return MappedMarkFile.open(folder, Run.CLUSTER, Run.DISK);
   }
 }

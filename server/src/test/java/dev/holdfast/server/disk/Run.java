@@ -3,6 +3,7 @@ package dev.holdfast.server.disk;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 final class Run implements AutoCloseable {
   static final String CLUSTER = "cluster-a";
   static final NodeId NODE = new NodeId("n1");
+  static final ReplicaId DISK = new ReplicaId(NODE, 7);
 
   final CompletableFuture<Throwable> stopped = new CompletableFuture<>();
   final DataFolder folder;

@@ -36,7 +36,7 @@ final class Scribe {
   public static void main(String[] arguments) throws IOException {
     long number = Long.parseLong(arguments[2]);
     var run = new Run(Path.of(arguments[0]), number);
-    var mark = MappedMarkFile.open(Path.of(arguments[1]), Run.CLUSTER, Run.NODE);
+    var mark = MappedMarkFile.open(Path.of(arguments[1]), Run.CLUSTER, Run.DISK);
     var scribe = new Scribe(run);
     while (true) {
       long saved = scribe.write(1);

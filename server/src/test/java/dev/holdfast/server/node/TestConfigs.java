@@ -3,6 +3,7 @@ package dev.holdfast.server.node;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.disk.RunFolders;
 import dev.holdfast.server.security.Security;
 import dev.holdfast.server.security.WebNames;
 import java.net.InetSocketAddress;
@@ -34,7 +35,7 @@ record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
         "zone",
         build.capacity.applyAsInt(node),
         folder.resolve("data" + node),
-        folder.resolve("run" + node),
+        RunFolders.of(folder.resolve("data" + node)),
         coordinator,
         new InetSocketAddress("127.0.0.1", port),
         new InetSocketAddress("127.0.0.1", port + 1),

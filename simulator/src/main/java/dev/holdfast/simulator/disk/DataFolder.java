@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Refold;
+import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.simulator.core.Dice;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class DataFolder {
   private final List<Consumer<StoreContents>> unflushed = new ArrayList<>();
   private StoreContents flushed = new StoreContents();
   private long flushedWrites;
+  private long notedRun;
   private Generation promised = Generation.FIRST;
   private @Nullable Survivors survivors;
 
@@ -37,6 +39,14 @@ public final class DataFolder {
     promised = generation;
   }
 
+  public RunNote runNote() {
+    return new RunNote(id, notedRun);
+  }
+
+  public void noteRun(long run) {
+    notedRun = run;
+  }
+
   /** What a starting node finds. Like the real reader, this first syncs what is there (D5). */
   public FoundDisk open() {
     flushStore(storeWrites());
@@ -54,7 +64,7 @@ public final class DataFolder {
         from, flushed.folded(), records, log.end(), log.isDamagedFrom(from.offset()));
   }
 
-  /** What a node starts from, once it has folded all that its log shows to be durable (D7). */
+  /** What a node starts from, once it has folded all that its log shows to be durable (D8). */
   public FoundDisk refold() {
     FoundDisk found = Refold.into(folds -> writeStore(contents -> contents.fold(folds)), open());
     flushStore(storeWrites());
@@ -94,6 +104,7 @@ public final class DataFolder {
   public DataFolder image() {
     var image = new DataFolder(id);
     image.promised = promised;
+    image.notedRun = notedRun;
     image.flushed = flushed.copy();
     image.unflushed.addAll(unflushed);
     logsByRun.forEach((run, log) -> image.logsByRun.put(run, log.copy()));

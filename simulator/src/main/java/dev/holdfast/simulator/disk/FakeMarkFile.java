@@ -4,7 +4,7 @@ import dev.holdfast.replication.port.MarkFile;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A machine's volatile run folder. */
+/** One disk's mark, in a machine's volatile run folder. */
 public final class FakeMarkFile implements MarkFile {
   private @Nullable Mark mark;
 
@@ -16,9 +16,5 @@ public final class FakeMarkFile implements MarkFile {
   @Override
   public void write(Mark mark) {
     this.mark = mark;
-  }
-
-  public void reboot() {
-    mark = null;
   }
 }

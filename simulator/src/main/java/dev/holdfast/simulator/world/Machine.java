@@ -6,10 +6,12 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
+import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -17,21 +19,22 @@ import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.disk.Drive;
 import dev.holdfast.simulator.disk.FakeMarkFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One computer, and all that can be done to it. Asking for what is already so does nothing. */
 public final class Machine {
-  final FakeMarkFile mark = new FakeMarkFile();
-
   private final NodeId id;
   private final String zone;
   private final Cluster cluster;
   private final Dice dice;
   private final Drive drive;
   private final List<DataFolder> folders = new ArrayList<>();
+  private final Map<Long, FakeMarkFile> marksByDisk = new HashMap<>();
   private final List<Object> pauses = new ArrayList<>();
   private @Nullable Loop loop;
   private @Nullable NodeProcess process;
@@ -131,14 +134,24 @@ public final class Machine {
       start();
     } else {
       joined = true;
+      FoundDisk judged = noteRun(found);
       coordinator.register(
           replica(),
           zone,
           found.shardsHeld(),
           started,
           registration ->
-              process = new NodeProcess(cluster, this, started, dice.fork(), registration, found));
+              process = new NodeProcess(cluster, this, started, dice.fork(), registration, judged));
     }
+  }
+
+  private FoundDisk noteRun(FoundDisk found) {
+    Optional<Peer> lastCounted = cluster.coordinator().lastRunOf(id);
+    if (folder().runNote().showsRollback(found, lastCounted)) {
+      return found.rolledBack();
+    }
+    folder().noteRun(RunNote.runAfter(lastCounted, cluster.coordinator().generation()));
+    return found;
   }
 
   /** As by kill -9: the page cache and the mark stay, and what the process had only queued goes. */
@@ -156,7 +169,7 @@ public final class Machine {
     cluster.network().setPowered(id, false);
     stop();
     dropUnsynced();
-    mark.reboot();
+    marksByDisk.clear();
   }
 
   /** It never comes back. */
@@ -244,6 +257,10 @@ public final class Machine {
 
   void verdictSaved() {
     tamperedWith = false;
+  }
+
+  FakeMarkFile mark() {
+    return marksByDisk.computeIfAbsent(folder().id(), _ -> new FakeMarkFile());
   }
 
   long turnNanos() {

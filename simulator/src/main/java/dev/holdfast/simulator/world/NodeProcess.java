@@ -155,7 +155,7 @@ public final class NodeProcess {
     return new Ports(
         cluster.network().listen(self, new Inbound()),
         new FakeLog(folder, self.run(), machine.drive(), loop),
-        machine.mark,
+        machine.mark(),
         new FakeStore(
             self.node(),
             folder,

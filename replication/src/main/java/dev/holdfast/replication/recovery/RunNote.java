@@ -1,0 +1,31 @@
+package dev.holdfast.replication.recovery;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Peer;
+import java.util.Optional;
+
+/**
+ * Rule D9: a disk notes each run before the coordinator counts it. So if the coordinator has
+ * counted a later run on the same disk, this is an old copy, and not a node that died while it
+ * started.
+ *
+ * @param disk the disk's number
+ * @param run the run that it noted last, or 0 if it has no note
+ */
+public record RunNote(long disk, long run) {
+  /** Whether {@code found} is older than the disk on which the node's last run was counted. */
+  public boolean showsRollback(FoundDisk found, Optional<Peer> lastCounted) {
+    return run != 0
+        && lastCounted
+            .filter(last -> last.disk() == disk)
+            // A rebuild counts a run that never was.
+            .filter(last -> last.run() != Generation.floorOf(last.run()))
+            .filter(last -> last.run() > Math.max(run, found.lastRun()))
+            .isPresent();
+  }
+
+  /** The run that the coordinator will count next. */
+  public static long runAfter(Optional<Peer> lastCounted, Generation generation) {
+    return Math.max(lastCounted.map(Peer::run).orElse(0L), generation.floor()) + 1;
+  }
+}

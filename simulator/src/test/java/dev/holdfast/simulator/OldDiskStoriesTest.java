@@ -1,0 +1,116 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which of the disks that come back are taken for old, and which are not (D2, D9). */
+class OldDiskStoriesTest extends Stories {
+  @Test
+  void volumesThatWereMissingForOneRunReopenTheirShard() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    machines().forEach(Machine::cutPower);
+    List<DataFolder> volumes = images();
+    b.wipeDisk();
+    c.wipeDisk();
+    machines().forEach(Machine::start);
+    assertUnanswered(read(a, 14));
+
+    b.restoreDisk(volumes.get(1));
+    c.restoreDisk(volumes.get(2));
+    machines().forEach(Machine::start);
+    await(() -> world.cluster.service(0).isPresent());
+
+    assertThat(holder(a, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @Test
+  void aShardStaysShutIfAllItsDisksAreFromAnEarlierRun() {
+    omniscient = false;
+    givenReplicas(3);
+    machines().forEach(Machine::cutPower);
+    List<DataFolder> snapshots = images();
+    machines().forEach(Machine::start);
+    await(() -> world.cluster.service(0).isPresent());
+    hold(a, 14);
+
+    rebootOn(snapshots);
+
+    assertStaysShut();
+  }
+
+  @Test
+  void anOldDiskIsKnownAgainAfterARunThatSavedNoVerdict() {
+    givenReplicas(3);
+    c.cutPower();
+    DataFolder snapshot = c.folder().image();
+    restart(c);
+    c.cutPower();
+    c.restoreDisk(snapshot);
+    partition(c);
+    c.drive().stall();
+    c.start();
+    pass(seconds(1));
+    c.cutPower();
+    c.drive().carryOn();
+
+    restart(c);
+
+    assertThat(status(c).trust()).isEqualTo(Trust.LOST);
+    itEndsWell();
+  }
+
+  @Test
+  void disksWhoseNodesDiedWhileStartingAreNotTakenForOld() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    for (int start = 0; start < 3; start++) {
+      machines().forEach(Machine::cutPower);
+      machines().forEach(machine -> machine.drive().stall());
+      machines().forEach(Machine::start);
+      pass(seconds(1));
+    }
+    machines().forEach(Machine::cutPower);
+
+    itEndsWell();
+    assertThat(holder(a, 14)).isEqualTo(hold);
+  }
+
+  @Test
+  @KnownBug("025-all-disks-rolled-back")
+  void aShardStaysShutIfAllItsDisksGoBackWithinOneRun() {
+    omniscient = false;
+    givenReplicas(3);
+    List<DataFolder> snapshots = images();
+    hold(a, 14);
+
+    rebootOn(snapshots);
+
+    assertStaysShut();
+  }
+
+  private void assertStaysShut() {
+    pass(seconds(10));
+    assertThat(machines()).allSatisfy(it -> assertThat(status(it).trust()).isEqualTo(Trust.LOST));
+    assertThat(world.cluster.service(0)).isEmpty();
+  }
+
+  private List<DataFolder> images() {
+    return machines().stream().map(machine -> machine.folder().image()).toList();
+  }
+
+  private void rebootOn(List<DataFolder> images) {
+    machines().forEach(Machine::cutPower);
+    for (int i = 0; i < images.size(); i++) {
+      machines().get(i).restoreDisk(images.get(i));
+    }
+    machines().forEach(Machine::start);
+  }
+}
