@@ -71,6 +71,10 @@ public final class Ledger {
     return syncing.isEmpty() ? 0 : clock.getAsLong() - syncing.element();
   }
 
+  long unsyncedBytes() {
+    return log.end() - syncedEnd;
+  }
+
   Store.Checkpoint here() {
     return new Store.Checkpoint(run, log.end());
   }

@@ -44,12 +44,17 @@ final class SnapshotReceiver {
     if (part.transfer() != transfer || inHand.contains(part.sequence())) {
       return;
     }
+    SnapshotRoom room = replica.host.snapshotRoom;
+    long bytes = SnapshotSender.bytesOf(part.changes());
     if (part.sequence() < expected) {
-      confirm(sender, part);
-    } else if (part.sequence() == expected) {
+      confirm(sender, receiptOf(part));
+    } else if (part.sequence() == expected && room.tryStage(bytes)) {
       expected++;
       inHand.add(part.sequence());
-      store.stage(replica.shard(), part.changes(), () -> onStaged(sender, part));
+      store.stage(replica.shard(), part.changes(), () -> {
+ room.onStaged(bytes);
+ onStaged(sender, part);
+});
     }
   }
 
@@ -71,31 +76,34 @@ final class SnapshotReceiver {
       return; // What is staged now is another transfer's beginning, or nothing.
     }
     LogPoint last = part.last();
+    Message.SnapshotReceipt receipt = receiptOf(part); // The part must not be held meanwhile.
     if (last == null && part.chunkBytes() == 0) {
-      confirm(sender, part);
+      confirm(sender, receipt);
     } else if (last == null) {
-      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(sender, part));
+      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(sender, receipt));
     } else if (replica.copy.lacks(last)) {
       staging = false;
       replica.copy.install(
           last,
           () -> {
             replica.report(Event.Kind.SNAPSHOT_INSTALLED);
-            confirm(sender, part);
+            confirm(sender, receipt);
             onInstalled.run();
           });
     } else {
       abandon();
-      confirm(sender, part);
+      confirm(sender, receipt);
     }
   }
 
-  private void confirm(NodeId sender, Message.SnapshotPart part) {
-    if (part.transfer() == transfer) {
-      inHand.remove(part.sequence());
+  private void confirm(NodeId sender, Message.SnapshotReceipt receipt) {
+    if (receipt.transfer() == transfer) {
+      inHand.remove(receipt.sequence());
     }
-    replica.host.send(
-        sender,
-        new Message.SnapshotReceipt(part.shard(), part.epoch(), part.transfer(), part.sequence()));
+    replica.host.send(sender, receipt);
+  }
+
+  private static Message.SnapshotReceipt receiptOf(Message.SnapshotPart part) {
+    return new Message.SnapshotReceipt(part.shard(), part.epoch(), part.transfer(), part.sequence());
   }
 }

@@ -12,6 +12,7 @@ import dev.holdfast.replication.port.WriteAheadLog;
 import dev.holdfast.replication.recovery.Recovery;
 import dev.holdfast.replication.recovery.Trust;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,9 +63,76 @@ class CopiesTest {
     assertThat(copies.hasRoom(copy)).isTrue();
   }
 
+  @Test
+  void whatFollowersHoldForAStuckLogIsBoundedForTheWholeNode() {
+    var log = new SlowLog();
+    long[] now = {0};
+    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> now[0]);
+    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(1 << 20, 0), () -> now[0]);
+
+    for (int shard = 0; shard < 160; shard++) {
+      Copy copy = node.open(shard, recovered(0), () -> {});
+      if (!node.isStoreBehind(copy)) {
+        copy.append(ENTRY);
+        copy.write();
+        ledger.flush();
+      }
+      now[0] += Settings.TICK_NANOS;
+    }
+
+    assertThat(log.end()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void aStartCopiesItsUndecidedEntriesForwardAWindowAtATime() {
+    var log = new SlowLog();
+    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS, () -> 0);
+    IntStream.range(0, 3).forEach(shard -> node.open(shard, recovered(200), () -> {}));
+
+    node.start(() -> {});
+
+    long synced = 0;
+    for (ledger.flush(); !log.syncs.isEmpty(); ledger.flush()) {
+      assertThat(log.end() - synced).isLessThan(2 * Settings.DEFAULTS.windowBytes());
+      synced = log.end();
+      log.syncs.remove().run();
+    }
+    assertThat(ledger.entriesWritten()).isEqualTo(600);
+  }
+
+  private static Recovery.Recovered recovered(int entries) {
+    var log = new ShardLog(LogPoint.ORIGIN);
+    IntStream.range(0, entries).forEach(_ -> log.append(ENTRY));
+    return new Recovery.Recovered(log, Trust.TRUSTED);
+  }
+
+  /** A log whose syncs end when the test says. */
+  private static final class SlowLog implements WriteAheadLog {
+    final ArrayDeque<Runnable> syncs = new ArrayDeque<>();
+    private long end;
+
+    @Override
+    public void append(byte[] record) {
+      end += record.length;
+    }
+
+    @Override
+    public long end() {
+      return end;
+    }
+
+    @Override
+    public void sync(Runnable synced) {
+      syncs.add(synced);
+    }
+
+    @Override
+    public void trim(long offset) {}
+  }
+
   private Copy open(int shard) {
-    var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.TRUSTED);
-    return copies.open(shard, empty, () -> {});
+    return copies.open(shard, recovered(0), () -> {});
   }
 
   /** A port that takes every call and never finishes one. */

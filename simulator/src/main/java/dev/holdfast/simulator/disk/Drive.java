@@ -14,6 +14,7 @@ public final class Drive {
   private int slowdown = 1;
   private boolean stalled;
   private boolean tablesStalled;
+  private long tableNanos;
 
   public Drive(Dice dice, long syncNanos) {
     this.dice = dice;
@@ -32,6 +33,11 @@ public final class Drive {
   /** The store's flushes do not complete until {@link #carryOn}, though all else does. */
   public void stallTables() {
     tablesStalled = true;
+  }
+
+  /** Each of the store's flushes takes this much longer. */
+  public void slowTables(long nanos) {
+    tableNanos = nanos;
   }
 
   public void carryOn() {
@@ -69,7 +75,8 @@ public final class Drive {
     }
 
     private void begin() {
-      loop.offLoop(dice.around(syncNanos * slowdown * jobs.element().syncs()), this::finish);
+      long nanos = dice.around(syncNanos * slowdown * jobs.element().syncs());
+      loop.offLoop(nanos + (writesTables ? tableNanos : 0), this::finish);
     }
 
     private void finish() {

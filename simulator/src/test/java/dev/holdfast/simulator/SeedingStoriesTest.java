@@ -1,0 +1,87 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Provider;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An empty disk is filled while its shards take writes, and harms nobody meanwhile. */
+class SeedingStoriesTest extends Stories {
+  private int seats;
+
+  @BeforeEach
+  void shrinkMemory() {
+    settings = Tuning.with(settings.withMemory(16 << 10, 4 << 10), "windowBytes", 2L << 10);
+    settings = Tuning.with(settings, "batchBytes", 512);
+  }
+
+  @Test
+  void writesGoOnWhileANewcomerConfirmsNothing() {
+    givenReplicas(3);
+    holdSeats(50);
+    Withheld receipts = withhold(any(Message.SnapshotReceipt.class));
+    c.wipeDisk();
+    restart(c);
+    await(() -> !receipts.frames.isEmpty());
+    pass(seconds(2));
+
+    holdSeats(100);
+
+    itEndsWell();
+  }
+
+  @Test
+  void aNewcomerWhoseInstallTakesSecondsCatchesUpWhileWritesGoOn() {
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 2000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.wipeDisk();
+    restart(c);
+    c.drive().slowTables(seconds(3));
+
+    while (status(c).trust() != Trust.TRUSTED && seats < 1500) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(millis(20));
+    }
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isGreaterThan(1);
+    assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
+    c.drive().slowTables(0);
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends() {
+    shards = 48;
+    givenNodes(3, 3, 0);
+    for (int i = 0; i < 4 * shards; i++) {
+      answer(world.addShow("show" + i, 10, 0, 3_600_000).create(() -> {}).persist());
+    }
+    pass(seconds(1));
+    long readBefore = world.story.countOf(Moment.SNAPSHOT_READ);
+    withhold(any(Message.SnapshotReceipt.class));
+    c.wipeDisk();
+    restart(c);
+
+    pass(seconds(5));
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_READ) - readBefore).isBetween(1L, shards / 2L);
+    itEndsWell();
+  }
+
+  /** Slowly enough for the store, so that only a pin can take the room for writes. */
+  private void holdSeats(int count) {
+    for (int i = 0; i < count; i++) {
+      hold(a, seats++);
+      pass(millis(20));
+    }
+  }
+}
