@@ -7,8 +7,16 @@ import java.util.Optional;
  * must not outlive a reboot or travel with a copy of the data folder.
  */
 public interface MarkFile {
-  /** How far a run's log was synced when it last acknowledged anything. */
-  record Mark(long run, long syncedEnd) {}
+  /**
+   * How far a run's log was synced when it last acknowledged anything.
+   *
+   * @param vouches false if the mark may itself be old, so that it can only show a disk to be older
+   */
+  record Mark(long run, long syncedEnd, boolean vouches) {
+    public Mark(long run, long syncedEnd) {
+      this(run, syncedEnd, true);
+    }
+  }
 
   /** The last mark written since the machine booted, if any. */
   Optional<Mark> read();

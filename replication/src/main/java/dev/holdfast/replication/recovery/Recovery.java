@@ -66,6 +66,6 @@ public final class Recovery {
       return Trust.LOST;
     }
     // A mark says nothing of a later run, which may have used this disk on another machine.
-    return sameRun && mark.run() == previousRun ? Trust.TRUSTED : Trust.UNPROVEN;
+    return mark.vouches() && sameRun && mark.run() == previousRun ? Trust.TRUSTED : Trust.UNPROVEN;
   }
 }

@@ -51,10 +51,13 @@ final class SnapshotReceiver {
     } else if (part.sequence() == expected && room.tryStage(bytes)) {
       expected++;
       inHand.add(part.sequence());
-      store.stage(replica.shard(), part.changes(), () -> {
- room.onStaged(bytes);
- onStaged(sender, part);
-});
+      store.stage(
+          replica.shard(),
+          part.changes(),
+          () -> {
+            room.onStaged(bytes);
+            onStaged(sender, part);
+          });
     }
   }
 
@@ -104,6 +107,7 @@ final class SnapshotReceiver {
   }
 
   private static Message.SnapshotReceipt receiptOf(Message.SnapshotPart part) {
-    return new Message.SnapshotReceipt(part.shard(), part.epoch(), part.transfer(), part.sequence());
+    return new Message.SnapshotReceipt(
+        part.shard(), part.epoch(), part.transfer(), part.sequence());
   }
 }

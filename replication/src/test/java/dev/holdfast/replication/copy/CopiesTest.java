@@ -68,7 +68,9 @@ class CopiesTest {
     var log = new SlowLog();
     long[] now = {0};
     var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> now[0]);
-    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(1 << 20, 0), () -> now[0]);
+    var node =
+        new Copies(
+            ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(1 << 20, 0), () -> now[0]);
 
     for (int shard = 0; shard < 160; shard++) {
       Copy copy = node.open(shard, recovered(0), () -> {});

@@ -50,6 +50,14 @@ class RecoveryTest {
   }
 
   @Test
+  void aMarkThatMayBeOldItselfProvesNothingButStillGivesAnOlderDiskAway() {
+    assertThat(recover(Optional.of(new Mark(LAST_RUN, LOG_END, false)), WAS_TRUSTED).trust())
+        .isEqualTo(Trust.UNPROVEN);
+    assertThat(recover(Optional.of(new Mark(LAST_RUN, LOG_END + 1, false)), WAS_TRUSTED).trust())
+        .isEqualTo(Trust.LOST);
+  }
+
+  @Test
   void distrustOutlivesARestart() {
     assertThat(recover(PROOF, new TrustChanged(0, Trust.UNPROVEN)).trust())
         .isEqualTo(Trust.UNPROVEN);

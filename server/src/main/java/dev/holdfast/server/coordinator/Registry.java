@@ -23,6 +23,7 @@ record Registry(Layout layout) {
 
   /** The coordinator has forgotten a run that it counted (D7). */
   record Forgotten(Rollback rollback) implements Verdict {}
+
   Optional<Peer> lastRunOf(Znodes znodes, NodeId node)
       throws KeeperException, InterruptedException {
     znodes.barrier(layout);

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Set;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,17 +54,21 @@ public final class RunFolder {
   }
 
   /**
-   * What a mark in {@code file} is sealed with, so that it is void in a copy of the file. On a disk
-   * it is void at the next start: a snapshot of the volume would bring back the very same file.
+   * Whether a mark here can prove a disk current. On a disk it can only show one to be old, since a
+   * snapshot of the volume would bring back the very same file.
    */
-  public static String identityOf(Path file) throws IOException {
-    if (!IN_MEMORY.contains(Files.getFileStore(file).type())) {
+  public boolean canVouch() throws IOException {
+    boolean inMemory = IN_MEMORY.contains(Files.getFileStore(folder).type());
+    if (!inMemory) {
       LOG.warn(
-          "The run folder {} is not in memory (tmpfs), so every restart will cost what a reboot"
-              + " does",
-          file.getParent());
-      return UUID.randomUUID().toString();
+          "The run folder {} is not in memory (tmpfs), so a restart costs what a reboot does",
+          folder);
     }
+    return inMemory;
+  }
+
+  /** What a mark in {@code file} is sealed with, so that it is void in a copy of the file. */
+  public static String identityOf(Path file) throws IOException {
     return String.valueOf(
         Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS).fileKey());
   }

@@ -73,11 +73,12 @@ class MappedMarkFileTest {
   }
 
   @Test
-  void aMarkOnADiskIsNoneSinceASnapshotCouldBringItBack() throws IOException {
+  void aMarkOnADiskVouchesForNothingSinceASnapshotCouldBringItBack() throws IOException {
     assumeFalse(Files.getFileStore(onDisk).type().equals("tmpfs"));
     MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).write(OLD);
 
-    assertThat(MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).read()).isEmpty();
+    assertThat(MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).read())
+        .contains(new Mark(OLD.run(), OLD.syncedEnd(), false));
   }
 
   @Test

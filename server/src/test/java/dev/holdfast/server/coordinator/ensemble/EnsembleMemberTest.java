@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.server.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +72,24 @@ class EnsembleMemberTest {
     ensemble.awaitServing();
     ensemble.stop(1);
     assertThat(written()).containsExactlyInAnyOrder("early", "late");
+  }
+
+  @Test
+  void anOldDiskThatComesBackWithACopyOfItsMarkIsStillInDoubt() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    ensemble.stop(3);
+    write("early");
+    Path mark = Folders.list(ensemble.runFolder(2)).getFirst();
+    Path copy = Files.copy(mark, mark.resolveSibling("copy"));
+    ensemble.backUp(2);
+    write("late");
+    ensemble.stop(1, 2);
+    ensemble.restore(2);
+    Files.move(copy, mark, StandardCopyOption.REPLACE_EXISTING);
+
+    ensemble.start(2, 3);
+
+    assertNoQuorumForms();
   }
 
   @Test

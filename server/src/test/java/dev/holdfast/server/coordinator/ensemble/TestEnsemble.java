@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.disk.RunFolders;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
@@ -136,8 +137,8 @@ public final class TestEnsemble implements AutoCloseable {
     return member.member().isServing();
   }
 
-  private Path runFolder(int id) {
-    return folder.resolve("run-" + id);
+  Path runFolder(int id) {
+    return RunFolders.of(data(id));
   }
 
   private Path backup(int id) {
