@@ -84,14 +84,29 @@ class OldDiskStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("025-all-disks-rolled-back")
-  void aShardStaysShutIfAllItsDisksGoBackWithinOneRun() {
+  void aShardStaysShutIfAllItsDisksGoBackBySomeSeconds() {
     omniscient = false;
     givenReplicas(3);
     List<DataFolder> snapshots = images();
     hold(a, 14);
+    pass(seconds(6));
 
     rebootOn(snapshots);
+
+    assertStaysShut();
+  }
+
+  @Test
+  @KnownBug("025-all-disks-rolled-back")
+  void aShardStaysShutIfAllItsDisksGoBackWhileTheCoordinatorHearsNothing() {
+    omniscient = false;
+    givenReplicas(3);
+    loseCoordinator(a, b, c);
+    List<DataFolder> snapshots = images();
+    hold(a, 14);
+
+    rebootOn(snapshots);
+    heal();
 
     assertStaysShut();
   }

@@ -71,6 +71,10 @@ public final class Ledger {
     return syncing.isEmpty() ? 0 : clock.getAsLong() - syncing.element();
   }
 
+  public long syncedEnd() {
+    return syncedEnd;
+  }
+
   long unsyncedBytes() {
     return log.end() - syncedEnd;
   }

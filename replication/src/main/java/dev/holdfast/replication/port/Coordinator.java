@@ -1,5 +1,6 @@
 package dev.holdfast.replication.port;
 
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.ShardRecord;
 import java.util.function.Consumer;
 
@@ -24,4 +25,7 @@ public interface Coordinator {
    * write of one's own), however long that takes.
    */
   void readFresh(int shard, Consumer<ShardRecord> done);
+
+  /** Keeps {@code progress} for the node's next start, if it can. Nothing waits for that. */
+  void noteProgress(Progress progress);
 }

@@ -31,6 +31,11 @@ public record FoundDisk(
     return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
   }
 
+  /** Whether the disk lacks some of what {@code run} had synced. */
+  boolean isBehind(long run, long syncedEnd) {
+    return lastRun() < run || (lastRun() == run && logEnd < syncedEnd);
+  }
+
   /** The same disk, known to be an old copy (D9). */
   public FoundDisk rolledBack() {
     return new FoundDisk(checkpoint, folded, records, logEnd, true);

@@ -62,7 +62,7 @@ public final class Recovery {
     }
     Mark mark = proof.get();
     boolean sameRun = checkpoint.run() == mark.run();
-    if (checkpoint.run() < mark.run() || (sameRun && disk.logEnd() < mark.syncedEnd())) {
+    if (disk.isBehind(mark.run(), mark.syncedEnd())) {
       return Trust.LOST;
     }
     // A mark says nothing of a later run, which may have used this disk on another machine.

@@ -13,8 +13,12 @@ import java.util.Optional;
  * @param run the run that it noted last, or 0 if it has no note
  */
 public record RunNote(long disk, long run) {
-  /** Whether {@code found} is older than the disk on which the node's last run was counted. */
-  public boolean showsRollback(FoundDisk found, Optional<Peer> lastCounted) {
+  /** Whether {@code found} is older than what the coordinator knows of its disk. */
+  public boolean showsRollback(FoundDisk found, Optional<Peer> lastCounted, Optional<Progress> progress) {
+    return missesRun(found, lastCounted) || progress.filter(it -> it.showsRollback(disk, found)).isPresent();
+  }
+
+  private boolean missesRun(FoundDisk found, Optional<Peer> lastCounted) {
     return run != 0
         && lastCounted
             .filter(last -> last.disk() == disk)

@@ -11,6 +11,7 @@ import java.util.List;
  * /holdfast/rebuild          see {@link RebuildMailbox}
  * /holdfast/ID/barrier       written only to make the next read fresh
  *             /nodes/NAME    each node's registration
+ *             /progress-NAME how far each node's log was lately synced (D9)
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
  *             /shards/N      each shard's record; the znode's version is the record's
@@ -49,6 +50,10 @@ record Layout(ClusterSettings settings) {
 
   String node(NodeId node) {
     return nodes() + "/" + node;
+  }
+
+  String progress(NodeId node) {
+    return base() + "/progress-" + node;
   }
 
   String founders() {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -22,6 +23,9 @@ public interface Membership extends Coordinator {
 
   /** The last run of a node that has been counted, read fresh. */
   Optional<Peer> lastRunOf(NodeId node) throws InterruptedException;
+
+  /** What a node last gave to {@link #noteProgress}, read fresh. */
+  Optional<Progress> progressOf(NodeId node) throws InterruptedException;
 
   /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
   Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException;

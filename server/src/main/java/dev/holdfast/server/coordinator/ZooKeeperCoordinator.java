@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -51,6 +52,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final Directory directory = new Directory();
   private final Petitions petitions;
   private final Subscriber subscriber;
+  private final ProgressNotes progressNotes;
   private final RollbackGuard guard;
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
 
@@ -73,6 +75,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     registry = new Registry(layout);
     petitions = new Petitions(connection, shardRecords);
     subscriber = new Subscriber(layout);
+    progressNotes = new ProgressNotes(connection, layout);
     guard = new RollbackGuard(layout);
   }
 
@@ -171,6 +174,16 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public Optional<Peer> lastRunOf(NodeId node) throws InterruptedException {
     return connection.retry(znodes -> registry.lastRunOf(znodes, node));
+  }
+
+  @Override
+  public Optional<Progress> progressOf(NodeId node) throws InterruptedException {
+    return progressNotes.read(node);
+  }
+
+  @Override
+  public void noteProgress(Progress progress) {
+    progressNotes.offer(progress);
   }
 
   @Override

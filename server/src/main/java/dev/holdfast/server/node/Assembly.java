@@ -1,5 +1,6 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.replication.recovery.Progress;
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
@@ -225,7 +226,8 @@ final class Assembly {
   private FoundDisk noteRun(DataFolder folder, FoundDisk found, Membership membership)
       throws IOException, InterruptedException {
     Optional<Peer> lastCounted = membership.lastRunOf(config.name());
-    if (folder.runNote().showsRollback(found, lastCounted)) {
+    Optional<Progress> progress = membership.progressOf(config.name());
+    if (folder.runNote().showsRollback(found, lastCounted, progress)) {
       LOG.warn("{} is an old copy: this node has run on a later state of it", config.data());
       return found.rolledBack();
     }

@@ -1,5 +1,6 @@
 package dev.holdfast.server.rehearsal;
 
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -108,6 +109,14 @@ public final class ScratchCoordinator {
     public Optional<Peer> lastRunOf(NodeId node) {
       return Optional.empty();
     }
+
+    @Override
+    public Optional<Progress> progressOf(NodeId node) {
+      return Optional.empty();
+    }
+
+    @Override
+    public void noteProgress(Progress progress) {}
 
     @Override
     public Registration join(Applicant applicant) {
