@@ -242,6 +242,10 @@ public final class Copy {
     unlessDropped(onProgress).run();
   }
 
+  boolean hasShelvedEntriesToFold() {
+    return log.shelvedThrough() > folding;
+  }
+
   long pinnedBytes() {
     return log.weight(pinAfter, folded);
   }

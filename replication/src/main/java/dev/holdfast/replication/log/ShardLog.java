@@ -2,6 +2,8 @@ package dev.holdfast.replication.log;
 
 import dev.holdfast.replication.Invariant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLog {
   private static final int CAPACITY_MIN = 16;
+  private static final int SHELVED_BATCH_BYTES = 256 << 10;
 
   private LogPoint base;
   private long end;
@@ -20,6 +23,11 @@ public final class ShardLog {
   private @Nullable Entry[] entries = new Entry[CAPACITY_MIN];
   private long[] totals = new long[CAPACITY_MIN];
   private long totalAtBase;
+
+  /** Up to here the ring has only the entries' epochs, and their changes are on a shelf. */
+  private long shelvedThrough;
+
+  private @Nullable Shelved shelved;
 
   public ShardLog(LogPoint base) {
     this.base = base;
@@ -65,6 +73,29 @@ public final class ShardLog {
     for (; end > position; end--) {
       entries[slot(end)] = null;
     }
+    shelvedThrough = Math.min(shelvedThrough, end);
+  }
+
+  /** Moves the entries to {@code shelf}, from which {@link #slice} will read them back. */
+  public void shelve(Shelf shelf) {
+    if (shelved == null) {
+      shelved = new Shelved(shelf);
+    }
+    shelvedThrough = Math.max(shelvedThrough, base.position());
+    while (shelvedThrough < end) {
+      List<Entry> batch = slice(shelvedThrough, end, SHELVED_BATCH_BYTES);
+      shelved.put(shelvedThrough + 1, batch);
+      var husk = new Entry(batch.getFirst().epoch(), new byte[0]);
+      for (Entry entry : batch) {
+        husk = entry.epoch() == husk.epoch() ? husk : new Entry(entry.epoch(), husk.changes());
+        entries[slot(++shelvedThrough)] = husk;
+      }
+    }
+  }
+
+  /** The last position that has been shelved, or 0. */
+  public long shelvedThrough() {
+    return shelvedThrough;
   }
 
   /** Lets go of the entries up to {@code position}, which becomes the base. */
@@ -94,8 +125,15 @@ public final class ShardLog {
   public List<Entry> slice(long after, long through, long bytes) {
     var slice = new ArrayList<Entry>();
     long weight = 0;
+    Iterator<Entry> readBack = Collections.emptyIterator();
     for (long position = after + 1; position <= through && weight < bytes; position++) {
       Entry entry = entry(position);
+      if (position <= shelvedThrough) {
+        if (!readBack.hasNext()) {
+          readBack = Objects.requireNonNull(shelved).readFrom(position).iterator();
+        }
+        entry = readBack.next();
+      }
       slice.add(entry);
       weight += entry.weight();
     }

@@ -1,7 +1,7 @@
 package dev.holdfast.replication.port;
 
-import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.recovery.Progress;
 import java.util.function.Consumer;
 
 /**

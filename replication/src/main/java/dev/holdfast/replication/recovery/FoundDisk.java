@@ -1,6 +1,7 @@
 package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.Shelf;
 import dev.holdfast.replication.port.Store;
 import java.util.List;
 import java.util.Set;
@@ -20,13 +21,25 @@ import org.jspecify.annotations.Nullable;
  * @param logEnd the offset after the last of {@code records}
  * @param damaged the log is missing, or shows that it once went on past {@code logEnd}, further
  *     than a torn last write would explain; or the disk is known to be an old copy
+ * @param shelf takes the entries that a replay has no memory for, or null if there is no such limit
  */
 public record FoundDisk(
     Store.@Nullable Checkpoint checkpoint,
     SortedMap<Integer, LogPoint> folded,
     Iterable<byte[]> records,
     long logEnd,
-    boolean damaged) {
+    boolean damaged,
+    @Nullable Shelf shelf) {
+  /** A disk whose log is all in memory. */
+  public FoundDisk(
+      Store.@Nullable Checkpoint checkpoint,
+      SortedMap<Integer, LogPoint> folded,
+      List<byte[]> records,
+      long logEnd,
+      boolean damaged) {
+    this(checkpoint, folded, records, logEnd, damaged, null);
+  }
+
   public static FoundDisk empty() {
     return new FoundDisk(null, new TreeMap<>(), List.of(), 0, false);
   }
@@ -38,7 +51,7 @@ public record FoundDisk(
 
   /** The same disk, known to be an old copy (D9). */
   public FoundDisk rolledBack() {
-    return new FoundDisk(checkpoint, folded, records, logEnd, true);
+    return new FoundDisk(checkpoint, folded, records, logEnd, true, shelf);
   }
 
   /** The shards of which the disk has a copy, be it only in the log. */

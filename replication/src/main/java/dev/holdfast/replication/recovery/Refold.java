@@ -37,7 +37,12 @@ public final class Refold {
     Replay.of(disk, refold::fold);
     refold.handOver();
     return new FoundDisk(
-        disk.checkpoint(), refold.folded, disk.records(), disk.logEnd(), disk.damaged());
+        disk.checkpoint(),
+        refold.folded,
+        disk.records(),
+        disk.logEnd(),
+        disk.damaged(),
+        disk.shelf());
   }
 
   private void fold(int shard, ShardLog log, long durable) {

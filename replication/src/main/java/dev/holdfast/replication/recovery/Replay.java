@@ -3,6 +3,7 @@ package dev.holdfast.replication.recovery;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.log.Shelf;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,25 +31,43 @@ final class Replay {
     log = new ShardLog(folded);
   }
 
-  /** Replays every shard on the disk. It holds one record at a time, besides the shards' logs. */
+  /**
+   * Replays every shard on the disk, a record at a time. It empties the disk's shelf, so the logs
+   * of an earlier replay are of no more use.
+   */
   static SortedMap<Integer, Replay> of(FoundDisk disk, Listener listener) {
     var cuts = new Cuts(disk);
     var shards = new TreeMap<Integer, Replay>();
     disk.folded().forEach((shard, folded) -> shards.put(shard, new Replay(folded)));
+    Shelf shelf = disk.shelf();
+    if (shelf != null) {
+      shelf.clear();
+    }
+    long heldBytes = 0;
     long index = 0;
     for (byte[] bytes : disk.records()) {
       if (LogRecord.decode(bytes) instanceof LogRecord.OfCopy record) {
         long kept = cuts.keptAfter(record.shard(), index);
         if (kept != Cuts.DROPPED) {
           Replay replay = shards.computeIfAbsent(record.shard(), _ -> new Replay(LogPoint.ORIGIN));
+          heldBytes -= replay.heldBytes();
           replay.apply(record);
           // An accepted loss (D4) may have cut entries that were durable, unknown to this node.
           listener.onDurable(record.shard(), replay.log, Math.min(replay.durable, kept));
+          heldBytes += replay.heldBytes();
         }
+      }
+      if (shelf != null && heldBytes > shelf.heldBytesMax()) {
+        shards.values().forEach(replay -> replay.log.shelve(shelf));
+        heldBytes = 0;
       }
       index++;
     }
     return shards;
+  }
+
+  private long heldBytes() {
+    return log.weight(log.shelvedThrough(), log.end());
   }
 
   private void apply(LogRecord.OfCopy record) {

@@ -14,8 +14,10 @@ import java.util.Optional;
  */
 public record RunNote(long disk, long run) {
   /** Whether {@code found} is older than what the coordinator knows of its disk. */
-  public boolean showsRollback(FoundDisk found, Optional<Peer> lastCounted, Optional<Progress> progress) {
-    return missesRun(found, lastCounted) || progress.filter(it -> it.showsRollback(disk, found)).isPresent();
+  public boolean showsRollback(
+      FoundDisk found, Optional<Peer> lastCounted, Optional<Progress> progress) {
+    return missesRun(found, lastCounted)
+        || progress.filter(it -> it.showsRollback(disk, found)).isPresent();
   }
 
   private boolean missesRun(FoundDisk found, Optional<Peer> lastCounted) {

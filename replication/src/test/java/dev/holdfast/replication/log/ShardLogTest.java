@@ -7,9 +7,28 @@ import dev.holdfast.replication.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShardLogTest {
+  @Test
+  void shelvedEntriesAreReadBackAsTheyStandAfterATruncation() {
+    var shelf = new ListShelf();
+    var log = new ShardLog(LogPoint.ORIGIN);
+    IntStream.of(1, 2, 3).forEach(it -> log.append(new Entry(1, new byte[] {(byte) it})));
+    log.shelve(shelf);
+    log.truncateAfter(2);
+    IntStream.of(4, 5).forEach(it -> log.append(new Entry(2, new byte[] {(byte) it})));
+    log.shelve(shelf);
+    log.truncateAfter(3);
+    log.append(new Entry(3, new byte[] {6}));
+
+    assertThat(log.slice(0, 4, Long.MAX_VALUE))
+        .extracting(entry -> entry.epoch() + ":" + entry.changes()[0])
+        .containsExactly("1:1", "1:2", "2:4", "3:6");
+    assertThat(log.pointAt(3)).isEqualTo(new LogPoint(2, 3));
+  }
+
   @Test
   void logsAgreeUpToTheEndOfTheShorterInTheirLastCommonEpoch() {
     ShardLog owner = log(1, 1, 2, 2, 4);
@@ -68,5 +87,30 @@ class ShardLogTest {
       log.append(new Entry(epoch, new byte[0]));
     }
     return log;
+  }
+
+  private static final class ListShelf implements Shelf {
+    private final List<byte[]> contents = new ArrayList<>();
+
+    @Override
+    public long heldBytesMax() {
+      return 0;
+    }
+
+    @Override
+    public long put(byte[] bytes) {
+      contents.add(bytes);
+      return contents.size() - 1;
+    }
+
+    @Override
+    public byte[] get(long place) {
+      return contents.get((int) place);
+    }
+
+    @Override
+    public void clear() {
+      contents.clear();
+    }
   }
 }

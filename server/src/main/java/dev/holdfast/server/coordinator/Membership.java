@@ -1,6 +1,5 @@
 package dev.holdfast.server.coordinator;
 
-import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -9,6 +8,7 @@ import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.port.Coordinator;
+import dev.holdfast.replication.recovery.Progress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.holdfast.server.coordinator;
 
-import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -8,6 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.runtime.shard.RestoreRegistry;
 import dev.holdfast.server.security.Security;

@@ -53,6 +53,7 @@ public final class DataFolder implements AutoCloseable {
   private final long salt = RANDOM.nextLong();
   private final long disk;
   private final SegmentPool segments;
+  private final FileShelf shelf;
   private final RocksStore store;
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
@@ -97,6 +98,7 @@ public final class DataFolder implements AutoCloseable {
     runNote = new CheckedFile(folder, RUN_NOTE);
     disk = catalog.disk();
     Path wal = folder.resolve(WAL);
+    shelf = new FileShelf(wal.resolve("shelf"));
     var checkpoint = catalog.checkpoint();
     List<Segment> files = Segment.list(wal);
     // The folder itself may be a volume's root, which is not this user's to change.
@@ -113,7 +115,8 @@ public final class DataFolder implements AutoCloseable {
         LOG.warn("The log in {} is damaged at offset {}", wal, tail.end());
       }
       found =
-          new FoundDisk(checkpoint, catalog.folded(), tail.records(), tail.end(), tail.damaged());
+          new FoundDisk(
+              checkpoint, catalog.folded(), tail.records(), tail.end(), tail.damaged(), shelf);
       segments = new SegmentPool(wal, files, reader.segments(), stopNode);
     }
     store = new RocksStore(catalog, salt, loop, stopNode);
@@ -195,6 +198,7 @@ public final class DataFolder implements AutoCloseable {
   public void close() throws IOException {
     try (lock;
         segments;
+        shelf;
         store) {
       if (log != null) {
         log.close();

@@ -1,6 +1,5 @@
 package dev.holdfast.server.node;
 
-import dev.holdfast.replication.recovery.Progress;
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
@@ -9,6 +8,7 @@ import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.runtime.Node;

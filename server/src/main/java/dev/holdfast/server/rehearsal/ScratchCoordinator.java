@@ -1,6 +1,5 @@
 package dev.holdfast.server.rehearsal;
 
-import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -10,6 +9,7 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.coordinator.Membership;
 import java.net.InetSocketAddress;

@@ -43,6 +43,17 @@ class LongLogTest {
     assertThat(recoverInASmallHeap()).contains("folded 399 of 400");
   }
 
+  @Test
+  void entriesThatNothingShowsToBeDurableWaitOnTheShelf() throws Exception {
+    try (var run = new Run(data, 1).checkpoint()) {
+      for (int after = 0; after < ENTRIES; after++) {
+        run.write(new LogRecord.Appended(0, after, List.of(ENTRY)).encode());
+      }
+    }
+
+    assertThat(recoverInASmallHeap()).contains("folded 1 of 400");
+  }
+
   /** Recovers shard 0 of DATA_FOLDER. */
   public static void main(String[] arguments) throws IOException {
     try (var run = new Run(Path.of(arguments[0]), 2)) {
@@ -51,6 +62,9 @@ class LongLogTest {
       var registration = new Registration(self, 1, 1, Roster.of(List.of()), List.of());
       var record = ShardRecord.initial(0, List.of(self.replica())).claimedBy(self);
       ShardLog log = new Recovery(registration, found, Optional.empty()).recover(record).log();
+      for (long after = log.base().position(); after < log.end(); after++) {
+        assertThat(log.slice(after, log.end(), 1).getFirst().changes()).isEqualTo(ENTRY.changes());
+      }
       System.out.println("folded " + log.base().position() + " of " + log.end());
     }
   }

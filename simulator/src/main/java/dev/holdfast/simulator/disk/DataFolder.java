@@ -61,7 +61,12 @@ public final class DataFolder {
     }
     List<byte[]> records = log.between(from.offset(), log.end());
     return new FoundDisk(
-        from, flushed.folded(), records, log.end(), log.isDamagedFrom(from.offset()));
+        from,
+        flushed.folded(),
+        records,
+        log.end(),
+        log.isDamagedFrom(from.offset()),
+        new FakeShelf());
   }
 
   /** What a node starts from, once it has folded all that its log shows to be durable (D8). */

@@ -147,7 +147,9 @@ public final class Machine {
 
   private FoundDisk noteRun(FoundDisk found) {
     Optional<Peer> lastCounted = cluster.coordinator().lastRunOf(id);
-    if (folder().runNote().showsRollback(found, lastCounted, cluster.coordinator().progressOf(id))) {
+    if (folder()
+        .runNote()
+        .showsRollback(found, lastCounted, cluster.coordinator().progressOf(id))) {
       return found.rolledBack();
     }
     folder().noteRun(RunNote.runAfter(lastCounted, cluster.coordinator().generation()));
