@@ -100,7 +100,7 @@ class ShardLogTest {
     @Override
     public long put(byte[] bytes) {
       contents.add(bytes);
-      return contents.size() - 1;
+      return contents.size() - 1L;
     }
 
     @Override

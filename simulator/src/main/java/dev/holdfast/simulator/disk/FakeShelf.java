@@ -16,7 +16,7 @@ final class FakeShelf implements Shelf {
   @Override
   public long put(byte[] bytes) {
     contents.add(bytes);
-    return contents.size() - 1;
+    return contents.size() - 1L;
   }
 
   @Override

@@ -1,0 +1,23 @@
+# Plain restarts piled up the log until no node could start
+
+**Fixed.** A node now folds what its log shows to be durable before it starts (D8), reads the log as a stream, and puts what it cannot hold in a scratch file.
+
+**How it showed.** Runs that each overwrote 55 MB never reached a checkpoint. The tenth restart left all three nodes dying at every start, and with 256 MB it was the third.
+
+**The cause.** The log did not say which entries were durable. So a start could fold none, held all of them twice, and copied all of them forward in one burst.
+
+**The fix.**
+
+- Each fold leaves a `Durable` record in the log, with no sync of its own. `Refold` folds that far, a megabyte at a time.
+- Older logs have no such records. But an owner writes nothing after its barrier until that is durable (T4), so all earlier epochs are folded too.
+- An accepted loss can cut entries that were once durable. A first pass finds the log's truncations (`Cuts`), and nothing is folded that one of them takes back.
+- Undecided entries beyond an eighth of the heap go to a `Shelf`. That is for an older log with one long epoch, as in [the next bug](018-slow-table-lets-the-log-grow.md).
+- The first checkpoint copies entries forward one window for each sync.
+
+**The tests.** `LogStoriesTest.restartsDoNotPileUpTheLog`, `RefoldTest`, `CopiesTest`, and `LongLogTest`, which recovers 100 MB of either kind of log in a heap of 48 MB.
+
+**The cost.** About 25 bytes of log for each shard in each fold, and a start reads the log nine times, mostly from the page cache. Old logs are read, but an older build stops at the new
+record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back. While shelved entries
+are undecided the node takes no checkpoint, so the log of its other shards grows on disk until that shard has an owner again.
+
+**What we did not do.** Counting the copied bytes towards the next checkpoint stops the pile, but starts no node that already has one. To presume that old entries are durable would be a guess.

@@ -1,0 +1,14 @@
+# One slow table let the log grow until the node could not start
+
+**Fixed.** A node whose checkpoint is overdue takes no more entries, and counts as stalled. A node [starts on a log of any length](017-restarts-pile-up-the-log.md).
+
+**How it showed.** A node's table did not sync while 300 MB of overwrites arrived. It counted as well throughout, and after a kill it died at every start.
+
+**The cause.** Folds of overwrites need no table, so they went on, and nothing else looked at a checkpoint that did not end.
+
+**The fix.** When a checkpoint has taken ten silences (6 s) and the log has since grown by three checkpoints' worth (192 MB), `Copies` has no room, and the node sends no heartbeats.
+Both are needed: by time alone a quiet node with a slow table would lose its shards, and by bytes alone a fast one would.
+
+**The tests.** `LogStoriesTest.aNodeWhoseCheckpointNeverEndsStopsWritingAndMakesWay`, and `aSlowCheckpointHoldsUpNothingWhileTheLogIsShort` for the other side.
+
+**The cost.** If that happens on a majority at once, its shards serve nothing until a checkpoint ends.

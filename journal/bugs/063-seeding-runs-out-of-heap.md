@@ -1,0 +1,14 @@
+# Refilling one empty disk ran the healthy owners out of heap
+
+**Fixed.** All of a node's snapshots share one bound on the parts that it holds (`SnapshotRoom`).
+
+**How it showed.** With 160 shards, values of 3.5 MB and heaps of 256 MB, one empty disk killed the other nodes.
+
+**The cause.** Every shard read a part at once, and only then waited for credit. The receiver also kept each part until it had credit for the receipt.
+
+**The fix.** A part is read only when there is room, which is a quarter of the bound on retained entries, and two reads at a time. One receiver gets half of it, so that a stalled one stops no other.
+Parts that wait for credit get half of that, so that a busy shard's copy does not wait behind idle ones. A receiver keeps only the receipt, and ignores parts while as much again waits for its store.
+
+**The tests.** `SeedingStoriesTest.aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends` and `SnapshotRoomTest`.
+
+**The cost.** Shards are seeded a few at a time, the oldest transfer first. Two receivers that are up and confirm nothing can hold up a third. The room is on top of the shares in `HeapBudget`.
