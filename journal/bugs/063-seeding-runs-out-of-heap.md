@@ -6,9 +6,11 @@
 
 **The cause.** Every shard read a part at once, and only then waited for credit. The receiver also kept each part until it had credit for the receipt.
 
-**The fix.** A part is read only when there is room, which is a quarter of the bound on retained entries, and two reads at a time. One receiver gets half of it, so that a stalled one stops no other.
-Parts that wait for credit get half of that, so that a busy shard's copy does not wait behind idle ones. A receiver keeps only the receipt, and ignores parts while as much again waits for its store.
+**The fix.** A part is read only when there is room, which is a quarter of the bound on retained entries but at least 32 MB, and two reads at a time. One receiver gets half of it, so that a stalled one stops no other.
+Parts that wait for credit get half of that, so that a busy shard's copy does not wait behind idle ones. A receiver keeps only the receipt, and ignores parts while half as much again waits for its store.
 
 **The tests.** `SeedingStoriesTest.aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends` and `SnapshotRoomTest`.
 
 **The cost.** Shards are seeded a few at a time, the oldest transfer first. Two receivers that are up and confirm nothing can hold up a third. The room is on top of the shares in `HeapBudget`.
+
+**What failed.** Our first bound could be less than one transfer's pipeline. In the simulator a busy shard then outran its copy for good.

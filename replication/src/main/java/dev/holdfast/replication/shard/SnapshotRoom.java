@@ -30,7 +30,9 @@ final class SnapshotRoom {
   private boolean admitting;
 
   SnapshotRoom(Settings settings) {
-    bytesMax = Math.max(settings.retainedBytesMax() / 4, 2 * settings.windowBytes());
+    // With less than a whole pipeline, a busy shard would outrun its copy.
+    bytesMax =
+        Math.max(settings.retainedBytesMax() / 4, 4 * SnapshotSender.pipelineBytes(settings));
   }
 
   /** Runs {@code read} once there is room for a part. It must lead to one {@link #onRead}. */
@@ -70,7 +72,7 @@ final class SnapshotRoom {
 
   /** Whether a part that has arrived may wait for the store. If not, its sender will repeat it. */
   boolean tryStage(long bytes) {
-    if (stagingBytes >= bytesMax) {
+    if (stagingBytes >= bytesMax / 2) {
       return false;
     }
     stagingBytes += bytes;

@@ -39,7 +39,7 @@ class SnapshotRoomTest {
     IntStream.range(0, 100).forEach(transfer -> ask(transfer, new NodeId("n" + transfer), true));
 
     assertThat(read).hasSize(8);
-    assertThat(IntStream.range(0, 100).filter(_ -> room.tryStage(PART_BYTES))).hasSize(8);
+    assertThat(IntStream.range(0, 100).filter(_ -> room.tryStage(PART_BYTES))).hasSize(4);
   }
 
   private void ask(int transfer, NodeId to, boolean urgent) {
