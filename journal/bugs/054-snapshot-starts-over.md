@@ -14,3 +14,6 @@
 
 **What we did not do.** We did not pin for a receiver that is slower than the shard. Writes would take up all the room that it makes, so no part would ever carry keys, and it would slow the shard for good.
 Nor did we trace why an overloaded show once stayed a replica short until its crowd had gone.
+
+**Still open.** Seeds 5101300 and 5101820 of `simulate --losses` pass now, but 5102259 does not. Its snapshots are all installed, and the followers then fall behind again.
+It has a window of 207 bytes on a round trip of 6 ms and retains 223 bytes, so we take them for followers that are slower than their shards.
