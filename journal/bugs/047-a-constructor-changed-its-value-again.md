@@ -8,5 +8,6 @@
 
 **Tests.** `CodecTest.aValueThatItsConstructorWouldChangeAgainIsRefused`, and `aConstructorMayTidyItsComponentsAndReorderAMap` for what must still pass.
 
-**Cost.** Each record that is stored, sent or published is encoded twice and decoded once, on the hot path too. That has not been timed. A constructor
+**Cost.** Each record that is stored, sent or published is encoded twice and decoded once, on the hot path too. Encoding a record of five components went from about 140 to 390 ns
+of CPU, in a loop on a busy machine; the benchmarks have not been run since. A constructor
 that is changed by a later jar is not checked against older values.

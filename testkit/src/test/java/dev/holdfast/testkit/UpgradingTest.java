@@ -146,7 +146,7 @@ class UpgradingTest {
             """
             package dev.holdfast.testkit;
             public final class Wallets implements dev.holdfast.api.Application {
-              record Money(%s) {}
+              public record Money(%s) {}
               public void define(dev.holdfast.api.Definition app) {
                 app.type("wallet", self -> self.cell("money", Money.class));
               }

@@ -5,7 +5,7 @@ import dev.holdfast.api.Definition;
 
 /** The present version of an application of which {@link UpgradingTest} builds earlier ones. */
 public final class Wallets implements Application {
-  record Money(String currency, long cents) {}
+  public record Money(String currency, long cents) {}
 
   @Override
   public void define(Definition app) {
