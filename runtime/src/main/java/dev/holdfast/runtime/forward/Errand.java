@@ -32,9 +32,12 @@ public sealed interface Errand {
    * one {@code before}.
    */
   static Errand read(Decoder in, @Nullable Errand before) {
-    return in.flag()
-        ? Request.read(in, before instanceof Request(var like) ? like : null)
-        : new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in));
+    return switch (in.tag()) {
+      case 0 -> new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in));
+      case 1 -> Request.read(in, before instanceof Request(var like) ? like : null);
+      case 2 -> new Answer(ObjectAddress.read(in), in.bytes(), in.bytes());
+      default -> throw new MalformedException("unknown kind of errand");
+    };
   }
 
   /** A client's request. If it may write, it has a key. */
@@ -75,7 +78,7 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      request.object().write(out.flag(true));
+      request.object().write(out.tag(1));
       out.text(request.method()).text(request.target()).bytes(request.body());
       String key = request.idempotencyKey();
       out.flag(key != null);
@@ -88,6 +91,34 @@ public sealed interface Errand {
         out.text(caller);
       }
       Trace.write(request.trace(), out.flag(request.trace() != null));
+    }
+  }
+
+  /**
+   * A service's answer, which reached an owner that has been fenced.
+   *
+   * @param call the key of the call's row
+   */
+  record Answer(ObjectAddress object, byte[] call, byte[] body) implements Errand {
+    @Override
+    public int weightBytes() {
+      return 256 + body.length;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
+    public Errand repeated() {
+      return this;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      object.write(out.tag(2));
+      out.bytes(call).bytes(body);
     }
   }
 
@@ -115,7 +146,7 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      predecessor.write(out.flag(false).bytes(envelope.encode()));
+      predecessor.write(out.tag(0).bytes(envelope.encode()));
     }
   }
 }

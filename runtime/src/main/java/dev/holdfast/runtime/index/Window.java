@@ -3,13 +3,16 @@ package dev.holdfast.runtime.index;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an index that are in memory: all those below the <em>horizon</em>, but for any that
- * have been set aside. When they outgrow their bound, the horizon comes down.
+ * have been set aside, or are in an {@link Overflow}. When they outgrow their bound, the horizon
+ * comes down.
  *
  * <p>Rows that will not be needed for a long while get only a small part of that bound, and are not
  * paged in before their time. Most timers are cancelled by then, and so never cost the loop a
@@ -27,6 +30,7 @@ final class Window<R extends Row> {
 
   private final ObjectHost host;
   private final TreeMap<Key, R> rows = new TreeMap<>();
+  private final Set<Overflow> overflows = new LinkedHashSet<>();
   private final Key end;
   private final long bytesMax;
   private long bytes;
@@ -118,7 +122,7 @@ final class Window<R extends Row> {
     return Math.min(bound() / 4, PAGE_BYTES_MAX);
   }
 
-  private long bound() {
+  long bound() {
     return host.windowsMayGrow() ? bytesMax : bytesMax / MODEST_SHARE;
   }
 
@@ -129,7 +133,7 @@ final class Window<R extends Row> {
 
   /** Drops the stuck rows if they keep others out of memory, and returns whether it dropped any. */
   boolean setAsideStuck() {
-    if (!keepsWorkOut() || wantsPage()) {
+    if (!isClogged()) {
       return false;
     }
     List<R> stuck = rows.values().stream().filter(Row::isStuck).toList();
@@ -140,6 +144,30 @@ final class Window<R extends Row> {
       row.setAside();
     }
     return !stuck.isEmpty();
+  }
+
+  void spill(Key key, Overflow overflow) {
+    if (remove(key)) {
+      overflow.add(key);
+      overflows.add(overflow);
+    }
+  }
+
+  /** Notes that the overflow's rows below {@code key} are about to come back. */
+  void unspillBelow(Key key, Overflow overflow) {
+    overflow.dropBelow(key);
+    if (overflow.isEmpty()) {
+      overflows.remove(overflow);
+    }
+  }
+
+  int overflowCount() {
+    return overflows.size();
+  }
+
+  /** Returns whether rows that may be ready are kept out of memory, for want of room. */
+  boolean isClogged() {
+    return keepsWorkOut() && !wantsPage();
   }
 
   boolean hasAside() {
@@ -169,11 +197,14 @@ final class Window<R extends Row> {
   /** Returns a key that no row is below, in memory or not. */
   Key lowerBound() {
     Key bound = rows.isEmpty() ? horizon : rows.firstKey();
+    for (Overflow overflow : overflows) {
+      bound = bound.min(overflow.from());
+    }
     return firstAside == null ? bound : bound.min(firstAside);
   }
 
   boolean holdsEverything() {
-    return horizon.equals(end) && firstAside == null;
+    return horizon.equals(end) && firstAside == null && overflows.isEmpty();
   }
 
   int size() {

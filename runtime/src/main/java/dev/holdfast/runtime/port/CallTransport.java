@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * each destination's concurrency and rate; the transport keeps to its time-out.
  */
 public interface CallTransport {
+  /** An answer is handled in a turn, and what that turn keeps of it must fit in a log entry. */
+  int ANSWER_BYTES_MAX = 1 << 20;
+
+  /** A response's body may grow to this size before its {@link Room} is asked. */
+  int UNCHARGED_BYTES = 512;
+
   /**
    * Starts an attempt. Called on the loop, so it must not block.
    *
@@ -25,7 +31,17 @@ public interface CallTransport {
       String path,
       String idempotencyKey,
       byte[] body,
-      @Nullable Trace trace) {}
+      @Nullable Trace trace,
+      Room room) {}
+
+  /** The memory that an attempt's response may take. */
+  interface Room {
+    /**
+     * Asks to hold this much in all. If it is refused, the attempt must let go of what it has, and
+     * fail. Any one thread may ask, but only until the attempt has ended.
+     */
+    boolean tryHold(int bytes);
+  }
 
   /** How an attempt ended. */
   sealed interface Outcome {}

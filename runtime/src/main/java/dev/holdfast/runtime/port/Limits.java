@@ -61,6 +61,11 @@ public record Limits(
           1_000_000,
           TimeUnit.MINUTES.toNanos(65));
 
+  /** Returns the size of all calls' answers that are being received or wait to be handled. */
+  public long nodeAnswerBytes() {
+    return nodeWindowBytes / 2;
+  }
+
   /** Returns these limits with other bounds for the node. An object's own only ever come down. */
   public Limits withMemory(long waiting, long caches, long windows, long views) {
     return new Limits(

@@ -67,7 +67,7 @@ public final class Shards implements Tenant.Factory, Reception {
     this.ports = ports;
     residents = new Residents(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
-    dispatchers = new Dispatchers(application.destinations(), ports);
+    dispatchers = new Dispatchers(application.destinations(), forwarder, ports, limits);
   }
 
   @Override
@@ -99,9 +99,14 @@ public final class Shards implements Tenant.Factory, Reception {
     return served.get(shard);
   }
 
-  /** Returns whether a request, a call or a running turn is waiting for time to pass. */
+  /**
+   * Returns whether a request, a call, a due timer or a running turn is waiting for time to pass.
+   */
   public boolean isWaiting() {
-    return forwarder.pendingCount() > 0 || dispatchers.haveQueue() || residents.haveWork();
+    return forwarder.pendingCount() > 0
+        || dispatchers.haveQueue()
+        || residents.haveWork()
+        || served.values().stream().anyMatch(tenant -> tenant.timers().hasDue());
   }
 
   /** Does whatever has come due. */
@@ -117,8 +122,8 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Sends what the last burst of events has made ready. */
   public void flush() {
     served.values().forEach(ShardTenant::flush);
-    forwarder.flush();
     dispatchers.flush();
+    forwarder.flush();
   }
 
   /** Lists the events that are parked in this node's shards, as far as its store has them. */

@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt in a pool, and as much of its response as has come. It ends exactly once. */
 final class Call {
-  /** An answer is handled in a turn, and what that turn keeps of it must fit in a log entry. */
-  static final int RESPONSE_BYTES_MAX = 1 << 20;
-
   static final int HEADER_BYTES_MAX = 32 << 10;
 
   private static final byte[] EMPTY = {};
@@ -67,13 +65,22 @@ final class Call {
   }
 
   void receiveBody(ByteBuf part) {
+    if (outcome != null) {
+      return; // The room is the loop's again.
+    }
     int length = part.readableBytes();
-    if (length > RESPONSE_BYTES_MAX - bodyBytes) {
-      fail("the response is larger than " + RESPONSE_BYTES_MAX + " bytes");
+    if (length > CallTransport.ANSWER_BYTES_MAX - bodyBytes) {
+      fail("the response is larger than " + CallTransport.ANSWER_BYTES_MAX + " bytes");
       return;
     }
     if (body.length - bodyBytes < length) {
-      body = Arrays.copyOf(body, Math.max(bodyBytes + length, 2 * body.length));
+      int capacity =
+          Math.clamp(2L * body.length, bodyBytes + length, CallTransport.ANSWER_BYTES_MAX);
+      if (capacity > CallTransport.UNCHARGED_BYTES && !attempt.room().tryHold(capacity)) {
+        fail("there is no room for the response");
+        return;
+      }
+      body = Arrays.copyOf(body, capacity);
     }
     part.getBytes(part.readerIndex(), body, bodyBytes, length);
     bodyBytes += length;
@@ -112,6 +119,8 @@ final class Call {
       return false;
     }
     outcome = how;
+    body = EMPTY;
+    bodyBytes = 0;
     onEnd.accept(this);
     return true;
   }

@@ -39,7 +39,7 @@ final class Caller implements AutoCloseable {
   }
 
   CompletableFuture<String> start(Destination destination, String path, String key, String body) {
-    return start(new Attempt(destination, path, key, body.getBytes(UTF_8), null));
+    return start(new Attempt(destination, path, key, body.getBytes(UTF_8), null, _ -> true));
   }
 
   CompletableFuture<String> start(Attempt attempt) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.call.Provider.Wire;
@@ -46,11 +47,26 @@ class HttpCallsTest {
 
   @ParameterizedTest
   @EnumSource
+  void aResponseIsReadOnlyAsFarAsThereIsRoomForIt(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      byte[] size = "900000".getBytes(UTF_8);
+      var cramped =
+          new Attempt(provider.destination(), "/size", "key", size, null, it -> it < 100_000);
+
+      assertThat(caller.start(cramped).join()).startsWith("failed: there is no room");
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void onlyATracedCallHasTraceHeaders(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
         var caller = caller()) {
       var trace = new Trace(1, 2, 3, (byte) 1, "a=1");
-      var traced = new Attempt(provider.destination(), "/trace", "key", new byte[0], trace);
+      var traced =
+          new Attempt(provider.destination(), "/trace", "key", new byte[0], trace, _ -> true);
 
       assertThat(caller.start(traced).join()).isEqualTo("200 " + trace.parent() + " a=1");
       assertThat(caller.call(provider.destination(), "/trace")).isEqualTo("200 null null");
@@ -143,7 +159,7 @@ class HttpCallsTest {
   @ParameterizedTest
   @EnumSource
   void aDroppedOrOversizedResponseFailsOnlyItsOwnCall(Wire wire) throws Exception {
-    int largest = Call.RESPONSE_BYTES_MAX;
+    int largest = CallTransport.ANSWER_BYTES_MAX;
     try (var provider = new Provider(wire, certificate);
         var caller = caller()) {
       var destination = provider.destination();

@@ -163,7 +163,7 @@ class ResponseDecodingTest {
   }
 
   private Call call() {
-    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null);
+    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
     return new Call(attempt, outcome -> outcomes.add(tell(outcome)), 0, Call::report);
   }
 

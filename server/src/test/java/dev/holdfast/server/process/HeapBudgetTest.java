@@ -33,8 +33,9 @@ class HeapBudgetTest {
     long views = limits.nodeViewBytes();
     long busyObjects = 2 * limits.nodeWaitingBytes();
     long repliesBesideFullMailboxes = limits.nodeWaitingBytes();
+    long answers = limits.nodeAnswerBytes();
     long tls = heap.bytes(HeapBudget.Share.CONNECTIONS);
-    assertThat(bounds + views + busyObjects + repliesBesideFullMailboxes + tls)
+    assertThat(bounds + views + busyObjects + repliesBesideFullMailboxes + answers + tls)
         .isLessThanOrEqualTo(heap.heapBytes() * 7 / 8);
   }
 

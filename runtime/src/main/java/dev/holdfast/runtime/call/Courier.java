@@ -1,0 +1,59 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.Limits;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Takes the answers that a fenced owner could not save to the shard's next owner. That one asks
+ * again anyway, but the service may be failing by then, and a time-out would fire although the call
+ * was answered. For the loop only.
+ */
+final class Courier {
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long LIFE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Forwarder forwarder;
+  private final Clock clock;
+
+  /** Requests share the forwarder's bound, and most of it is left to them. */
+  private final long bytesMax;
+
+  private final ArrayDeque<Load> pausing = new ArrayDeque<>();
+  private long bytes;
+
+  private record Load(Errand.Answer answer, long takenAtNanos, long pausedAtNanos) {}
+
+  Courier(Forwarder forwarder, Clock clock, Limits limits) {
+    this.forwarder = forwarder;
+    this.clock = clock;
+    bytesMax = limits.nodeWaitingBytes() / 4;
+  }
+
+  /** Has an answer carried from the next flush on, if there is room. */
+  void add(Errand.Answer answer) {
+    if (bytes < bytesMax) {
+      bytes += answer.weightBytes();
+      pausing.addFirst(new Load(answer, clock.nanos(), clock.nanos() - PAUSE_NANOS));
+    }
+  }
+
+  void flush() {
+    while (!pausing.isEmpty() && clock.nanos() - pausing.element().pausedAtNanos >= PAUSE_NANOS) {
+      Load load = pausing.remove();
+      forwarder.carry(load.answer, outcome -> onOutcome(load, outcome));
+    }
+  }
+
+  private void onOutcome(Load load, Outcome outcome) {
+    if (outcome instanceof Outcome.Miss && clock.nanos() - load.takenAtNanos < LIFE_NANOS) {
+      pausing.add(new Load(load.answer, load.takenAtNanos, clock.nanos()));
+    } else {
+      bytes -= load.answer.weightBytes();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.runtime.index.Overflow;
+import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.turn.ObjectHost;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+
+/**
+ * One object's due timers. Only the first few hundred are in memory, and the rest overflow to disk,
+ * so that a slow object leaves the shard's window to its neighbours. For the loop only.
+ */
+final class Lane {
+  /** A third of a lane may be in the object's mailbox, and as much is read back at a time. */
+  private static final int BATCHES = 3;
+
+  private static final int BATCH_ROWS_MAX = 256;
+  private static final int ROW_BYTES = 320;
+
+  /** A lane keeps within this part of the window, however small that is. */
+  private static final int WINDOW_SHARE = 3;
+
+  /** What a slow lane has in its mailbox is charged to no window, so only this many make way. */
+  private static final int SLOW_LANES_MAX = 256;
+
+  private final ObjectHost host;
+  private final PagedIndex<Timer> index;
+  private final ObjectAddress object;
+  private final Predicate<ObjectAddress> mustWait;
+  private final ArrayDeque<Timer> due = new ArrayDeque<>(2);
+  private final ArrayDeque<Timer> firing = new ArrayDeque<>(2);
+  private final Overflow overflow;
+
+  /** No timer of the lane was due earlier. It is exact just after a tick. */
+  private long firstDueMillis = Long.MAX_VALUE;
+
+  Lane(
+      ObjectHost host,
+      PagedIndex<Timer> index,
+      ObjectAddress object,
+      Predicate<ObjectAddress> mustWait) {
+    this.host = host;
+    this.index = index;
+    this.object = object;
+    this.mustWait = mustWait;
+    overflow = new Overflow(key -> TimerId.ofRow(key).object().equals(object));
+  }
+
+  void add(Timer timer) {
+    firstDueMillis = Math.min(firstDueMillis, timer.dueMillis());
+    boolean fits =
+        overflow.isEmpty()
+            ? due.size() + firing.size() < BATCHES * batchRows()
+            : timer.key().isBelow(overflow.from());
+    if (fits) {
+      due.add(timer);
+    } else {
+      index.spill(timer, overflow);
+    }
+  }
+
+  /** Takes out a timer whose turn has passed the gate. */
+  void remove(Timer timer) {
+    firing.remove(timer);
+  }
+
+  void tick(long nowNanos) {
+    if (index.isClogged() && isSlow(nowNanos)) {
+      firing.forEach(timer -> index.spill(timer, overflow));
+      due.forEach(timer -> index.spill(timer, overflow));
+    }
+    fire();
+    firstDueMillis = overflow.isEmpty() ? Long.MAX_VALUE : TimerId.dueOfRow(overflow.from());
+    firing.forEach(timer -> firstDueMillis = Math.min(firstDueMillis, timer.dueMillis()));
+    due.forEach(timer -> firstDueMillis = Math.min(firstDueMillis, timer.dueMillis()));
+  }
+
+  /** Hands the object as many timers as it may have, and has more read back if they run low. */
+  void fire() {
+    while (!due.isEmpty() && (due.element().isGone() || mayFire())) {
+      Timer timer = due.remove();
+      if (!timer.isGone()) {
+        timer.deliveredAt(host.ports().clock().nanos());
+        firing.add(timer);
+        host.ports().metrics().count(Count.DUE_TIMERS);
+        host.deliver(object, timer);
+      }
+    }
+    // Those that were spilled from the mailbox would only be read, and delivered, again.
+    if (!overflow.isEmpty()
+        && due.size() + firing.size() <= (BATCHES - 1) * batchRows()
+        && (firing.isEmpty() || !firing.element().isGone())
+        && !mustWait.test(object)) {
+      index.readBack(overflow, (long) batchRows() * ROW_BYTES, this::fire);
+    }
+  }
+
+  /** Returns whether a timer that was due by then may still have to fire. */
+  boolean owesBy(long millis) {
+    return firstDueMillis <= millis;
+  }
+
+  boolean isIdle() {
+    return firing.isEmpty() && due.isEmpty() && overflow.isEmpty();
+  }
+
+  private boolean mayFire() {
+    return firing.size() < BATCH_ROWS_MAX && host.tenure().hasRoom() && !mustWait.test(object);
+  }
+
+  private boolean isSlow(long nowNanos) {
+    boolean slow =
+        firing.isEmpty()
+            ? mustWait.test(object)
+            : nowNanos - firing.element().deliveredAtNanos() > host.limits().burstNanos() / 4;
+    return host.isStuck(object)
+        || (slow && (!overflow.isEmpty() || index.overflowCount() < SLOW_LANES_MAX));
+  }
+
+  private int batchRows() {
+    return Math.clamp(index.bytesMax() / WINDOW_SHARE / BATCHES / ROW_BYTES, 1, BATCH_ROWS_MAX);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.index.Row;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Label;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A timer's row in memory: not yet due, or in its object's {@link Lane}. */
+final class Timer extends Row implements Event {
+  private final ShardTimers timers;
+  private final long dueMillis;
+
+  /** Null until the timer is due. */
+  private @Nullable Lane lane;
+
+  private long deliveredAtNanos;
+
+  Timer(ShardTimers timers, Key key, byte[] value) {
+    super(key, value);
+    this.timers = timers;
+    dueMillis = TimerId.dueOfRow(key);
+  }
+
+  long dueMillis() {
+    return dueMillis;
+  }
+
+  void deliveredAt(long nowNanos) {
+    deliveredAtNanos = nowNanos;
+  }
+
+  long deliveredAtNanos() {
+    return deliveredAtNanos;
+  }
+
+  @Override
+  protected void loaded() {
+    queueIfDue();
+  }
+
+  /** A lane that gets nowhere makes way by itself, and so knows what it still has to fire. */
+  @Override
+  protected boolean isStuck() {
+    return false;
+  }
+
+  @Override
+  protected boolean isEarly() {
+    return lane == null;
+  }
+
+  void queueIfDue() {
+    if (lane == null && !isGone() && timers.isDue(dueMillis)) {
+      lane = timers.laneOf(TimerId.ofRow(key()).object());
+      lane.add(this);
+    }
+  }
+
+  @Override
+  public void run(Turn turn) {
+    withFamily(
+        turn,
+        (family, name) -> {
+          // If the clock has been set back, or the object has just been resumed, the row stays,
+          // and comes due again.
+          if (dueMillis <= turn.wallMillis() && !timers.isRetrying(turn.address())) {
+            family.fire(name, dueMillis);
+          }
+        });
+  }
+
+  @Override
+  public void failed(Turn turn, ApplicationException failure) {
+    withFamily(turn, (family, name) -> family.failed(name, dueMillis, failure.getMessage()));
+  }
+
+  @Override
+  public Label label() {
+    return TimerId.ofRow(key()).label(dueMillis);
+  }
+
+  @Override
+  public void park(Turn turn, String reason) {
+    withFamily(turn, (family, name) -> family.park(name, dueMillis, reason));
+  }
+
+  @Override
+  public void postpone(Turn turn) {
+    withFamily(turn, (family, name) -> family.postpone(name, dueMillis));
+  }
+
+  private void withFamily(Turn turn, BiConsumer<TimerFamily, String> action) {
+    TimerId id = TimerId.ofRow(key());
+    action.accept(timers.family(turn, id.family()), id.name());
+    turn.emit(this::finished);
+  }
+
+  private void finished() {
+    Lane left = Objects.requireNonNull(lane);
+    lane = null;
+    left.remove(this);
+    queueIfDue();
+    left.fire();
+  }
+}
