@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  * @param name what objects know it by
  * @param url the base of every call: {@code http}, {@code https}, or {@code h2c} for HTTP/2 without
  *     TLS
- * @param timeout how long an attempt may take
+ * @param timeout how long an attempt may take: a year at most
  * @param concurrency how many attempts a node may have under way
  * @param ratePerSecond how many attempts a node may start in a second
  * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare
@@ -29,6 +29,9 @@ public record Destination(
     int backlog,
     IntPredicate answers) {
 
+  /** Deadlines are kept in nanoseconds, which a much longer time would overflow. */
+  private static final Duration TIMEOUT_MAX = Duration.ofDays(365);
+
   public Destination {
     if (!List.of("http", "https", "h2c").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null) {
@@ -41,6 +44,9 @@ public record Destination(
     }
     if (!timeout.isPositive() || concurrency < 1 || ratePerSecond < 1 || backlog < 1) {
       throw new IllegalArgumentException("the limits of " + name + " must be positive");
+    }
+    if (timeout.compareTo(TIMEOUT_MAX) > 0) {
+      throw new IllegalArgumentException("the time-out of " + name + " may be a year at most");
     }
   }
 

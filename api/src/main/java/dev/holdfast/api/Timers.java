@@ -9,6 +9,11 @@ import java.time.Duration;
  * or not the object is in memory, and after any change of owner. If the handler throws, the timer
  * stays set and is tried again, with back-off. After eight failures it is <em>parked</em> until an
  * operator retries or drops it, or the object sets or cancels it.
+ *
+ * <p>A timer may be the time-out of a {@linkplain Calls call}. It does not pass an answer that has
+ * come. After a change of owner or a stall it also waits, for most of a second from the attempt,
+ * for the object's open calls to be answered again. A request never passes a timer that was over
+ * half a second late when the request came.
  */
 public interface Timers {
   /**

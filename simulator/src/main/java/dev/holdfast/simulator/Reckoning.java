@@ -68,8 +68,6 @@ final class Reckoning {
 
   /** Takes each show's last seat with a card that gets no verdict, and times the hold's end. */
   void timeExpiry(BoxOffice office) {
-    // With bounds this tiny, a backlog of other holds would be an overload, and rightly delay it.
-    awaitNoHolds();
     List<Integer> lastSeat = List.of(office.show().seats() - 1);
     Answer granted = answer(office.hold(Provider.UNDECIDED + "last", lastSeat, null, true));
     PROGRESS.check(granted.status() == 201, () -> "a free seat could not be held: " + granted);

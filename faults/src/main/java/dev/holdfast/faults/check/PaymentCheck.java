@@ -3,6 +3,9 @@ package dev.holdfast.faults.check;
 import static dev.holdfast.faults.check.Promise.PAYMENTS;
 
 import dev.holdfast.faults.Json;
+import dev.holdfast.faults.Time;
+import dev.holdfast.faults.history.Event.Exchange;
+import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Payment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +16,9 @@ import tools.jackson.databind.JsonNode;
 
 /** The provider must get exactly the calls that the ledger owes it, and be obeyed. */
 final class PaymentCheck {
+  /** A 200 this long before a hold's deadline has had time to reach the owner. */
+  private static final long IN_GOOD_TIME = Time.SECOND / 2;
+
   private final Case show;
   private final Map<String, Payment> callsByKey;
 
@@ -38,6 +44,8 @@ final class PaymentCheck {
         requireWord(hold, "approved");
       } else if (hold.state().equals("declined")) {
         requireWord(hold, "declined");
+      } else if (hold.state().equals("expired")) {
+        Case.earliest(show.attemptsOf(hold.buyer())).ifPresent(it -> requireSilence(hold, it));
       } else if (hold.state().equals("held")) {
         show.report(PAYMENTS, "nothing ever became of " + hold, show.ledger.source());
       }
@@ -85,6 +93,33 @@ final class PaymentCheck {
     } else if (attempts.stream().noneMatch(attempt -> attempt.status() == 200)) {
       show.report(PAYMENTS, "the " + call + " for " + hold + " was given up", attempts.getLast());
     }
+  }
+
+  private void requireSilence(Hold hold, Exchange request) {
+    long expired =
+        show.frontier
+            .firstOf(hold.endedAt())
+            .map(Frontier.Sighting::time)
+            .orElse(show.ledger.source().end());
+    attemptsByVersion.getOrDefault(hold.heldAt(), List.of()).stream()
+        .filter(it -> it.status() == 200)
+        .filter(it -> it.end() < request.start() + show.holdMicros - IN_GOOD_TIME)
+        .filter(it -> !couldNotBeKnown(it, request.start(), expired))
+        .findFirst()
+        .ifPresent(it -> show.report(PAYMENTS, hold + " was answered in time", it, request));
+  }
+
+  /**
+   * An answer that is lost with its owner can be learnt only by asking again. So it takes two
+   * faults to excuse an expiry, one of a node and one of the provider, or else a clock that is
+   * wrong.
+   */
+  private boolean couldNotBeKnown(Payment answer, long asked, long expired) {
+    List<Fault> faults = show.faults.stream().filter(it -> it.overlaps(asked, expired)).toList();
+    return faults.stream().anyMatch(it -> it.kind().equals(Fault.CLOCK_JUMP))
+        || (faults.stream().anyMatch(it -> !it.struck(Fault.PROVIDER))
+            && faults.stream()
+                .anyMatch(it -> it.struck(Fault.PROVIDER) && it.end() >= answer.end()));
   }
 
   private void requireWord(Hold hold, String word) {

@@ -95,6 +95,9 @@ public sealed interface Event {
   record Fault(long start, long end, String kind, String victims, String episode) implements Event {
     public static final String CLOCK_JUMP = "clock jump";
 
+    /** The victim of a fault of the payment provider. */
+    public static final String PROVIDER = "provider";
+
     /** Stands for faults from outside: anything but a clock jump may have struck, at any time. */
     public static final String UNKNOWN = "unknown";
 

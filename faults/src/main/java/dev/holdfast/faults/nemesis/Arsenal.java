@@ -113,7 +113,7 @@ final class Arsenal {
   Wound inflict(Outage outage) {
     return recorded(
         outage,
-        "provider",
+        Fault.PROVIDER,
         () -> {
           if (outage == Outage.PROVIDER_DOWN) {
             provider.close();

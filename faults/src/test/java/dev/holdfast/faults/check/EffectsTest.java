@@ -73,6 +73,21 @@ class EffectsTest {
   }
 
   @Test
+  void anExpiryAfterATimelyAnswerIsCaughtUnlessBothANodeAndTheProviderFailed() {
+    var kill = new Fault(300_000, 2_000_000, "kill", "n1", "");
+    var outage = new Fault(300_000, 2_000_000, "provider down", Fault.PROVIDER, "");
+
+    assertThat(approvedInTime().broken()).containsExactly(PAYMENTS);
+    assertThat(approvedInTime().note(kill).broken()).containsExactly(PAYMENTS);
+    assertThat(approvedInTime().note(outage).broken()).containsExactly(PAYMENTS);
+    assertThat(approvedInTime().note(kill).note(outage).broken()).isEmpty();
+  }
+
+  private static Story approvedInTime() {
+    return new Story().pay(225, "/charges", "c3", charge("h3", "b3", 4, 5), "approved");
+  }
+
+  @Test
   void aTicketThatIsMissingDoubledOrOutOfOrderIsCaught() {
     assertThat(new Story().endWithTickets(T1).broken()).containsExactly(TICKETS);
     assertThat(new Story().endWithTickets(T1, T1, T4).broken()).containsExactly(TICKETS);

@@ -1,10 +1,12 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,6 +74,13 @@ class CallsTest {
     assertThat(rig.calls).hasSizeBetween(99, 104);
     rig.passMillis(1000);
     assertThat(rig.calls).hasSize(150);
+  }
+
+  @Test
+  void aTimeOutTooLongToKeepIsRefusedWhereItIsDeclared() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Rig.SERVICE.withTimeout(Duration.ofMillis(Long.MAX_VALUE)))
+        .withMessageContaining("a year at most");
   }
 
   @Test

@@ -58,6 +58,18 @@ class MailboxTest {
   }
 
   @Test
+  void timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment() {
+    mailbox.owe(new Chore(), 0, 0);
+    int arrivalTurns = 0;
+    for (long now = 0; now < TimeUnit.SECONDS.toNanos(1); now += 5_000_000) {
+      mailbox.owe(new Chore(), now, 0);
+      mailbox.add(new Knock(), now);
+      arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
+    }
+    assertThat(arrivalTurns).isBetween(70, 80);
+  }
+
+  @Test
   void arrivalsDoNotQueueWhileTurnsAreBrieflyTooSlowForThemAndTheirAnswers() {
     long patience = new Backlog(Limits.DEFAULTS, 0).patienceNanos();
     long pairNanos = 3 * TURN_NANOS / 2;

@@ -1,0 +1,123 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AnswerSizesTest {
+  private static final String LARGE = "x".repeat(900_000);
+
+  /** It has 4 MiB for answers. */
+  private final Rig rig =
+      new Rig(Limits.DEFAULTS.withMemory(128 << 20, 256 << 20, 8 << 20, 0), Rig.SERVICE);
+
+  private final List<String> handled = new ArrayList<>();
+  private Calls<String> calls;
+
+  record Nothing() {}
+
+  record Verdict(String status) {}
+
+  @Test
+  void largeAnswersAreHeldOnlyAsFarAsThereIsRoomAndAllAreHandledInTheEnd() {
+    declare(String.class);
+    holdLargeAnswers("x", 30);
+    assertThat(handled).hasSizeBetween(1, 2);
+    rig.passMillis(5000);
+    assertThat(rig.calls).as("attempts whose answers could not fit").isEmpty();
+
+    rig.log.syncs = true;
+    rig.service = call -> call.answer(200, LARGE);
+    rig.passMillis(20_000);
+
+    assertThat(handled).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theyLeaveRoomForOtherObjectsSmallAnswers() {
+    declare(String.class);
+    call("y", 1);
+    Rig.Call small = rig.calls.removeLast();
+    holdLargeAnswers("x", 30);
+
+    small.answer(200, "y".repeat(10_000));
+    rig.settle();
+
+    assertThat(handled).contains("y0");
+  }
+
+  @Test
+  void aFencedShardGivesItsRoomBack() {
+    declare(String.class);
+    holdLargeAnswers("x", 4);
+    rig.service = call -> call.answer(200, LARGE);
+    rig.takeOver(rig.a);
+    rig.passMillis(2000);
+
+    assertThat(rig.a.shards.stats().pendingCalls()).isZero();
+  }
+
+  @Test
+  void aTimerDoesNotPassAnAnswerThatHadToBeDropped() {
+    declare(String.class);
+    rig.onLine = handled::add;
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofMillis(1)));
+    holdLargeAnswers("x", 4);
+    rig.log.syncs = true;
+    rig.service = call -> call.answer(200, LARGE);
+    rig.passMillis(500);
+
+    assertThat(handled).hasSize(5).endsWith("expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Void.class, Nothing.class, String.class})
+  void anEmptyBodyIsAnAnswerWhereNothingIsNeededOfIt(Class<?> type) {
+    answerWithNoContent(type);
+
+    assertThat(handled).containsExactly("x0");
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void butNotWhereSomethingIs() {
+    answerWithNoContent(Verdict.class);
+
+    assertThat(handled).isEmpty();
+    assertThat(rig.calls).hasSize(1);
+  }
+
+  private void answerWithNoContent(Class<?> type) {
+    declare(type);
+    call("x", 1);
+    rig.calls.removeFirst().done().accept(new CallTransport.Answered(204, new byte[0]));
+    rig.passMillis(100);
+  }
+
+  private void declare(Class<?> answer) {
+    rig.declarations =
+        self -> calls = self.calls("it", "service", String.class, answer, (q, _) -> handled.add(q));
+  }
+
+  private void holdLargeAnswers(String id, int count) {
+    call(id, count);
+    rig.log.syncs = false;
+    rig.calls.forEach(call -> call.answer(200, LARGE));
+    rig.calls.clear();
+    rig.settle();
+  }
+
+  private void call(String id, int count) {
+    rig.turn(id, _ -> IntStream.range(0, count).forEach(i -> calls.post("/", id + i)));
+  }
+}

@@ -1,0 +1,162 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A timer that is a call's time-out must not pass an answer that the service gave in time. */
+class TimeOutsTest {
+  private Rig rig = new Rig();
+
+  @Test
+  void aNewOwnerAsksAgainBeforeItFiresAnOverdueTimer() {
+    charge();
+    takeOverAfterAnOutage();
+    Rig.Answer read = rig.b.send(rig.get("x", thing -> thing.count.get()));
+    rig.passMillis(600);
+    assertThat(read.status).isZero();
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(read.status).isEqualTo(200);
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aRepeatThatFailsOnceStillGoesFirst() {
+    charge();
+    takeOverAfterAnOutage();
+    rig.calls.removeFirst().answer(503, "busy");
+    rig.service = call -> call.answer(200, "approved");
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aSilentServiceDelaysATimerByLessThanASecondAndNoOtherObjectsAtAll() {
+    charge();
+    rig.turn("y", thing -> thing.timers.set("alarm", Duration.ofSeconds(1)));
+    takeOverAfterAnOutage();
+    rig.passMillis(20);
+    assertThat(rig.diary("y")).containsExactly("alarm");
+
+    rig.passMillis(900);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
+  }
+
+  @Test
+  void aBacklogAtAServiceThatIsDownDelaysATimerByLessThanASecond() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    backlog(2000);
+    charge();
+    rig.service = call -> call.answer(503, "down");
+    takeOverAfterAnOutage();
+    rig.passMillis(990);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
+  }
+
+  @Test
+  void aTimerWaitsForACallThatIsStillOnDiskWhileTheQueueMoves() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withRatePerSecond(100));
+    backlog(300);
+    charge();
+    rig.service = call -> call.answer(200, "approved");
+    takeOverAfterAnOutage();
+    rig.passMillis(4000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anAnswerThatReachesAFencedOwnerIsPassedOn() {
+    charge();
+    Rig.Call first = rig.calls.removeFirst();
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+
+    first.answer(200, "approved");
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void soIsOneWhoseTurnWasNotSaved() {
+    charge();
+    rig.log.syncs = false;
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.settle();
+    rig.service = call -> call.answer(503, "down");
+
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anOwnerThatHasStoodStillReadsItsAnswersBeforeItFiresTimers() {
+    charge();
+    rig.leap(Duration.ofSeconds(3));
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void inheritedCallsThatKeepFailingDoNotStarveANewOne() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(64));
+    rig.service = call -> call.answer(call.request().equals("charge") ? 200 : 500, "approved");
+    backlog(4000);
+    rig.takeOver(rig.b);
+    rig.passMillis(1000);
+
+    charge();
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved");
+  }
+
+  @Test
+  void norAnInheritedOneThatWouldBeAnswered() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(64));
+    backlog(4000);
+    charge();
+    rig.service = call -> call.answer(call.request().equals("charge") ? 200 : 500, "approved");
+    takeOverAfterAnOutage();
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  private void charge() {
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", Duration.ofSeconds(1));
+        });
+  }
+
+  private void backlog(int count) {
+    rig.turn("other", it -> IntStream.range(0, count).forEach(i -> it.calls.post("/", "" + i)));
+  }
+
+  /** The earlier owner's attempts are lost with it. */
+  private void takeOverAfterAnOutage() {
+    rig.calls.clear();
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.b);
+  }
+}

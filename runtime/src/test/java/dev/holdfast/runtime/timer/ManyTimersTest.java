@@ -1,0 +1,133 @@
+package dev.holdfast.runtime.timer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ManyTimersTest {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final List<String> fired = new ArrayList<>();
+  private Rig rig;
+
+  @BeforeEach
+  void start() {
+    start(Rig.TINY_WINDOWS);
+  }
+
+  @Test
+  void aNewOwnerAnswersNoRequestBeforeTheOverdueTimersHaveFired() {
+    set("x", 2000, SECOND);
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.b);
+
+    Rig.Answer read = rig.b.send(rig.get("x", _ -> fired.size()));
+    rig.passMillis(5000);
+
+    assertThat(read.body).isEqualTo("2000");
+    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+  }
+
+  @Test
+  void aRequestThatWaitsForTimersGoesToTheNextOwner() {
+    set("x", 10, SECOND);
+    rig.log.room = false;
+    rig.passMillis(2000);
+    Rig.Answer read = rig.outsider.send(rig.get("x", _ -> fired.size()));
+
+    rig.takeOver(rig.b);
+    rig.passMillis(500);
+
+    assertThat(read.body).isEqualTo("10");
+    assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @Test
+  void anObjectWithNoTimersDoesNotWaitForThoseOfACrowd() {
+    IntStream.range(0, 100).forEach(i -> set("x" + i, 1, SECOND));
+    rig.log.syncs = false;
+    rig.passMillis(2000);
+
+    rig.a.send(rig.get("y", _ -> fired.add("the request")));
+
+    assertThat(fired).contains("the request").hasSizeLessThan(100);
+  }
+
+  @Test
+  void aLongLaneLeavesTheWindowToItsNeighboursAndLosesNothing() {
+    set("x", 500, SECOND);
+    rig.turn("y", thing -> thing.timers.set("alarm", SECOND.plusMillis(100)));
+    rig.log.syncs = false;
+    rig.passMillis(1150);
+    assertThat(fired).contains("alarm").hasSizeLessThan(20);
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).hasSize(500).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNewOwnerFindsTheTimersThatOverflowedBelowLaterOnes() {
+    set("x", 100, SECOND);
+    set("y", 5000, SECOND.plusMillis(100));
+    rig.a.submit(rig.get("x", _ -> ""));
+    rig.stallWorker();
+    rig.passMillis(3000);
+
+    rig.takeOver(rig.b);
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).hasSize(100);
+  }
+
+  @Test
+  void dueTimersWaitForRoomInTheLog() {
+    start(Limits.DEFAULTS);
+    set("x", 200, SECOND);
+    rig.onLine =
+        line -> {
+          fired.add(line);
+          rig.log.room = false;
+          rig.tenant().objects().advanced();
+        };
+    rig.passMillis(1100);
+    assertThat(fired).hasSize(1);
+
+    rig.onLine = fired::add;
+    rig.log.room = true;
+    rig.passMillis(10);
+
+    assertThat(fired).hasSize(200);
+  }
+
+  @Test
+  void settingAParkedTimerThatHasLeftMemoryRemovesItsNotice() {
+    rig.poison.add("t0");
+    set("x", 1, SECOND);
+    rig.passMillis(20_000);
+    assertThat(rig.parked()).hasSize(1);
+    rig.takeOver(rig.b);
+
+    set("x", 1, Duration.ofDays(1));
+
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  private void start(Limits limits) {
+    rig = new Rig(limits, Rig.SERVICE);
+    rig.onLine = fired::add;
+  }
+
+  private void set(String id, int count, Duration delay) {
+    rig.turn(id, it -> IntStream.range(0, count).forEach(i -> it.timers.set("t" + i, delay)));
+  }
+}
