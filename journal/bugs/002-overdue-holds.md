@@ -1,0 +1,15 @@
+# Overdue holds stayed held after a takeover
+
+**Mended.** A request waits until the timers that were over half a second late when it came have fired.
+
+**How it showed.** Of 150,000 holds that came due in an outage, 115,623 were still held a second after the show answered again, and buyers were told "taken".
+
+**The cause.** A new owner served at once, and requests ran between the batches of timers.
+
+**The fix.** `WaitingRoom` holds requests outside the mailbox, within the same bounds on memory. It applies at all times, and not only after a takeover. Timers that come
+due later do not count, so a request is never starved. Until the index has been read as far as the request's time, the whole shard waits, since the unread timers may be anyone's.
+If the window is full, an object that has no timers at all is let through. Messages and relays' probes do not wait.
+
+**The tests.** `ManyTimersTest`. The simulator's `Reckoning` now times an expiry without first waiting for all other holds to end.
+
+**The cost.** An object that is behind with its timers answers late, or with 503 and then 429, where it used to answer from before them.

@@ -1,0 +1,16 @@
+# A slow object held up its shard's timers
+
+**Mended.** Only 768 of one object's due timers are in memory. The rest wait on disk, and the window moves on past them.
+
+**How it showed.** Beside 40,000 timers of 10 ms each, a neighbour's timer had not fired after 30 s.
+
+**The cause.** Only rows that made no progress at all left the window, so a slow lane filled it.
+
+**The fix.** A `Lane` keeps the range of its other rows in an `Overflow`, and reads them back as it runs low. If many lanes fill the window together, those that are slow, stuck or waiting
+give up all their rows. The index's floor stays below every overflow.
+
+**The tests.** `ManyTimersTest.aLongLaneLeavesTheWindowToItsNeighboursAndLosesNothing`, and the one after it for the floor.
+
+**The cost.** The timers of a long lane are read from the store twice. Thousands of slow objects in one shard can still fill its window, since only 256 make way at once.
+
+**Rejected.** Setting the tail aside, as stuck rows are, brings it back only after three seconds, and all at once. The lane would stand idle, and then fill the window again.

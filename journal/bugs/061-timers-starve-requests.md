@@ -1,0 +1,11 @@
+# Busy timers starved their object's requests
+
+**Mended.** Once timers and answers have kept arrivals waiting for 250 ms, the two take turns.
+
+**How it showed.** Fifty periodic timers kept an object busy, and the request that would have cancelled them never ran.
+
+**The cause.** In `Mailbox` a timer always went first.
+
+**The fix** is in `Mailbox.takeInOrder`. A request still never passes a timer that was late when it came ([002](002-overdue-holds.md)), but those are finitely many.
+
+**The test.** `MailboxTest.timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment`. **The cost:** a long run of timers beside a crowd gets half of the turns.

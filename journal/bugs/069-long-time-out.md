@@ -1,0 +1,7 @@
+# A very long time-out stopped every owner
+
+**Mended.** `Destination` refuses a time-out of over a year, so the jar is refused at its start.
+
+**The cause.** `Duration.toNanos` overflowed on the loop, at the first call to that destination.
+
+**The test.** `CallsTest.aTimeOutTooLongToKeepIsRefusedWhereItIsDeclared`. It cost nothing.

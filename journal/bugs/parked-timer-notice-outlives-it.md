@@ -1,0 +1,9 @@
+# Setting a parked timer left its notice behind
+
+**Mended.** `set` reads the timer's old setting from the store, and not only from memory.
+
+**How it showed.** It was suspected from reading. After a takeover or an eviction, an object set a timer that was parked, and `parked` went on listing it.
+
+**The test.** `ManyTimersTest.settingAParkedTimerThatHasLeftMemoryRemovesItsNotice`.
+
+**The cost.** One read of the store for each timer with a new name, and so for each hold. It has not been measured.
