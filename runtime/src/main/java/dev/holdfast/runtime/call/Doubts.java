@@ -15,18 +15,27 @@ import java.util.concurrent.TimeUnit;
  * the service has had a fair chance to say it again. For the loop only.
  *
  * <p>That chance is a little under a second from the call's attempt. Calls that are still waiting
- * for theirs count for as long as the queue moves, but never beyond {@code longestNanos}.
+ * for theirs, or are in a crowd of attempts, count for as long as the queue moves, but never beyond
+ * {@code longestNanos}.
  */
 final class Doubts {
   /** Enough for a slow service, or a few quick failures, and leaves a timer under a second late. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
+  /** So many attempts may be queueing for connections, or at the service. */
+  private static final int CROWD = 128;
+
   private final long longestNanos;
   private final long openedAtNanos;
   private final Map<ObjectAddress, Caller> callers = new LinkedHashMap<>();
 
-  /** When an inherited call last had its first attempt, at a service that was not down. */
+  /** When the queue of inherited calls last moved, at a service that was not down. */
   private long movedAtNanos;
+
+  /** Until when all attempts are waited for, because a crowd of them is being answered. */
+  private long crowdedUntilNanos;
+
+  private int sentAtLastTick;
 
   private static final class Caller {
     final Set<Key> unsent = new HashSet<>();
@@ -51,6 +60,7 @@ final class Doubts {
     this.longestNanos = longestNanos;
     openedAtNanos = nowNanos;
     movedAtNanos = nowNanos;
+    crowdedUntilNanos = nowNanos;
   }
 
   /** An earlier owner's call has been read from the store. */
@@ -82,12 +92,21 @@ final class Doubts {
   }
 
   /** The call's answer is in its caller's mailbox, where no later timer can pass it. */
-  void onAnswer(PendingCall call) {
+  void onAnswer(PendingCall call, long nowNanos) {
     Caller caller = callers.get(call.caller());
     if (caller != null) {
       caller.unsent.remove(call.key());
-      caller.sent.remove(call.key());
+      if (caller.sent.remove(call.key()) && sentAtLastTick >= CROWD) {
+        crowdedUntilNanos = nowNanos + PATIENCE_NANOS;
+        movedAtNanos = nowNanos;
+      }
     }
+  }
+
+  /** Returns whether a call is inherited, and timers may be waiting for its first attempt. */
+  boolean isUnsent(PendingCall call) {
+    Caller caller = callers.get(call.caller());
+    return caller != null && caller.unsent.contains(call.key());
   }
 
   /** Returns whether inherited calls that have had no attempt yet are still worth waiting for. */
@@ -108,11 +127,12 @@ final class Doubts {
     callers
         .values()
         .removeIf(it -> !awaitsSent(it, nowNanos) && (it.unsent.isEmpty() || !inheriting));
+    sentAtLastTick = callers.values().stream().mapToInt(it -> it.sent.size()).sum();
   }
 
   private boolean awaitsSent(Caller caller, long nowNanos) {
     return !caller.sent.isEmpty()
-        && nowNanos - caller.patientUntilNanos < 0
+        && (nowNanos - caller.patientUntilNanos < 0 || nowNanos - crowdedUntilNanos < 0)
         && nowNanos - caller.sinceNanos < longestNanos;
   }
 }

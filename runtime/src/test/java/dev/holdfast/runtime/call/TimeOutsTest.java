@@ -76,6 +76,20 @@ class TimeOutsTest {
   }
 
   @Test
+  void andForOneInACrowdOfAttemptsThatTheServiceIsWorkingThrough() {
+    backlog(2000);
+    charge();
+    takeOverAfterAnOutage();
+    for (int answered = 1; !rig.calls.isEmpty(); answered++) {
+      rig.calls.removeFirst().answer(200, "approved");
+      rig.passMillis(answered % 10 == 0 ? 10 : 0);
+    }
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
   void anAnswerThatReachesAFencedOwnerIsPassedOn() {
     charge();
     Rig.Call first = rig.calls.removeFirst();
