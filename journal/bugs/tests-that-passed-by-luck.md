@@ -1,6 +1,6 @@
 # Tests that passed by luck
 
-Eight simulated tests held only for the draws of their one seed. One cause was a fault of the system, and the rest were mistakes in the tests.
+Nine simulated tests held only for the draws of their one seed. One cause was a fault of the system, and the rest were mistakes in the tests.
 The property `holdfast.salt` now gives every seed other draws ([how to use it](../../docs/simulator.md#stories-and-plants)).
 
 | test | cause | mend |
@@ -12,11 +12,14 @@ The property `holdfast.salt` now gives every seed other draws ([how to use it](.
 | `DetourStoriesTest.aRelayThatCannotProbeIsPushed...` | A simulated watcher may look only once a second, and the story gave it 700 ms. | It looks when the 700 ms are over. |
 | `LostViewStoryTest` | The relay had missed the only surviving voter for two seconds. If it heard first that the others were barred, it was rightly cut off. | It misses that voter for one second. |
 | `TestClusterTest.aCallWaitsForItsServiceThroughACrash` | It counted the attempts at the moment when the cluster was whole again, by which time two had not always arrived. | It demands an attempt before the crash, and another after it. |
+| `AcceptedLossStoriesTest.anAcceptedLossDoesNotExcuse...` | The followers could be the majority for the hold, so the one copy that was left did not always have it. | The owner gets time to save it too. |
 
 Some tests with real processes could have failed by chance too. We found these by reading, and saw none of them fail.
 
 - `ConsoleIT` and `UnrulyIT` wrote the same jar while they ran side by side. Each now gets a file of its own.
 - `UnrulyIT` and `BadInputIT` demand an unchanged epoch, which a handover by the balancer would have broken. Their balancer now waits 20 minutes.
 - `HealingIT` and `LossAfterRestoreIT` demanded a clean `status` while a replica might be moving. They wait for moves, and fail at once on a node that is missed.
+- `PaymentsIT` allows an expiry the contract's one second, and keeps that limit. A stall of the machine could break it, because a waking owner
+  answered a read before it looked at its timers. That is a fault of the system.
 
 `holdfast check` also records how each process exited, in the launcher's log, and names the status when one stops by itself (`Obituaries`).

@@ -57,6 +57,7 @@ class AcceptedLossStoriesTest extends Stories {
   void anAcceptedLossDoesNotExcuseTheLossOfTheCopyThatWasLeft() {
     givenReplicas(3);
     String hold = hold(a, 14);
+    pass(seconds(1)); // The followers' disks may have been the majority, ahead of the owner's own.
     machines().forEach(Machine::kill);
     List.of(b, c).forEach(Machine::wipeDisk);
     machines().forEach(Machine::start);
