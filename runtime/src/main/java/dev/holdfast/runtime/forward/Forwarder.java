@@ -75,9 +75,7 @@ public final class Forwarder {
       route = new Route(shard, this, map.record(shard), now);
       routes.put(shard, route);
     }
-    // A shard with no owner fills its part of the bound, and leaves the rest to the others.
-    if (route.bytes() >= limits.nodeWaitingBytes() - pendingBytes
-        || !(errand.isUrgent() || crowds.admit(errand.object()))) {
+    if (!hasRoomIn(route, errand) || !(errand.isUrgent() || crowds.admit(errand.object()))) {
       done.accept(Miss.REFUSED);
     } else {
       route.add(errand, done, now);
@@ -189,6 +187,18 @@ public final class Forwarder {
 
   void count(Count what) {
     ports.metrics().count(what);
+  }
+
+  /**
+   * A shard with no owner fills its part of the bound, and leaves the rest to the others. Large
+   * errands leave the last quarter to small ones, which are not refused for their shard's large
+   * ones either. Otherwise a few that wait for a blocked handler would shut everybody out.
+   */
+  private boolean hasRoomIn(Route route, Errand errand) {
+    long leftBytes = limits.nodeWaitingBytes() - pendingBytes;
+    return errand.weightBytes() > Route.LARGE_BYTES
+        ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
+        : route.smallBytes() < leftBytes;
   }
 
   private void onRecord(ShardRecord record) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * says that it serves the shard. Then it sends every unanswered errand there, once.
  */
 final class Route {
+  static final int LARGE_BYTES = 8 << 10;
+
   /** An owner that has said nothing for this long may be paused, and its voters will know. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -36,6 +38,7 @@ final class Route {
   private final SequencedMap<Long, Pending> sent = new LinkedHashMap<>();
 
   private long bytes;
+  private long smallBytes;
   private long epoch;
   private long inquiredAtNanos;
   private long heardAtNanos;
@@ -167,6 +170,11 @@ final class Route {
     return bytes;
   }
 
+  /** Returns the part of {@link #bytes} that is not in large errands. */
+  long smallBytes() {
+    return smallBytes;
+  }
+
   /**
    * An owner that is only slow is left in peace, as hundreds of nodes may be waiting for it. Nor
    * does silence call for haste: a voter that was asked once says so itself when it takes over.
@@ -211,6 +219,7 @@ final class Route {
 
   private void account(long byteChange, int countChange) {
     bytes += byteChange;
+    smallBytes += Math.abs(byteChange) > LARGE_BYTES ? 0 : byteChange;
     forwarder.account(byteChange, countChange);
   }
 }

@@ -2,7 +2,7 @@ package dev.holdfast.runtime.index;
 
 import dev.holdfast.runtime.state.Key;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * their user has them {@linkplain PagedIndex#readBack read back} at its own pace.
  */
 public final class Overflow {
-  private final Predicate<Key> kind;
+  private final BiPredicate<Key, byte[]> kind;
   private @Nullable Key from;
   private @Nullable Key last;
   private boolean beingRead;
 
-  /** Makes an empty overflow, for the rows whose keys {@code kind} accepts. Any thread may ask. */
-  public Overflow(Predicate<Key> kind) {
+  /** Makes an empty overflow, for the rows that {@code kind} accepts. Any thread may ask. */
+  public Overflow(BiPredicate<Key, byte[]> kind) {
     this.kind = kind;
   }
 
@@ -35,8 +35,8 @@ public final class Overflow {
     return Objects.requireNonNull(last).successor();
   }
 
-  boolean takes(Key key) {
-    return kind.test(key);
+  boolean takes(Key key, byte[] value) {
+    return kind.test(key, value);
   }
 
   void add(Key key) {

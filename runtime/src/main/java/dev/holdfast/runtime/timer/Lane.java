@@ -45,7 +45,7 @@ final class Lane {
     this.index = index;
     this.object = object;
     this.mustWait = mustWait;
-    overflow = new Overflow(key -> TimerId.ofRow(key).object().equals(object));
+    overflow = new Overflow((key, _) -> TimerId.ofRow(key).object().equals(object));
   }
 
   void add(Timer timer) {

@@ -53,7 +53,7 @@ public final class Thing {
     self.on(LENGTH, String::length);
   }
 
-  List<String> diary() {
+  public List<String> diary() {
     var all = new ArrayList<String>();
     diary.entries().forEach(line -> all.add(line.getValue()));
     return all;

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class NeighboursTest {
   private static final int BACKLOG = 320;
 
-  private final Rig rig = new Rig(limits(), Rig.SERVICE);
+  private Rig rig = new Rig(limits(Rig.TINY_WINDOWS.windowBytes()), Rig.SERVICE);
 
   @Test
   void blockedTurnsWithLargeBodiesLeaveRoomForSmallRequests() {
@@ -32,6 +32,65 @@ class NeighboursTest {
     }
 
     assertThat(rig.turn("y", y -> y.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void largeMessagesToBlockedObjectsLeaveRoomForSmallRequests() {
+    for (int i = 0; i < 3; i++) {
+      String blocked = "blocked" + i;
+      var _ = rig.a.submit(rig.get(blocked, _ -> ""));
+      var _ = rig.stallWorker();
+      rig.turn("x", x -> x.notes.send(blocked, "m".repeat(800_000)));
+      rig.passMillis(1500);
+    }
+
+    assertThat(rig.turn("y", y -> y.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
+  void aLoopOfMessagesAmongSeveralObjectsIsSlowedAndItsNeighboursAreServed() {
+    var ping = new Message<>("thing", "ping", String.class);
+    var senders = new ArrayList<Sender<String>>();
+    int[] handled = {0};
+    rig.declarations =
+        self -> {
+          Sender<String> sender = self.sender(ping);
+          senders.add(sender);
+          self.on(
+              ping,
+              from -> {
+                handled[0]++;
+                IntStream.range(0, 50).forEach(_ -> sender.send(from, self.id()));
+              });
+        };
+    rig.log.syncs = false;
+    rig.turn("a", _ -> senders.getFirst().send("b", "a"));
+    syncForMillis(2000);
+    assertThat(handled[0]).isBetween(10, 150);
+
+    rig.turn("y", y -> y.notes.send("z", "note"));
+    syncForMillis(1000);
+    Rig.Answer read = rig.a.send(rig.get("z", z -> z.diary().size()));
+    syncForMillis(10);
+    assertThat(read.body).isEqualTo("1");
+  }
+
+  @Test
+  void aNewOwnerChargesTheBacklogThatItInheritsToItsSender() {
+    rig = new Rig(limits(2 << 20), Rig.SERVICE);
+    rig.tenant().messages().hold();
+    for (int count : List.of(90, 4000)) {
+      rig.turn("x", x -> IntStream.range(0, count).forEach(_ -> x.notes.send("z", "note")));
+    }
+    rig.passMillis(20);
+    // The backlog's size is saved at every 4,096th change.
+    rig.turn("w", w -> IntStream.range(0, 10).forEach(_ -> w.notes.send("z", "note")));
+    rig.onLine = _ -> rig.tenant().messages().hold();
+    rig.takeOver(rig.b);
+    rig.passMillis(500);
+
+    assertThat(rig.turn("y", y -> y.notes.send("w", "note")).status).isEqualTo(200);
+    assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(429);
   }
 
   @Test
@@ -88,11 +147,18 @@ class NeighboursTest {
     assertThat(stopped()).isEmpty();
   }
 
+  private void syncForMillis(int millis) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      rig.log.syncThrough(rig.log.length());
+      rig.passMillis(10);
+    }
+  }
+
   private List<String> stopped() {
     return rig.a.shards.stopped().stream().map(it -> it.object() + " " + it.cause()).toList();
   }
 
-  private static Limits limits() {
+  private static Limits limits(long windowBytes) {
     Limits usual = Rig.TINY_WINDOWS;
     return new Limits(
         usual.deadlineNanos(),
@@ -103,7 +169,7 @@ class NeighboursTest {
         usual.objectCacheBytes(),
         usual.nodeCacheBytes(),
         usual.idleNanos(),
-        usual.windowBytes(),
+        windowBytes,
         usual.nodeWindowBytes(),
         usual.nodeViewBytes(),
         usual.feedFanOut(),

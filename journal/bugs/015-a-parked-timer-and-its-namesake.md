@@ -1,0 +1,13 @@
+# A parked timer was lost to a namesake
+
+**Conclusion.** A notice's key holds its event's name in WTF-8, like every other key.
+
+**How it showed.** Two timers whose names differed only in half a surrogate pair were parked, and one never fired.
+
+**Cause.** UTF-8 turned both halves into `?`, so the second notice replaced the first.
+
+**Fix.** Besides the encoding, a retry now uses the key that it found, and does not make it again from the name. So a notice that an earlier build wrote can still be retried.
+
+**Test.** `ParkingTest.timersWhoseNamesDifferInHalfASurrogatePairAreParkedApart`.
+
+**Cost.** None. Keys of well-formed names are unchanged.

@@ -1,0 +1,13 @@
+# A resumed object never caught up
+
+**Conclusion.** While an object's parked events are retried, a sender whose messages are among them must wait. So the queue only shrinks, and the retry reaches the timers.
+
+**How it showed.** Under 2,000 messages a second, a resumed object's parked messages grew from 17,226 to 106,102 in a minute, and its parked timer never fired.
+
+**Cause.** One message was retried for each wait at the gate, while new ones joined the queue behind it.
+
+**Fix.** `Replay` takes 256 at a time, and `DeliveryEvent` answers that sender "out of order" until its queue is empty. A queue of 13,000 and all that came meanwhile were handled within the first ten seconds.
+
+**Test.** `ReplayTest.aQueueDrainsThoughItsSenderKeepsSending`.
+
+**Cost.** The waiting messages stay in their sender's backlog, and resume up to four seconds after the queue has drained.

@@ -1,0 +1,13 @@
+# A question and an answer that each fitted were never answered
+
+**Conclusion.** The limit of 1 MiB applies to a message, a question and an answer each by itself.
+
+**How it showed.** A question of 600 kB with an answer of 600 kB was parked, and blocked its pair for good.
+
+**Cause.** An answer carries its question back, and the limit was on both together.
+
+**Fix.** `Correspondence` checks each value as it encodes it.
+
+**Test.** `MessagesTest.aQuestionAndAnAnswerThatEachFitAreHandled`.
+
+**Cost.** An answer's envelope may have 2 MiB, which is half of its turn's log entry.

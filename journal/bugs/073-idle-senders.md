@@ -1,0 +1,13 @@
+# Idle senders exhausted the heap
+
+**Conclusion.** An object's weight includes the log entries that it still holds, so idle objects that hold large ones are evicted.
+
+**How it showed.** 335 requests, each of which had another object pass on 600 kB in a message, killed a node with a heap of 256 MB.
+
+**Cause.** An object keeps its entries until its next turn finds them folded. A message's row is in no table of the object's, so nothing counted it.
+
+**Fix.** `Overlay` adds up those entries.
+
+**Test.** `TurnTest.idleObjectsAreChargedForTheMessagesThatTheyLastSent`.
+
+**Cost.** Objects weigh a little more, so a full node evicts a little sooner.

@@ -1,0 +1,16 @@
+# A loop of messages among several objects blocked their neighbours
+
+**Conclusion.** Such a loop is slowed once it has filled its shard's backlog, and its neighbours' messages and writes go on, also after a takeover. It is not stopped.
+
+**How it showed.** Two objects answered each message with 50. A neighbour's message had not arrived after 45 s, and after a takeover its writes got 429.
+
+**Cause.** The neighbour's message waited behind the loop's. Only requests were refused for a full backlog, so the loop grew without bound. And a new owner did not know whose the backlog was.
+
+**Fix.** The loop's pairs [overflow to disk](060-a-slow-receiver.md). An object that sends several messages for one while its backlog is full rests a millisecond for each, and takes no message meanwhile.
+A new owner charges inherited messages to their senders as it reads them.
+
+**Tests.** `NeighboursTest.aLoopOfMessagesAmongSeveralObjectsIsSlowedAndItsNeighboursAreServed` and `aNewOwnerChargesTheBacklogThatItInheritsToItsSender`.
+
+**Cost.** An honest fan-out waits too, but only while the backlog of a million is full. The loop's backlog still grows by about a thousand a second for each object, until an operator suspends one.
+
+**Not chosen.** Suspending the objects would also hit an honest fan-out. Refusing all their messages would deadlock two objects that each wait for the other to drain.

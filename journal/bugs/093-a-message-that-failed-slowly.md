@@ -1,0 +1,15 @@
+# A message whose handler threw slowly was never parked
+
+**Conclusion.** The receiver counts a message's failures, in its row for that sender, and parks it at the fourth.
+
+**How it showed.** A handler waited eleven seconds and then threw. It ran for ever.
+
+**Cause.** The sender counted the failures, and gave up on each attempt after ten seconds. It also forgot the count when the message left its memory, or its shard changed hands.
+
+**Fix.** `Inbox` keeps the number of the failing message and its count, until a message is accepted.
+
+**Test.** `ParkingTest.aMessageWhoseHandlerThrowsAfterItsSendersDeadlineIsParked`.
+
+**Cost.** Each failure writes an entry. The row gains two optional fields, and old rows still read. A delivery loses its `lastChance` flag, which is part of link version 4.
+
+**Not chosen.** Counting every unknown outcome at the sender would park innocent messages during an outage.

@@ -1,0 +1,134 @@
+package dev.holdfast.runtime.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pairs of objects with more open messages than their shard's window holds. */
+class BusyPairsTest {
+  private final List<String> handled = new ArrayList<>();
+  private final int[] sent = new int[4];
+  private Rig rig;
+
+  @ParameterizedTest
+  @ValueSource(ints = {16 << 10, 2 << 20})
+  void messagesFlowAgainAfterAStallThoughTheirSenderNeverPauses(int windowBytes) {
+    start(windowBytes);
+    rig.a.submit(rig.get("r0", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    int batch = Math.max(1, windowBytes >> 16);
+    for (int tick = 0; tick < 1200; tick++) {
+      send(0, batch);
+      rig.passMillis(10);
+      if (tick == 300) {
+        worker.run();
+      }
+    }
+
+    assertThat(handled).hasSize(sent[0]);
+    assertAllInOrder();
+  }
+
+  /** So many are stuck that the last must be set aside, and its new messages keep following. */
+  @Test
+  void aPairThatWasSetAsideReturnsThoughItsSenderNeverPauses() {
+    start(64 << 10);
+    for (int i = 0; i < 20; i++) {
+      String blocked = "blocked" + i;
+      rig.a.submit(rig.get(blocked, _ -> ""));
+      var _ = rig.stallWorker();
+      rig.turn("x", x -> x.notes.send(blocked, "never"));
+    }
+    rig.a.submit(rig.get("r0", _ -> ""));
+    Runnable worker = rig.stallWorker();
+    for (int tick = 0; tick < 2000; tick++) {
+      send(0, 1);
+      rig.passMillis(10);
+      if (tick == 300) {
+        worker.run();
+      }
+    }
+
+    assertThat(handled.size()).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void slowReceiversDoNotHoldUpTheirNeighbours(int slow) {
+    start(4 << 20);
+    rig.log.syncs = false;
+    IntStream.range(0, slow).forEach(receiver -> send(receiver, 8000));
+    send(3, 1);
+
+    // With so few syncs, the receivers are slow but never stand still.
+    for (int i = 0; i < 4; i++) {
+      rig.log.syncThrough(rig.log.length());
+      rig.passMillis(400);
+    }
+    assertThat(handled.size()).isLessThan(5000);
+    assertThat(handled.indexOf("3:0")).isNotNegative();
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+    assertAllInOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16 << 10, 64 << 10, 256 << 10, 1 << 20, 2 << 20})
+  void messagesArriveOnceAndInOrderThroughStallsRefusalsAndTakeovers(int windowBytes) {
+    start(windowBytes);
+    var random = new Random(windowBytes);
+    for (int step = 0; step < 300; step++) {
+      rig.log.room = true;
+      rig.log.folds = random.nextBoolean();
+      rig.log.syncs = false;
+      send(random.nextInt(sent.length), random.nextInt(20 + (windowBytes >> 12)));
+      rig.log.syncThrough(rig.log.length());
+      rig.log.room = random.nextInt(3) > 0;
+      rig.log.syncs = random.nextInt(8) == 0;
+      rig.passMillis(random.nextInt(10) == 0 ? 1500 : 20);
+      if (random.nextInt(60) == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+    }
+    rig.log.room = true;
+    rig.log.syncs = true;
+    rig.log.folds = true;
+    rig.passMillis(30_000);
+
+    assertAllInOrder();
+  }
+
+  private void start(int windowBytes) {
+    rig = new Rig(Rig.limits(windowBytes, Limits.DEFAULTS.nodeCacheBytes()), Rig.SERVICE);
+    rig.onLine = handled::add;
+  }
+
+  private void send(int receiver, int count) {
+    int first = sent[receiver];
+    sent[receiver] += count;
+    rig.turn(
+        "s" + receiver,
+        it ->
+            IntStream.range(first, first + count)
+                .forEach(i -> it.notes.send("r" + receiver, receiver + ":" + i)));
+  }
+
+  private void assertAllInOrder() {
+    for (int receiver = 0; receiver < sent.length; receiver++) {
+      String prefix = receiver + ":";
+      assertThat(rig.diary("r" + receiver))
+          .isEqualTo(IntStream.range(0, sent[receiver]).mapToObj(i -> prefix + i).toList());
+    }
+    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+  }
+}
