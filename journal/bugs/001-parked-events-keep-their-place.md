@@ -9,9 +9,11 @@
 **Fix.** A `Replay` goes through the parked events in batches of 256: answers, then messages, then timers. Until it ends, the object's timers wait, also those that were
 already in the mailbox. A new owner knows of an unfinished replay before it fires anything. A second `resume` starts the replay again from the first event. It used to start a second one
 beside the first, whose timers could pass answers that a suspension in between had left behind.
+If timers are among the parked events, requests wait for the replay too, or a resumed show would answer that an overdue hold is still held.
 
-**Tests.** `ReplayTest.aTimerThatComesDueMeanwhileWaitsForTheParkedAnswers` and `aTimerThatIsInTheMailboxAtTheResumeWaitsToo`.
+**Tests.** `ReplayTest.noRequestSeesTheObjectBeforeItsParkedTimersHaveFired`, `aTimerThatComesDueMeanwhileWaitsForTheParkedAnswers` and `aTimerThatIsInTheMailboxAtTheResumeWaitsToo`.
 
 **Cost.** An object's timers are late by as long as its replay takes, also after `parked --retry`. For 2,000 answers that was under a second. A long queue of slow messages makes it long.
+Requests wait as well, or are refused, while any timer of the object is overdue.
 
-**Not chosen.** Putting the replay at the head of the mailbox would also have shut requests out for all that time.
+**Not chosen.** Putting the replay at the head of the mailbox would have shut requests out even when no timer is due.

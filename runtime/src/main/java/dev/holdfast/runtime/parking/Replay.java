@@ -29,6 +29,9 @@ final class Replay implements Event {
   /** An event could not be run for now, so the rest of its batch must not run either. */
   private volatile boolean postponed;
 
+  /** False once it is known that no parked timer is left to try. */
+  private volatile boolean owesTimers = true;
+
   Replay(ParkedEvents shard, ObjectAddress object) {
     this.shard = shard;
     this.object = object;
@@ -37,6 +40,10 @@ final class Replay implements Event {
 
   ObjectAddress object() {
     return object;
+  }
+
+  boolean owesTimers() {
+    return owesTimers;
   }
 
   @Override
@@ -49,6 +56,7 @@ final class Replay implements Event {
       turn.emit(() -> shard.pause(this));
       return;
     }
+    owesTimers = owesTimers && Notice.hasTimers(turn);
     List<Retry> batch = nextBatch(turn);
     if (batch.isEmpty()) {
       turn.emit(() -> shard.end(this));

@@ -67,6 +67,29 @@ class ReplayTest {
   }
 
   @Test
+  void noRequestSeesTheObjectBeforeItsParkedTimersHaveFired() {
+    rig.turn(
+        "x",
+        x -> IntStream.range(0, MANY).forEach(i -> x.timers.set("t" + i, Duration.ofSeconds(1))));
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+
+    quarantine().resume(X);
+
+    assertThat(rig.diary("x")).hasSize(MANY);
+  }
+
+  @Test
+  void requestsDoNotWaitForParkedMessages() {
+    quarantine().suspend(X);
+    sendMany();
+
+    quarantine().resume(X);
+
+    assertThat(rig.diary("x")).hasSizeLessThan(MANY);
+  }
+
+  @Test
   void aQueueDrainsThoughItsSenderKeepsSending() {
     quarantine().suspend(X);
     sendMany();
