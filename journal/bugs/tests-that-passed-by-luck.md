@@ -20,6 +20,6 @@ Some tests with real processes could have failed by chance too. We found these b
 - `UnrulyIT` and `BadInputIT` demand an unchanged epoch, which a handover by the balancer would have broken. Their balancer now waits 20 minutes.
 - `HealingIT` and `LossAfterRestoreIT` demanded a clean `status` while a replica might be moving. They wait for moves, and fail at once on a node that is missed.
 - `PaymentsIT` allows an expiry the contract's one second, and keeps that limit. A stall of the machine could break it, because a waking owner
-  answered a read before it looked at its timers. That is a fault of the system.
+  answered a read before it looked at its timers. That was a fault of the system, which `WaitingRoom` mends and `StallStoryTest` shows.
 
 `holdfast check` also records how each process exited, in the launcher's log, and names the status when one stops by itself (`Obituaries`).
