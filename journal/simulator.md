@@ -39,7 +39,7 @@ trips.
 - A founding node was killed before it had ever saved anything, and another node's disk was then damaged. The shard stayed
   shut, with its data safe on the third. That is rule D3: nothing tells a disk that never held a shard from one that lost it.
   Such a node now counts as a lost copy. It is a real limit, though: a new cluster cannot afford a loss until it has once been
-  at full strength.
+  at full strength. [That has since been mended](bugs/a-founder-that-saved-nothing.md), and the check is strict again.
 - "At most a second late" was timed while a rush still filled a log that had room for a dozen entries. It is now timed when
   no other hold is open. Lateness under load is therefore not checked here.
 - All calls had to reach the provider within 90 seconds, which an outbox with room for two or three cannot do with 600. Now

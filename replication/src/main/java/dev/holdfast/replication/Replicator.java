@@ -44,6 +44,7 @@ public final class Replicator {
 
   private final Peer self;
   private final long previousRun;
+  private final boolean isNew;
   private final Host host;
   private final ShardMap map;
   private final Coordinator coordinator;
@@ -67,6 +68,7 @@ public final class Replicator {
       LongSupplier nanoClock) {
     self = registration.self();
     previousRun = registration.previousRun();
+    isNew = registration.isNew();
     host = new Host(registration, ports, settings, tenants, nanoClock);
     map = host.map();
     coordinator = ports.coordinator();
@@ -95,13 +97,21 @@ public final class Replicator {
       }
     }
     host.takeFirstCheckpoint(() -> {
-      ready = true;
-      putOff.forEach(shard -> onRecord(Objects.requireNonNull(map.record(shard))));
-      putOff.clear();
-      heartbeats.send();
-      started.run();
+      if (isNew) {
+        coordinator.confirmStart(() -> becomeReady(started));
+      } else {
+        becomeReady(started);
+      }
     });
     host.flush();
+  }
+
+  private void becomeReady(Runnable started) {
+    ready = true;
+    putOff.forEach(shard -> onRecord(Objects.requireNonNull(map.record(shard))));
+    putOff.clear();
+    heartbeats.send();
+    started.run();
   }
 
   /** Has this run tell its peers that the last one ran out of heap. Call it before the start. */

@@ -79,6 +79,13 @@ abstract class Stories {
 
   /** With shards on more nodes than one shard has replicas, any node may own the show. */
   void givenNodes(int nodes, int replicas, int spares) {
+    givenMachines(nodes, replicas, spares);
+    machines().forEach(Machine::start);
+    givenTheShow();
+  }
+
+  /** No node has started yet. */
+  void givenMachines(int nodes, int replicas, int spares) {
     var layout =
         new Layout(
             nodes,
@@ -101,7 +108,9 @@ abstract class Stories {
     d = machines.next();
     e = machines.next();
     f = machines.next();
-    machines().forEach(Machine::start);
+  }
+
+  void givenTheShow() {
     show = world.addShow("gala", 1000, 0, 3_600_000);
     answer(show.create(() -> {}).persist());
     pass(seconds(1));

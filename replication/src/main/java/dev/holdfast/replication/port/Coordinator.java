@@ -21,6 +21,13 @@ public interface Coordinator {
   void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled);
 
   /**
+   * Notes that this node is about to answer its peers, so that none of its later runs is
+   * {@linkplain dev.holdfast.replication.cluster.Registration#isNew new} (D3). It takes as long as
+   * it must, and never ends for a run that has been superseded.
+   */
+  void confirmStart(Runnable done);
+
+  /**
    * Reads a record that is at least as new as any written before this call (so the read follows a
    * write of one's own), however long that takes.
    */

@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * records that the node has just read fresh cover all that it could have forgotten (D1).
  */
 public final class Recovery {
-  private final boolean firstRun;
+  private final boolean isNew;
   private final Trust diskTrust;
   private final SortedMap<Integer, Replay> shards;
   private final SortedMap<Integer, ShardRecord> remembered = new TreeMap<>();
@@ -28,7 +28,7 @@ public final class Recovery {
   public record Recovered(ShardLog log, Trust trust) {}
 
   public Recovery(Registration registration, FoundDisk disk, Optional<Mark> mark) {
-    this.firstRun = registration.previousRun() == 0;
+    this.isNew = registration.isNew();
     this.diskTrust = judge(disk, mark, registration.previousRun());
     shards = Replay.of(disk, (_, _, _) -> {});
     Remembered.on(disk).records().forEach(record -> remembered.put(record.shard(), record));
@@ -42,7 +42,7 @@ public final class Recovery {
     Replay replay = shards.get(record.shard());
     if (replay == null) {
       // "I have nothing" is evidence only from a node that can never have had anything.
-      Trust trust = firstRun || record.epoch() == 0 ? Trust.TRUSTED : Trust.LOST;
+      Trust trust = isNew || record.epoch() == 0 ? Trust.TRUSTED : Trust.LOST;
       return new Recovered(new ShardLog(LogPoint.ORIGIN), trust);
     }
     Invariant.check(

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.recovery.Rollback;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -70,8 +71,38 @@ record Registry(Layout layout) {
       int version = found.map(known -> known.version() + 1).orElse(0);
       long run = Math.max(lastRun, generation().floor()) + 1;
       var self = new Registrant(member, applicant.addresses(), run, version, token);
-      if (znodes.commit(writesOf(self))) {
+      var writes = new ArrayList<>(writesOf(self));
+      if (found.isEmpty()) {
+        writes.add(Znodes.createEmpty(layout.unstarted(applicant.node())));
+      }
+      if (znodes.commit(writes)) {
         return new Admitted(self);
+      }
+    }
+  }
+
+  /**
+   * Whether no run of a node has answered a peer. It is fresh, and stays true while none starts.
+   */
+  boolean isNew(Znodes znodes, NodeId node) throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    return znodes.exists(layout.unstarted(node), null);
+  }
+
+  /**
+   * Returns false if a later run has registered, which may already have been told that it is new.
+   */
+  boolean confirmStart(Znodes znodes, Peer self) throws KeeperException, InterruptedException {
+    String path = layout.node(self.node());
+    while (true) {
+      boolean isNew = isNew(znodes, self.node());
+      Registrant latest = znodes.read(path, Registrant::read);
+      if (latest.run() != self.run()) {
+        return false;
+      }
+      Op clear = Op.delete(layout.unstarted(self.node()), Znodes.ANY_VERSION);
+      if (!isNew || znodes.commit(List.of(Op.check(path, latest.version()), clear))) {
+        return true;
       }
     }
   }

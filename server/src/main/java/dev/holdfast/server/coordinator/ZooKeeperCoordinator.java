@@ -59,7 +59,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
   private final List<ShardRecord> mapAtStart = new ArrayList<>();
 
-  private volatile @Nullable NodeId joined;
+  private volatile @Nullable Peer joined;
   private volatile boolean holdsCluster = true;
 
   /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
@@ -207,13 +207,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     connection.await(layout.news());
     List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
     records.forEach(guard::remember);
-    joined = self.node();
-    return new Registration(self, run - 1, settings().shards(), directory.roster(), records);
+    boolean isNew = connection.retry(znodes -> registry.isNew(znodes, self.node()));
+    joined = self;
+    return new Registration(self, run - 1, isNew, settings().shards(), directory.roster(), records);
   }
 
   @Override
   public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
-    NodeId node = Objects.requireNonNull(joined, "join comes first");
+    NodeId node = Objects.requireNonNull(joined, "join comes first").node();
     Consumer<ShardRecord> remember = record -> guard.rememberIfOf(node, record);
     var hints =
         new Hints(layout, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
@@ -226,7 +227,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   /** Calls {@code stop} when this node, or any other, finds the coordinator rolled back (D7). */
   public void onRollback(Consumer<Rollback> stop) {
-    NodeId node = Objects.requireNonNull(joined, "join comes first");
+    NodeId node = Objects.requireNonNull(joined, "join comes first").node();
     var watch = new Watch();
     connection.spawn(() -> stop.accept(connection.retry(z -> guard.await(z, node, watch))));
   }
@@ -234,6 +235,16 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
     petitions.compareAndSet(proposed, answerTo(settled));
+  }
+
+  @Override
+  public void confirmStart(Runnable done) {
+    Peer self = Objects.requireNonNull(joined, "join comes first");
+    connection.spawn(() -> {
+      if (connection.retry(znodes -> registry.confirmStart(znodes, self))) {
+        loop.execute(done);
+      }
+    });
   }
 
   @Override

@@ -124,7 +124,7 @@ public final class ScratchCoordinator {
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
       List<ShardRecord> first = placed.join();
       var self = new Peer(applicant.node(), applicant.disk(), 1);
-      return new Registration(self, 0, SHARDS, Roster.of(everyone()), first);
+      return new Registration(self, 0, true, SHARDS, Roster.of(everyone()), first);
     }
 
     @Override
@@ -151,6 +151,11 @@ public final class ScratchCoordinator {
     public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
       ShardRecord outcome = replace(proposed);
       loop.execute(() -> settled.accept(outcome));
+    }
+
+    @Override
+    public void confirmStart(Runnable done) {
+      loop.execute(done); // No throw-away node starts twice.
     }
 
     @Override

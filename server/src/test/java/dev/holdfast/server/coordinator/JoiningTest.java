@@ -184,6 +184,23 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void aNodeIsNewUntilItsLatestRunHasConfirmedItsStart() throws Exception {
+    TestNode first = form(1, 3).getFirst();
+    var superseded = new CompletableFuture<Boolean>();
+    TestNode second = join("n0");
+    first.coordinator.confirmStart(() -> superseded.complete(true));
+    TestNode third = join("n0");
+    assertThat(List.of(first, second, third)).allMatch(node -> node.registration.isNew());
+
+    var confirmed = new CompletableFuture<Boolean>();
+    third.coordinator.confirmStart(() -> confirmed.complete(true));
+    confirmed.get();
+
+    assertThat(join("n0").registration.isNew()).isFalse();
+    assertThat(superseded).isNotDone();
+  }
+
+  @Test
   void aRunningNodeNoticesACoordinatorThatComesBackOld() throws Exception {
     TestNode running = form(1, 3).getFirst();
     var stopped = new CompletableFuture<Rollback>();

@@ -23,7 +23,7 @@ final class Losses {
   /** For each node with a lost disk, how far that disk had each shard's log. */
   private final Map<NodeId, long[]> owed = new TreeMap<>();
 
-  /** A node that dies before it has ever saved its copies lacks them, and says "lost" too (D3). */
+  /** The nodes that had yet to save their first copies, when a disk was last lost. */
   private final List<Machine> unfounded;
 
   Losses(Cluster cluster) {
@@ -39,7 +39,6 @@ final class Losses {
     }
     unfounded.removeIf(this::hasSavedItsFirstCopies);
     var lost = new TreeSet<>(owed.keySet());
-    unfounded.forEach(founder -> lost.add(founder.id()));
     lost.add(machine.id());
     if (lost.size() > cluster.layout().replicas() / 2) {
       return false;
