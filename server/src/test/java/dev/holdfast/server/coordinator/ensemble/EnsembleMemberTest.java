@@ -201,11 +201,14 @@ class EnsembleMemberTest {
   void aMemberHaltsAtTheFirstWriteThatFails() throws Exception {
     ensemble = new TestEnsemble(folder, 1);
     Path files = ensemble.data(1).resolve("current/version-2");
-    Files.move(files, folder.resolve("unwritable"));
+    Path away = Files.move(files, folder.resolve("away"));
+    // It is back before ZooKeeper hears of the failure, as the test's process must go on.
+    var mended = ensemble.halted.thenApply(_ -> away.toFile().renameTo(files.toFile()));
 
     try (var _ = connect()) {
-      assertThat(ensemble.halted.get(60, TimeUnit.SECONDS)).isInstanceOf(IOException.class);
+      assertThat(mended.get(60, TimeUnit.SECONDS)).isTrue();
     }
+    assertThat(ensemble.halted.get()).isInstanceOf(IOException.class);
   }
 
   @ParameterizedTest
