@@ -9,7 +9,7 @@
 **Fix.** `PagedIndex` notes the first row that is added after any was set aside, and rewinds once the window has held that key for three seconds. Calls get the same rule.
 A pair that may not send counts as stuck at once, so the window gets past it sooner. And a stalled pair now [overflows to disk](060-a-slow-receiver.md) first, which needs no rewind.
 
-**Tests.** `BusyPairsTest.messagesFlowAgainAfterAStallThoughTheirSenderNeverPauses` and `aPairThatWasSetAsideReturnsThoughItsSenderNeverPauses`.
+**Tests.** `BusyPairsTest.messagesFlowAgainAfterAStallThoughTheirSenderNeverPauses` and `aPairThatWasSetAsideReturnsThoughOthersKeepGettingStuck`.
 
 **What failed first.** With the rewind alone, two of the seven seeds of `simulate --losses` that had failed on late messages still did. Each refusal set its pair aside, and cost a slow pass over the whole backlog.
 So the first sixteen stuck pairs now overflow whole, and each reads back one message when its back-off ends. All seven pass.

@@ -23,8 +23,7 @@ class BusyPairsTest {
   @ValueSource(ints = {16 << 10, 2 << 20})
   void messagesFlowAgainAfterAStallThoughTheirSenderNeverPauses(int windowBytes) {
     start(windowBytes);
-    rig.a.submit(rig.get("r0", _ -> ""));
-    Runnable worker = rig.stallWorker();
+    Runnable worker = block("r0");
     int batch = Math.max(1, windowBytes >> 16);
     for (int tick = 0; tick < 1200; tick++) {
       send(0, batch);
@@ -38,27 +37,20 @@ class BusyPairsTest {
     assertAllInOrder();
   }
 
-  /** So many are stuck that the last must be set aside, and its new messages keep following. */
+  /** Too many are stuck for each to overflow, so they are set aside, and ever more follow. */
   @Test
-  void aPairThatWasSetAsideReturnsThoughItsSenderNeverPauses() {
+  void aPairThatWasSetAsideReturnsThoughOthersKeepGettingStuck() {
     start(64 << 10);
-    for (int i = 0; i < 20; i++) {
-      String blocked = "blocked" + i;
-      rig.a.submit(rig.get(blocked, _ -> ""));
-      var _ = rig.stallWorker();
-      rig.turn("x", x -> x.notes.send(blocked, "never"));
-    }
-    rig.a.submit(rig.get("r0", _ -> ""));
-    Runnable worker = rig.stallWorker();
-    for (int tick = 0; tick < 2000; tick++) {
-      send(0, 1);
-      rig.passMillis(10);
-      if (tick == 300) {
-        worker.run();
-      }
-    }
+    sendToBlockedStrangers(0, 40);
+    Runnable worker = block("r0");
+    send(0, 1);
+    sendToBlockedStrangers(40, 90);
+    worker.run();
+    send(0, 1);
 
-    assertThat(handled.size()).isGreaterThan(1000);
+    sendToBlockedStrangers(90, 400);
+
+    assertThat(handled).containsExactly("0:0", "0:1");
   }
 
   @ParameterizedTest
@@ -111,6 +103,20 @@ class BusyPairsTest {
   private void start(int windowBytes) {
     rig = new Rig(Rig.limits(windowBytes, Limits.DEFAULTS.nodeCacheBytes()), Rig.SERVICE);
     rig.onLine = handled::add;
+  }
+
+  private Runnable block(String id) {
+    rig.a.submit(rig.get(id, _ -> ""));
+    return rig.stallWorker();
+  }
+
+  private void sendToBlockedStrangers(int from, int to) {
+    for (int i = from; i < to; i++) {
+      String stranger = "stranger" + i;
+      var _ = block(stranger);
+      rig.turn("x", x -> x.notes.send(stranger, "never".repeat(100)));
+      rig.passMillis(100);
+    }
   }
 
   private void send(int receiver, int count) {
