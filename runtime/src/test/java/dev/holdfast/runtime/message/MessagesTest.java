@@ -45,6 +45,33 @@ class MessagesTest {
   }
 
   @Test
+  void theLargestQuestionsAndAnswersCanBeParkedAndRetried() {
+    var echo = new Question<>("thing", "echo", String.class, String.class);
+    var askers = new ArrayList<Sender<String>>();
+    var lengths = new ArrayList<Integer>();
+    int longest = (1 << 20) - 16;
+    rig.declarations =
+        self -> {
+          self.on(echo, text -> text);
+          askers.add(self.asker("echoed", echo, (_, answer) -> lengths.add(answer.length())));
+        };
+    rig.tenant().objects().quarantine().suspend(Y);
+    for (int i = 0; i < 5; i++) {
+      String question = "q".repeat(longest - i);
+      rig.turn("x", _ -> askers.getFirst().send("y", question));
+    }
+    rig.tenant().objects().quarantine().suspend(X);
+
+    rig.retry("y");
+    rig.passMillis(5000);
+    assertThat(rig.parked()).extracting(ParkedEvent::object).containsExactly(X);
+    rig.takeOver(rig.b);
+    rig.retry("x");
+
+    assertThat(lengths).map(it -> longest - it).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
   void aQuestionAndAnAnswerThatEachFitAreHandled() {
     var echo = new Question<>("thing", "echo", String.class, String.class);
     var askers = new ArrayList<Sender<String>>();

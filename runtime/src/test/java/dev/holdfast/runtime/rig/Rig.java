@@ -88,6 +88,9 @@ public final class Rig implements Clock {
   /** Nothing, so that sizes do not depend on which classes the JVM has yet to load. */
   public LongSupplier allocatedBytes = () -> 0;
 
+  /** Is offered each task that a worker is about to run, and returns whether it keeps it. */
+  public Predicate<Runnable> delaysWork = _ -> false;
+
   public HandLog log;
   public boolean workersSpin;
   public int constructed;
@@ -258,7 +261,11 @@ public final class Rig implements Clock {
   public void settle() {
     do {
       while (!tasks.isEmpty() || !work.isEmpty()) {
-        (tasks.isEmpty() ? work : tasks).remove().run();
+        boolean isWork = tasks.isEmpty();
+        Runnable next = (isWork ? work : tasks).remove();
+        if (!isWork || !delaysWork.test(next)) {
+          next.run();
+        }
       }
       sites.forEach(site -> site.shards.flush());
     } while (log.advance() || !tasks.isEmpty() || !work.isEmpty());
