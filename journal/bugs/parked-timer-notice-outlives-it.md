@@ -7,3 +7,6 @@
 **The test.** `ManyTimersTest.settingAParkedTimerThatHasLeftMemoryRemovesItsNotice`.
 
 **The cost.** One read of the store for each timer with a new name, and so for each hold. It has not been measured.
+
+**Review.** Deleting an object left its parked timers' notices behind in the same way (`ParkingTest.aParkedTimerGoesWithItsObject`). A deletion now removes up to a thousand of them,
+which costs it one more scan. Any beyond that stay listed until the next retry, and fire nothing.

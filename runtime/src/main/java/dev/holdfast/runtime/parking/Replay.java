@@ -32,6 +32,9 @@ final class Replay implements Event {
   /** False once it is known that no parked timer is left to try. */
   private volatile boolean owesTimers = true;
 
+  /** An event was left parked for an owner with another jar. */
+  private volatile boolean needsAnotherJar;
+
   Replay(ParkedEvents shard, ObjectAddress object) {
     this.shard = shard;
     this.object = object;
@@ -44,6 +47,10 @@ final class Replay implements Event {
 
   boolean owesTimers() {
     return owesTimers;
+  }
+
+  boolean needsAnotherJar() {
+    return needsAnotherJar;
   }
 
   @Override
@@ -112,6 +119,18 @@ final class Replay implements Event {
     @Override
     public void failed(Turn turn, ApplicationException failure) {
       park(turn, failure.getMessage());
+    }
+
+    /** The jar may never come, so only an answer, which no time-out may pass, is waited for. */
+    @Override
+    public void awaitAnotherJar(Turn turn, ApplicationException failure) {
+      Notice notice = Notice.at(turn, key);
+      if (notice == null || notice.kind() == Notice.Kind.ANSWER) {
+        postpone(turn);
+      } else {
+        needsAnotherJar = true;
+        park(turn, failure.getMessage());
+      }
     }
 
     @Override

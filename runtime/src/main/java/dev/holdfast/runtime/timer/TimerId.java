@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Label;
+import java.util.HexFormat;
 
 /**
  * Names a timer. Each is stored twice: with its object, which has the last word on whether it is
@@ -39,7 +40,23 @@ record TimerId(ObjectAddress object, String family, String name) {
   }
 
   Label label(long dueMillis) {
-    return new Label("timer " + family, "timer " + family + "/" + name, Long.hashCode(dueMillis));
+    return new Label(
+        "timer " + family, "timer " + family + "/" + visibleName(), Long.hashCode(dueMillis));
+  }
+
+  /** An operator types this back to drop the timer, so no two names may look alike. */
+  private String visibleName() {
+    var visible = new StringBuilder(name.length());
+    for (int i = 0; i < name.length(); i++) {
+      char next = name.charAt(i);
+      boolean shows = next == ' ' ? i + 1 < name.length() : next > ' ' && next <= '~';
+      if (shows && next != '\\') {
+        visible.append(next);
+      } else {
+        visible.append("\\u").append(HexFormat.of().toHexDigits(next));
+      }
+    }
+    return visible.toString();
   }
 
   static long dueOfRow(Key row) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParkingTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
@@ -167,6 +169,37 @@ class ParkingTest {
     rig.retry("x");
 
     assertThat(fired).isEqualTo(names);
+  }
+
+  /** On its way back, a name is sent as UTF-8 and loses its outer spaces. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a ", "a\n", "a\uD83D", "a\\u0020"})
+  void aDropByTheListedNameDeletesNoNamesake(String unwanted) {
+    var fired = new ArrayList<String>();
+    List<String> names = List.of("a", "a?", "a ", "a\n", "a\uD83D", "a\\u0020");
+    rig.poison.add(unwanted);
+    rig.turn("x", x -> x.timers.set(unwanted, Duration.ZERO));
+    rig.passMillis(14_000);
+    String typed = new String(rig.parked().getFirst().event().getBytes(UTF_8), UTF_8).strip();
+    List<String> others = names.stream().filter(it -> !it.equals(unwanted)).toList();
+    rig.turn("x", x -> others.forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.passMillis(1100);
+    rig.onLine = fired::add;
+
+    rig.tenant().drop(X, typed);
+    rig.retry("x");
+
+    assertThat(fired).containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  @Test
+  void aParkedTimerGoesWithItsObject() {
+    parkTimer();
+
+    rig.turn("x", thing -> thing.self.delete());
+
+    assertThat(rig.parked()).isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -214,6 +215,55 @@ class RollbackTest {
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(10_000);
     assertThat(handled).containsExactly(ALICE);
+  }
+
+  @Test
+  void parkedEventsThatNeedAnotherJarHoldUpNothingElseAndAreHandledOnceItComes() {
+    var y = new ObjectAddress("thing", "y");
+    Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
+    rig.turn(
+        "y",
+        it -> {
+          shops.get("y").served.set(BOB);
+          shops.get("y").timers.set("needs the jar", Duration.ofSeconds(1));
+          it.timers.set("later", Duration.ofSeconds(5));
+        });
+    rig.tenant().objects().quarantine().suspend(y);
+    rig.turn("x", _ -> shops.get("x").messages.send("y", ALICE));
+    rig.turn("z", z -> z.notes.send("y", "note"));
+    rig.passMillis(2000);
+
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.retry("y");
+    rig.passMillis(4000);
+    assertThat(rig.turn("y", it -> it.count.next()).status).isEqualTo(200);
+    assertThat(rig.diary("y")).containsExactly("note", "later");
+    assertThat(rig.parked()).hasSize(2);
+
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(1000);
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(1000);
+    assertThat(handled).containsExactly(ALICE, BOB);
+    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
+  }
+
+  @Test
+  void noTimerPassesAParkedAnswerThatNeedsAnotherJar() {
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.turn("x", x -> x.timers.set("expiry", Duration.ofSeconds(5)));
+    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    rig.settle();
+    rig.onLine = handled::add;
+
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.retry("x");
+    rig.passMillis(20_000);
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(1000);
+
+    assertThat(handled).containsExactly(ALICE, "expiry");
   }
 
   @Test
