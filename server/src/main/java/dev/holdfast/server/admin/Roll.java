@@ -3,6 +3,7 @@ package dev.holdfast.server.admin;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.server.coordinator.Registrant;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,14 @@ public record Roll(String cluster, int shards, List<Entry> nodes) {
   public record Entry(String name, String host, int adminPort) {
     public InetSocketAddress admin() {
       return InetSocketAddress.createUnresolved(host, adminPort);
+    }
+  }
+
+  /** Throws if this is the answer of another cluster. */
+  public void requireCluster(String expected) throws IOException {
+    if (!cluster.equals(expected)) {
+      throw new IOException(
+          "Cluster %s answers at the addresses of cluster %s.".formatted(cluster, expected));
     }
   }
 

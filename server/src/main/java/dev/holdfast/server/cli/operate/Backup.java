@@ -52,6 +52,9 @@ final class Backup {
       everywhere(node -> admin.askAt(node, "POST", path + "/pin"));
       Instant pinned = Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS);
       everywhere(node -> admin.askAt(node, "POST", path + "/confirm"));
+      // Only the process that pinned can be copied from, so none can change places after this.
+      everywhere(node ->
+          Json.read(admin.askAt(node, "GET", "/nodes"), Roll.class).requireCluster(roll.cluster()));
       report.progress(
           "Pinned %d shards on %d nodes in %d ms. Copying them."
               .formatted(roll.shards(), held.size(), Duration.between(began, pinned).toMillis()));
