@@ -125,6 +125,22 @@ class HttpCallsTest {
   }
 
   @Test
+  void aConnectionThatAllowsNoMoreStreamsFinishesItsCallsAndMakesWay() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      var calls = startHeld(caller, destination, 1);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      provider.allowNoStreams();
+      provider.release();
+
+      assertEachEchoes(calls);
+      assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @Test
   void whenNoMoreConnectionsCanBeOpenedTheOpenOnesCarryOn() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = caller()) {

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -114,6 +115,12 @@ final class Provider implements AutoCloseable {
   /** Closes its connections; with HTTP/2, by a GOAWAY that lets calls under way finish. */
   void hangUp() {
     connections.close();
+  }
+
+  /** Allows no further stream on the HTTP/2 connections that are open, and leaves them open. */
+  void allowNoStreams() {
+    var none = new DefaultHttp2SettingsFrame(new Http2Settings().maxConcurrentStreams(0));
+    connections.writeAndFlush(none).awaitUninterruptibly();
   }
 
   int connected() {
