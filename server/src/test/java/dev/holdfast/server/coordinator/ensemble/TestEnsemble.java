@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 public final class TestEnsemble implements AutoCloseable {
   private final Path folder;
   private final Ensemble ensemble;
+  private final Security security;
   private final Map<Integer, Running> running = new HashMap<>();
 
   /** Why a member would have stopped its process, had it one of its own. */
@@ -32,7 +33,12 @@ public final class TestEnsemble implements AutoCloseable {
 
   /** Starts a new ensemble, and waits until every member serves. */
   public TestEnsemble(Path folder, int size) {
+    this(folder, size, Security.OFF);
+  }
+
+  TestEnsemble(Path folder, int size, Security security) {
     this.folder = folder;
+    this.security = security;
     ensemble = Ensemble.onLoopback(size, FreePorts.run(size * Ensemble.PORTS_PER_MEMBER));
     ensemble.ids().forEach(this::start);
     awaitServing();
@@ -46,6 +52,10 @@ public final class TestEnsemble implements AutoCloseable {
     return ensemble.port(id, Ensemble.Port.CLIENT);
   }
 
+  int port(int id, Ensemble.Port port) {
+    return ensemble.port(id, port);
+  }
+
   public void start(int... ids) {
     for (int id : ids) {
       startPresumingLost(id, Set.of());
@@ -54,8 +64,7 @@ public final class TestEnsemble implements AutoCloseable {
 
   void startPresumingLost(int id, Set<Integer> lost) {
     var member =
-        new EnsembleMember(
-            new MemberConfig(ensemble, id, data(id), runFolder(id), lost, Security.OFF));
+        new EnsembleMember(new MemberConfig(ensemble, id, data(id), runFolder(id), lost, security));
     var outcome =
         new FutureTask<Void>(() -> {
           Halt.confine(halted::complete);

@@ -1,0 +1,88 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes the TLS handshakes of one port, so that ZooKeeper is shown only members. ZooKeeper
+ * itself would let a stranger hold a thread for as long as bytes keep dripping. Any thread may use
+ * it.
+ */
+final class Handshakes {
+  /** At this bound the oldest makes way. A member takes milliseconds, and so is seldom that. */
+  static final int UNDER_WAY_MAX = 256;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
+
+  private final SequencedSet<FutureTask<Void>> underWay = new LinkedHashSet<>();
+
+  /**
+   * Returns at once. {@code onMember} runs on another thread, and otherwise the socket is closed.
+   */
+  void begin(Socket accepted, Consumer<Socket> onMember) {
+    var handshake =
+        new FutureTask<Void>(() -> {
+          ((UnifiedSocket) accepted).getSslSocket().startHandshake();
+          return null;
+        });
+    enter(handshake);
+    Thread.startVirtualThread(() -> {
+      if (succeeds(handshake)) {
+        onMember.accept(accepted);
+      } else {
+        close(accepted);
+      }
+    });
+  }
+
+  static void close(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("A socket did not close in good order", e);
+    }
+  }
+
+  /**
+   * Closing a TLS socket may wait for its reader, but interrupting a virtual thread ends a read.
+   */
+  private boolean succeeds(FutureTask<Void> handshake) {
+    Thread.startVirtualThread(handshake);
+    try {
+      handshake.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      LOG.warn("Refused a connection that is not a member's: {}", e.getMessage());
+      return false;
+    } catch (TimeoutException | CancellationException | InterruptedException _) {
+      handshake.cancel(true);
+      return false;
+    } finally {
+      leave(handshake);
+    }
+  }
+
+  private synchronized void enter(FutureTask<Void> handshake) {
+    if (underWay.size() == UNDER_WAY_MAX) {
+      underWay.removeFirst().cancel(true);
+    }
+    underWay.add(handshake);
+  }
+
+  private synchronized void leave(FutureTask<Void> handshake) {
+    underWay.remove(handshake);
+  }
+}

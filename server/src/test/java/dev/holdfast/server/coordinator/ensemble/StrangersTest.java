@@ -1,0 +1,115 @@
+package dev.holdfast.server.coordinator.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.server.cli.Commands;
+import dev.holdfast.server.coordinator.ensemble.Ensemble.Port;
+import dev.holdfast.server.security.Security;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Strangers who begin a handshake with members that have TLS, and never finish it. */
+@Timeout(180)
+class StrangersTest {
+  private static final byte[] HEAD_OF_A_LONG_RECORD = {0x16, 3, 1, 0x3f, 0};
+  private static final Duration DRIP = Duration.ofMillis(100);
+
+  @TempDir Path folder;
+  private final Set<Socket> strangers = ConcurrentHashMap.newKeySet();
+  private TestEnsemble ensemble;
+  private Thread dripping;
+
+  @BeforeEach
+  void start() throws IOException {
+    Path tls = folder.resolve("tls");
+    assertThat(Commands.commandLine().execute("certs", "--dir", "" + tls, "127.0.0.1")).isZero();
+    ensemble = new TestEnsemble(folder, 3, Security.load(tls.resolve("127.0.0.1")));
+    dripping = Thread.ofPlatform().daemon().start(this::drip);
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    dripping.interrupt();
+    strangers.forEach(Handshakes::close);
+    ensemble.close();
+    // ZooKeeper keeps these for the whole process, and they name files that are about to go.
+    System.getProperties()
+        .keySet()
+        .removeIf(key -> key.toString().matches("zookeeper.(ssl|authP).*"));
+  }
+
+  @Test
+  void membersRejoinAndElectWhileStrangersDripIntoTheirElectionPorts() throws Exception {
+    for (int id = 1; id <= 3; id++) {
+      crowd(id, Port.ELECTION, 20);
+    }
+    for (int id = 1; id <= 3; id++) {
+      ensemble.stop(id);
+      ensemble.start(id);
+      ensemble.awaitServing();
+      crowd(id, Port.ELECTION, 20);
+    }
+  }
+
+  @Test
+  void aLeaderKeepsOnlySoManyStrangersAndNoneForLong() throws Exception {
+    int follower = 0;
+    for (int id = 1; id <= 3; id++) {
+      try {
+        crowd(id, Port.QUORUM, 2 * Handshakes.UNDER_WAY_MAX);
+      } catch (ConnectException _) {
+        follower = id;
+      }
+    }
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> strangers.size() <= Handshakes.UNDER_WAY_MAX);
+
+    ensemble.stop(follower);
+    ensemble.start(follower);
+    ensemble.awaitServing();
+
+    await().atMost(Duration.ofSeconds(60)).until(strangers::isEmpty);
+  }
+
+  private void crowd(int id, Port port, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      var socket = new Socket(InetAddress.getLoopbackAddress(), ensemble.port(id, port));
+      socket.getOutputStream().write(HEAD_OF_A_LONG_RECORD);
+      strangers.add(socket);
+    }
+  }
+
+  private void drip() {
+    try {
+      while (true) {
+        strangers.removeIf(StrangersTest::isDropped);
+        Thread.sleep(DRIP);
+      }
+    } catch (InterruptedException _) {
+      // The test is over.
+    }
+  }
+
+  private static boolean isDropped(Socket socket) {
+    try {
+      socket.getOutputStream().write(1);
+      return false;
+    } catch (IOException _) {
+      Handshakes.close(socket);
+      return true;
+    }
+  }
+}
