@@ -56,13 +56,15 @@ public final class Orders {
     return withNode(
         name,
         (node, survey) -> {
-          long others = survey.available().stream().filter(it -> !it.node().equals(node)).count();
-          int replicas = coordinator.settings().replicas();
-          return others < replicas
-              ? refuse(
-                  "Each shard needs %d nodes, and only %d would be left."
-                      .formatted(replicas, others))
-              : setState(node, Member.State.DRAINING);
+          List<NodeId> up = survey.available().stream().map(Member::node).toList();
+          return coordinator
+              .drain(node, up)
+              .thenCompose(outcome ->
+                  outcome.state() == Member.State.ACTIVE
+                      ? refuse(
+                          "Each shard needs %d nodes, and only %d would be left."
+                              .formatted(coordinator.settings().replicas(), outcome.othersActive()))
+                      : report(node, Member.State.DRAINING, outcome.state()));
         });
   }
 
@@ -156,13 +158,16 @@ public final class Orders {
   private CompletableFuture<Response> setState(NodeId node, Member.State state) {
     return coordinator
         .setState(node, state)
-        .thenCompose(member -> {
-          if (member.orElseThrow().state() != state) {
-            return refuse(node + " was declared lost, which cannot be undone.");
-          }
-          log.info("An operator has marked {} as {}", node, state);
-          return CompletableFuture.completedFuture(DONE);
-        });
+        .thenCompose(member -> report(node, state, member.orElseThrow().state()));
+  }
+
+  private static CompletableFuture<Response> report(
+      NodeId node, Member.State wanted, Member.State found) {
+    if (found != wanted) {
+      return refuse(node + " was declared lost, which cannot be undone.");
+    }
+    log.info("An operator has marked {} as {}", node, found);
+    return CompletableFuture.completedFuture(DONE);
   }
 
   private static CompletableFuture<Response> refuse(String why) {

@@ -134,6 +134,35 @@ record Registry(Layout layout) {
     }
   }
 
+  /**
+   * Marks an active node as draining, if enough others are active to hold a shard. The write checks
+   * that those have not changed, so of two orders at once the later one counts again.
+   *
+   * @param up the only nodes that count
+   */
+  DrainOutcome drain(Znodes znodes, NodeId node, Collection<NodeId> up)
+      throws KeeperException, InterruptedException {
+    int replicas = layout.settings().replicas();
+    while (true) {
+      znodes.barrier(layout);
+      Registrant found = znodes.read(layout.node(node), Registrant::read);
+      List<Op> othersStay =
+          readAll(znodes, up).stream()
+              .filter(it -> !it.node().equals(node) && it.member().state() == Member.State.ACTIVE)
+              .limit(replicas)
+              .map(it -> Op.check(layout.node(it.node()), it.version()))
+              .toList();
+      if (found.member().state() != Member.State.ACTIVE || othersStay.size() < replicas) {
+        return new DrainOutcome(found.member().state(), othersStay.size());
+      }
+      var writes = new ArrayList<>(othersStay);
+      writes.addAll(writesOf(found.in(Member.State.DRAINING)));
+      if (znodes.commit(writes)) {
+        return new DrainOutcome(Member.State.DRAINING, replicas);
+      }
+    }
+  }
+
   List<Registrant> readAll(Znodes znodes) throws KeeperException, InterruptedException {
     return readAll(
         znodes, znodes.children(layout.nodes(), null).stream().map(NodeId::new).toList());

@@ -274,6 +274,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return connection.ask(z -> registry.setState(z, node, state).map(Registrant::member));
   }
 
+  /** Marks a node as draining, unless too few of {@code up} would be left. */
+  public CompletableFuture<DrainOutcome> drain(NodeId node, List<NodeId> up) {
+    return connection.ask(z -> registry.drain(z, node, up));
+  }
+
   /**
    * Runs {@code action} if another process registers under this node's name, which it can while
    * this one is paused or cut off. Peers ignore this run from then on (D1).

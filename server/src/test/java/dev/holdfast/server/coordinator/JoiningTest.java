@@ -142,6 +142,25 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void ofTwoDrainsAtOnceOnlyOneIsAcceptedIfBothWouldLeaveTooFewNodes() throws Exception {
+    List<TestNode> nodes = form(8, 4);
+    List<NodeId> up = nodes.stream().map(TestNode::id).toList();
+
+    for (int round = 0; round < 20; round++) {
+      var first = nodes.get(0).coordinator.drain(up.get(2), up);
+      var second = nodes.get(1).coordinator.drain(up.get(3), up);
+
+      assertThat(List.of(first.get().state(), second.get().state()))
+          .containsExactlyInAnyOrder(Member.State.ACTIVE, Member.State.DRAINING);
+      assertThat(nodes.get(1).coordinator.drain(up.get(2), up).get().state())
+          .isEqualTo(first.get().state());
+      for (NodeId node : up.subList(2, 4)) {
+        nodes.get(0).coordinator.setState(node, Member.State.ACTIVE).get();
+      }
+    }
+  }
+
+  @Test
   void aBarredNodeIsRefusedForGood() throws Exception {
     TestNode operator = form(8, 3).getFirst();
     var lost = new NodeId("n2");
