@@ -53,9 +53,13 @@ final class LocalCluster implements AutoCloseable {
     boolean hasData = hasData();
     List<ClusterFile.Coordinator> members = startCoordinators();
     Path tls = recipes.tls();
-    var running =
-        new ClusterFile(startNodes(), servers, members, tls == null ? null : tls.toString());
     Security security = tls == null ? Security.OFF : Security.load(tls);
+    List<NodeId> barred =
+        hasData
+            ? await("the coordinator", () -> Founding.barredNodes(servers, security))
+            : List.of();
+    var running =
+        new ClusterFile(startNodes(barred), servers, members, tls == null ? null : tls.toString());
     if (hasData && !await("the coordinator", () -> Founding.isDone(servers, security))) {
       System.out.println("The coordinator's data is gone. Rebuilding it from the nodes' disks");
       Set<NodeId> all =
@@ -131,10 +135,14 @@ final class LocalCluster implements AutoCloseable {
     return started;
   }
 
-  private List<ClusterFile.Node> startNodes() throws IOException {
+  private List<ClusterFile.Node> startNodes(List<NodeId> barred) throws IOException {
     var started = new ArrayList<ClusterFile.Node>();
     for (int number = 1; number <= shape.nodes(); number++) {
       String name = "n" + number;
+      if (barred.contains(new NodeId(name))) {
+        System.out.println("Leaving out " + name + ", which was declared lost");
+        continue;
+      }
       List<String> command = recipes.node(number, name);
       started.add(
           new ClusterFile.Node(

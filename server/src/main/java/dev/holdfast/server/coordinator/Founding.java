@@ -9,6 +9,7 @@ import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.client.ConnectStringParser;
@@ -68,6 +69,26 @@ public final class Founding {
   public static boolean isDone(String servers, Security security) throws InterruptedException {
     try (var connection = new Connection(servers, security)) {
       return connection.retry(znodes -> znodes.exists(Layout.SETTINGS, null));
+    }
+  }
+
+  /** The nodes that were declared lost, if there is a cluster. It waits for the ensemble. */
+  public static List<NodeId> barredNodes(String servers, Security security)
+      throws InterruptedException {
+    try (var connection = new Connection(servers, security)) {
+      return connection.retry(znodes -> {
+        Optional<Layout> layout =
+            znodes.find(Layout.SETTINGS, ClusterSettings::read).map(Layout::new);
+        if (layout.isEmpty()) {
+          return List.of();
+        }
+        znodes.barrier(layout.get());
+        return new Registry(layout.get())
+            .readAll(znodes).stream()
+                .filter(it -> it.member().state() == Member.State.BARRED)
+                .map(Registrant::node)
+                .toList();
+      });
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.FreePorts;
+import dev.holdfast.server.admin.Orders;
 import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.disk.Folders;
 import java.io.File;
@@ -93,6 +94,25 @@ class ClusterCommandIT {
     eventually().until(() -> new Http(null).status("GET", node.http() + "/shows/s", "") == 200);
     assertThat(launch().waitFor()).as("a second launcher on the folder").isEqualTo(1);
     assertThat(clusterFile()).exists();
+  }
+
+  @Test
+  void aClusterComesBackWithoutANodeThatWasDeclaredLost() throws Exception {
+    Process launcher = launch("--base-port", basePort, "--nodes", "4", "--payments", "off");
+    List<ClusterFile.Node> nodes = awaitReady(launcher).nodes();
+    String show = nodes.getLast().http() + "/shows/s";
+    assertThat(new Http(null).status("PUT", show, "{\"seats\":20}")).isEqualTo(201);
+    ProcessHandle.of(nodes.getFirst().pid()).orElseThrow().destroy();
+    String order = nodes.getLast().admin() + "/nodes/n1/lost";
+    eventually().until(() -> new Http(null).status("PUT", order, Orders.SWITCHED_OFF) == 200);
+    launcher.destroy();
+    launcher.waitFor();
+    Files.delete(clusterFile());
+
+    ClusterFile again = awaitReady(launch("--payments", "off"));
+
+    assertThat(again.nodes()).extracting(ClusterFile.Node::name).containsExactly("n2", "n3", "n4");
+    eventually().until(() -> new Http(null).status("GET", show, "") == 200);
   }
 
   @Test

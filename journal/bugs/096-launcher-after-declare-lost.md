@@ -1,0 +1,9 @@
+# `cluster` could not come back after `declare-lost`
+
+**Fixed.** The launcher leaves out the nodes that were declared lost, says so, and does not list them in `cluster.json`.
+
+**How it showed.** The barred node was started, was refused and exited. The launcher took that for a failed start, and stopped the healthy nodes.
+
+**Test.** `ClusterCommandIT.aClusterComesBackWithoutANodeThatWasDeclaredLost`.
+
+**Cost.** On a folder that has data, the nodes now start after the coordinator has answered, and no longer beside it.
