@@ -44,10 +44,11 @@ final class ApplicationOptions {
     return jar == null;
   }
 
-  Path jar() {
+  /** A file that is missing may yet appear, so that is no mistake in the flags. */
+  Path jar() throws IOException {
     Path chosen = (jar == null ? LarkfieldDemo.jar() : jar).toAbsolutePath().normalize();
     if (!Files.isRegularFile(chosen)) {
-      throw new IllegalArgumentException("there is no application jar at " + chosen);
+      throw new IOException("there is no application jar at " + chosen);
     }
     return chosen;
   }
@@ -59,7 +60,7 @@ final class ApplicationOptions {
     Map<String, String> all = settings();
     for (var secret : secrets.entrySet()) {
       if (!Files.isReadable(secret.getValue())) {
-        throw new IllegalArgumentException(
+        throw new IOException(
             "--secret " + secret.getKey() + " must name a file that this user can read");
       }
       all.put(secret.getKey(), Files.readString(secret.getValue()).strip());

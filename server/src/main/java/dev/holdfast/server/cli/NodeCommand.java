@@ -12,7 +12,6 @@ import dev.holdfast.server.process.Logs;
 import dev.holdfast.server.security.Security;
 import dev.holdfast.server.security.WebNames;
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -204,15 +203,6 @@ final class NodeCommand implements Callable<Integer> {
   private String defaultHost(Security security) throws IOException {
     return security instanceof Security.On on && !on.hosts().isEmpty()
         ? on.hosts().getFirst()
-        : addressTowardsCoordinator();
-  }
-
-  /** Connecting a datagram socket sends nothing: it only asks the kernel for a route. */
-  private String addressTowardsCoordinator() throws IOException {
-    InetSocketAddress first = coordinator.firstMember();
-    try (var socket = new DatagramSocket()) {
-      socket.connect(new InetSocketAddress(Ports.resolve(first.getHostString()), first.getPort()));
-      return socket.getLocalAddress().getHostAddress();
-    }
+        : coordinator.localAddress();
   }
 }

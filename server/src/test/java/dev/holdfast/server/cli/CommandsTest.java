@@ -41,7 +41,6 @@ class CommandsTest {
           cluster --dir @ --app @/app.jar --zones 4       | cannot be spread over 4 zones
           cluster --dir @ --app @/app.jar --base-port 65530 | do not lie between 1 and 65535
           cluster --dir @ --app @/app.jar --heap big      | such as 512m
-          cluster --dir @ --app @/missing.jar             | no application jar
           coordinator --members nowhere                   | is not HOST:PORT
           coordinator --members a:1,b:1,c:1 --id 4        | ids are [1, 2, 3]
           coordinator --members a:1,b:1,c:1 --presume-lost 2,3 | only a minority
@@ -65,6 +64,30 @@ class CommandsTest {
   void aBadFlagIsExplained(String arguments, String explanation) {
     assertThat(run(arguments)).isEqualTo(2);
     assertThat(errors.toString()).contains(explanation, "--help").doesNotContain("\tat ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cluster --dir @ --app @/missing.jar                  | no application jar
+          node --name a --app @/missing.jar                    | no application jar
+          node --name a --app @/app.jar --secret key=@/missing | --secret key
+          """)
+  void aFileThatMayYetAppearIsExplainedWithAStatusThatIsTriedAgain(
+      String arguments, String explanation) {
+    assertThat(run(arguments)).isEqualTo(1);
+    assertThat(errors.toString()).contains(explanation).doesNotContain("\tat ");
+  }
+
+  @Test
+  void aNodeFindsItsOwnAddressThroughAnyMemberOfTheCoordinator() throws IOException {
+    assertThat(ConnectString.parse("gone.invalid:2181,127.0.0.1:2181").localAddress())
+        .isEqualTo("127.0.0.1");
+
+    assertThat(run("node --name a --coordinator gone.invalid:2181,too.invalid:2181")).isEqualTo(1);
+    assertThat(errors.toString()).contains("gone.invalid", "too.invalid");
   }
 
   @Test
