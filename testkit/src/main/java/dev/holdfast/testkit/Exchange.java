@@ -56,7 +56,7 @@ public final class Exchange {
     return await();
   }
 
-  static byte[] toJson(Object body) {
+  private static byte[] toJson(Object body) {
     return body instanceof String json ? json.getBytes(UTF_8) : Json.write(body);
   }
 

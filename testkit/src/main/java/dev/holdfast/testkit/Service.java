@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class Service {
   public record Call(String path, String body) {
     /** Reads the body. */
     public <T> T as(Class<T> type) {
-      return Json.read(body.getBytes(UTF_8), type);
+      return Json.readAnswer(body.getBytes(UTF_8), type, Set.of());
     }
   }
 
@@ -62,7 +63,8 @@ public final class Service {
     byte[] answer = answersByKey.get(attempt.idempotencyKey());
     if (answer == null) {
       calls.add(new Call(attempt.path(), new String(attempt.body(), UTF_8)));
-      answer = Exchange.toJson(handler.apply(calls.getLast()));
+      Object given = handler.apply(calls.getLast());
+      answer = given instanceof String json ? json.getBytes(UTF_8) : Json.writeForCall(given);
       answersByKey.put(attempt.idempotencyKey(), answer);
     }
     return new CallTransport.Answered(200, answer);

@@ -24,7 +24,10 @@ import java.util.function.Consumer;
 /** The simulated cluster of one test. */
 final class Stage {
   private static final int SHARDS = 6;
-  private static final int LEAPS_MAX = 1_000;
+
+  /** A long time passes in at least so many leaps, between which calls and messages travel. */
+  private static final int STRIDES = 1_000;
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /** Long enough for a due timer to be noticed and its turn to be saved. */
@@ -35,6 +38,7 @@ final class Stage {
   private final SortedMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Dice dice;
   private final Cluster cluster;
+  private final Agenda agenda;
   private Blueprint application;
   private Duration leapt = Duration.ZERO;
   private long keysMade;
@@ -47,6 +51,8 @@ final class Stage {
     cluster =
         new Cluster(
             Layout.ordinary(SHARDS), scheduler, dice.fork(), story, application, this::call);
+    agenda = new Agenda(cluster);
+    cluster.admit(agenda);
     cluster.machines().forEach(Machine::start);
     await(cluster::isAtFullStrength, "the cluster to start");
   }
@@ -112,20 +118,29 @@ final class Stage {
     if (time.isNegative()) {
       throw new IllegalArgumentException("time cannot go back: " + time);
     }
-    Duration lived = BETWEEN_LEAPS.multipliedBy(LEAPS_MAX);
-    if (time.compareTo(lived) <= 0) {
+    if (time.compareTo(BETWEEN_LEAPS.multipliedBy(STRIDES)) <= 0) {
       scheduler.runFor(time.toNanos());
       return;
     }
-    Duration before = leapt;
-    for (int leap = 1; leap <= LEAPS_MAX; leap++) {
-      leapt = before.plus(time.minus(lived).multipliedBy(leap).dividedBy(LEAPS_MAX));
-      for (Machine machine : cluster.machines()) {
-        machine.setClockError(leapt.toMillis());
-        // An idle node looks at its timers only now and then, which would be many leaps later.
-        machine.node().ifPresent(process -> process.post(Node::tick));
+    long endMillis = now().plus(time).toEpochMilli();
+    long strideMillis = time.toMillis() / STRIDES;
+    while (now().toEpochMilli() < endMillis) {
+      if (agenda.isCurrent()) {
+        long nowMillis = now().toEpochMilli();
+        long landing = Math.min(nowMillis + strideMillis, endMillis) - BETWEEN_LEAPS.toMillis();
+        leap(Math.min(landing, agenda.nextDueAfter(nowMillis)) - nowMillis);
       }
-      scheduler.runFor(BETWEEN_LEAPS.toNanos());
+      long leftMillis = endMillis - now().toEpochMilli();
+      scheduler.runFor(Duration.ofMillis(Math.min(leftMillis, BETWEEN_LEAPS.toMillis())).toNanos());
+    }
+  }
+
+  private void leap(long millis) {
+    leapt = leapt.plusMillis(Math.max(0, millis));
+    for (Machine machine : cluster.machines()) {
+      machine.setClockError(leapt.toMillis());
+      // An idle node looks at its timers only now and then, which would be many leaps later.
+      machine.node().ifPresent(process -> process.post(Node::tick));
     }
   }
 

@@ -162,8 +162,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   }
 
   /**
-   * Lets time pass: timers fire, and calls and messages travel. A year costs no more than a minute,
-   * as the wall clock then moves in a thousand leaps. Idempotency keys do not age in a leap.
+   * Lets time pass: timers fire, and calls and messages travel. A long time costs little, since the
+   * wall clock leaps, though never past a timer: each that fires costs some milliseconds.
+   * Idempotency keys do not age in a leap.
    */
   public void advance(Duration time) {
     stage().advance(time);

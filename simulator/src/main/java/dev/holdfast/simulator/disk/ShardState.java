@@ -25,6 +25,10 @@ public final class ShardState implements Changes.Visitor {
     return values.get(key);
   }
 
+  public byte @Nullable [] firstKeyFrom(byte[] from) {
+    return values.ceilingKey(from);
+  }
+
   public long digest() {
     return digest;
   }
