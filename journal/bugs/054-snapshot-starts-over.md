@@ -15,5 +15,6 @@
 **What we did not do.** We did not pin for a receiver that is slower than the shard. Writes would take up all the room that it makes, so no part would ever carry keys, and it would slow the shard for good.
 Nor did we trace why an overloaded show once stayed a replica short until its crowd had gone.
 
-**Still open.** Seeds 5101300 and 5101820 of `simulate --losses` pass now, but 5102259 does not. Its snapshots are all installed, and the followers then fall behind again.
-It has a window of 207 bytes on a round trip of 6 ms and retains 223 bytes, so we take them for followers that are slower than their shards.
+**Review.** Seed 5102259 of `simulate --losses` still failed, and its followers were no slower than the others. The shard wrote all that one window let through, and a member that was catching up had the same window,
+so it could keep its distance but never gain. A member that has yet to be sent durable entries now gets a snapshot's pipeline on top of its window, 12 MB in place of 4 MB, and still only while its link has room (`Shipper.hasWindow`).
+Twice the window was not enough: two seeds still failed with it. The test is `SeedingStoriesTest.aFollowerCatchesUpWithAShardThatWritesAllThatItsWindowLetsThrough`, and the 2,000 seeds from 5100900 pass, where five had failed.

@@ -1,15 +1,18 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,22 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  void aFollowerCatchesUpWithAShardThatWritesAllThatItsWindowLetsThrough() {
+    settings = Tuning.with(Tuning.with(Settings.DEFAULTS, "windowBytes", 200L), "batchBytes", 200);
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 4000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.pause();
+    saturate(busy, () -> seats == 400);
+    c.resume();
+
+    saturate(busy, () -> status(a).inSync().contains(c.id()) || seats == 4000);
+
+    assertThat(status(a).inSync()).contains(c.id());
+    itEndsWell();
+  }
+
+  @Test
   void aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends() {
     shards = 48;
     settings = Tuning.with(settings, "batchBytes", 16);
@@ -76,6 +95,13 @@ class SeedingStoriesTest extends Stories {
 
     assertThat(world.story.countOf(Moment.SNAPSHOT_READ) - readBefore).isBetween(1L, 2L * shards);
     itEndsWell();
+  }
+
+  private void saturate(BoxOffice busy, BooleanSupplier until) {
+    while (!until.getAsBoolean()) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(micros(400));
+    }
   }
 
   /** Slowly enough for the store, so that only a pin can take the room for writes. */
