@@ -1,15 +1,18 @@
 # A shard stayed ownerless if its best log could not reach the coordinator
 
-This is mended in part. A voter that is only behind now claims after 4 s, and fetches what it lacks. **One whose log has parted from the best still cannot take over.**
+**Fixed.** A voter that is behind now claims after 4 s, and fetches what it lacks. If its log has parted from the best, it makes the next claim in the other's name.
 
 **How it showed.** The owner died. Of the two voters left, the one with the last write could not reach the coordinator, and the other never claimed.
 
 **The cause.** Only a voter whose own log satisfied T3 would claim. That rule was older than a claimant's ability to fetch.
 
-**The fix.** A voter also claims when the best log that it has heard of would satisfy T3, after ten more deferences (`OwnerWatch`).
+**The fix.** A voter also claims when the best log that it has heard of would satisfy T3, after ten more deferences (`OwnerWatch`). A claimant that has to give way still invites the better voter,
+but it also asks the coordinator for the very record that the other would ask for, and passes on the outcome (`Claimant.giveWayTo`). To the better voter that is a claim of its own which has landed.
+The model lets any voter claim at any moment, so it needs no new step.
 
-**The test** is `TakeoverStoriesTest.aVoterThatIsBehindClaimsIfTheBestLogCannotReachTheCoordinator`. The fix costs nothing while the best log can claim within 4 s.
+**The tests** are `TakeoverStoriesTest.aVoterThatIsBehindClaimsIfTheBestLogCannotReachTheCoordinator` and `andAlsoIfItsOwnLogHasPartedFromTheBest`.
 
-**What is open.** It takes three faults at once: a former owner returns with writes that never became durable, its successor dies before cutting them off, and the third
-voter cannot reach the coordinator. The former owner then claims every few seconds and gives up each time, until the third can claim or the successor returns. Nothing is lost.
-A claimant would have to cut its own log, which is a new step in the protocol and its model. We did not try that. The story `andAlsoIfItsOwnLogHasPartedFromTheBest` shows it.
+**The cost.** Nothing while the best log can claim within 4 s. A claim that is given up costs the coordinator one more request.
+
+**Review.** The first fix left the parted log open: it takes a former owner that returns with writes that never became durable, a successor that dies before cutting them off, and a third voter that
+cannot reach the coordinator. To let the claimant cut its own log would have been a new step in the protocol, and the claim in another's name is not.

@@ -281,7 +281,6 @@ class TakeoverStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("056-best-log-cannot-reach-coordinator")
   void andAlsoIfItsOwnLogHasPartedFromTheBest() {
     givenReplicas(3);
     partition(a);

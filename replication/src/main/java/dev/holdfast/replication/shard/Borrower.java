@@ -127,7 +127,7 @@ final class Borrower {
       // If the coordinator is there after all, a second claim is much quicker than a large copy.
       host.send(lender, new Message.Invite(replica.record()));
     } else {
-      claimant.abandon(lender);
+      claimant.giveWayTo(lender);
     }
   }
 

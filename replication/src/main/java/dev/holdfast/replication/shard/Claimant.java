@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If that is
  * another's, it catches up with it through a {@link Borrower}, which needs no coordinator. Only if
- * the two have parted does it give up, and invite that voter to claim in its turn.
+ * the two have parted does it give up, and have that voter named as the next claimant.
  */
 final class Claimant implements Role {
   /** A claim that gets nowhere for this many silences is given up, so that another may be made. */
@@ -85,7 +85,7 @@ final class Claimant implements Role {
     tickedAt = host.now();
     if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {
       if (copyingNanos == 0) {
-        abandon(null);
+        abandon();
         return;
       }
       // A copy decides only while the coordinator is away, when no other claim could follow this
@@ -152,13 +152,26 @@ final class Claimant implements Role {
     }
   }
 
-  /** Gives up this epoch for good, and asks {@code better}, if any, to claim the next. */
-  void abandon(@Nullable NodeId better) {
+  /**
+   * Gives the next epoch to a voter with a better log. Only one of the two may be able to reach the
+   * coordinator, so both ask it for the same record.
+   */
+  void giveWayTo(NodeId better) {
+    ShardRecord record = replica.record();
+    Answer answer = answers.get(better);
+    abandon();
+    host.send(better, new Message.Invite(record));
+    if (answer != null) {
+      replica.propose(
+          record.claimedBy(answer.from()),
+          () -> host.send(better, new Message.News(replica.record())));
+    }
+  }
+
+  /** Gives up this epoch for good. */
+  private void abandon() {
     replica.report(Event.Kind.CLAIM_ABANDONED);
     replica.become(new Follower(replica));
-    if (better != null) {
-      host.send(better, new Message.Invite(replica.record()));
-    }
   }
 
   private void fence() {
