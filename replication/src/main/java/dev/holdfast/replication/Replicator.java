@@ -53,6 +53,7 @@ public final class Replicator {
   private final Balancer balancer;
   private final SortedMap<Integer, Replica> replicas = new TreeMap<>();
   private final Set<Integer> beingRead = new HashSet<>();
+  private final Set<Integer> beingDropped = new HashSet<>();
 
   /** Shards that a record left this node out of before it was ready. */
   private final Set<Integer> putOff = new TreeSet<>();
@@ -281,7 +282,6 @@ public final class Replicator {
       replica.onMessage(from, message);
       if (replica.isDisowned()) {
         drop(replica);
-        takeUp(message.shard());
       }
     } else if (record != null) {
       host.send(from.node(), new Message.News(record));
@@ -310,7 +310,7 @@ public final class Replicator {
    * old one, from before this node was removed and, in an earlier run, promised a higher epoch.
    */
   private void takeUp(int shard) {
-    if (!beingRead.add(shard)) {
+    if (beingDropped.contains(shard) || !beingRead.add(shard)) {
       return;
     }
     coordinator.readFresh(
@@ -326,9 +326,18 @@ public final class Replicator {
         });
   }
 
+  /**
+   * C3: the next copy waits until this one is gone from the disk. Otherwise a kill could bring back
+   * this one's store under the next one's log and trust, and after an accepted loss those differ.
+   */
   private void drop(Replica replica) {
-    replicas.remove(replica.record().shard());
-    replica.drop();
+    int shard = replica.record().shard();
+    replicas.remove(shard);
+    beingDropped.add(shard);
+    replica.drop(() -> {
+      beingDropped.remove(shard);
+      onRecord(Objects.requireNonNull(map.record(shard)));
+    });
   }
 
   private boolean isMember(ShardRecord record) {

@@ -53,6 +53,43 @@ class AcceptedLossStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @ParameterizedTest(name = "{0} holds since")
+  @CsvSource({"2", "40"})
+  void aKillDoesNotBringBackTheWritesThatWereGivenUpInPlaceOfLaterOnes(int holdsSince) {
+    omniscient = false;
+    givenReplicasAndSpares(3, 3);
+    writeWhatWillBeLost();
+    b.kill();
+    move(a, c, d);
+    for (Machine lost : List.of(a, d)) {
+      lost.destroy();
+      world.cluster.coordinator().setState(lost.id(), Member.State.BARRED);
+    }
+    c.wipeDisk();
+    world.offices.remove(show);
+    c.start();
+    withhold(to(f).and(entries())); // So b can be refilled by entries alone, with no snapshot.
+    acceptLoss(c, e, f);
+    await(() -> world.cluster.service(0).isPresent());
+    show = world.addShow("encore", 1000, 0, 3_600_000);
+    answer(show.create(() -> {}).persist());
+    beginMove(c, e, b);
+    IntStream.range(0, holdsSince).forEach(seat -> hold(c, seat));
+    b.start();
+    awaitNext(Moment.CHANGE_SETTLED);
+    pass(seconds(1));
+    partition(e);
+    String hold = hold(c, 99);
+
+    c.kill();
+    b.folder().loseAllUnsyncedInCrashes();
+    restart(b);
+    healLinks();
+
+    assertThat(holder(awaitOwnerOtherThan(c), 99)).isEqualTo(hold);
+    itEndsWell();
+  }
+
   @Test
   void anAcceptedLossDoesNotExcuseTheLossOfTheCopyThatWasLeft() {
     givenReplicas(3);

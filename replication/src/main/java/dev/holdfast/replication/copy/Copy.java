@@ -283,11 +283,11 @@ public final class Copy {
     ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
   }
 
-  void drop() {
+  void drop(Runnable done) {
     dropped = true;
     ledger.append(new LogRecord.Dropped(shard));
     // In this order, a crash cannot leave a trusted copy with nothing in it.
-    ledger.afterSync(() -> store.drop(shard));
+    ledger.afterSync(() -> store.drop(shard, done));
   }
 
   private void writeAfter(long position) {

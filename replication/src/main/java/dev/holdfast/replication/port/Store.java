@@ -48,6 +48,6 @@ public interface Store extends StoreReader {
    */
   void install(int shard, LogPoint through, Runnable done);
 
-  /** Forgets the shard, its staging area included. */
-  void drop(int shard);
+  /** Forgets the shard and its staging area, and calls back once that has reached the disk. */
+  void drop(int shard, Runnable done);
 }

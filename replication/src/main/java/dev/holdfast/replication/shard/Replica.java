@@ -134,10 +134,10 @@ public final class Replica {
   }
 
   /** Deletes the copy, because it is disowned or a newer record leaves this node out. */
-  public void drop() {
+  public void drop(Runnable done) {
     dropped = true;
     role.end();
-    host.copies.drop(copy);
+    host.copies.drop(copy, done);
     report(Event.Kind.COPY_DROPPED);
   }
 

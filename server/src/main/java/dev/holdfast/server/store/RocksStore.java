@@ -109,8 +109,11 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void drop(int shard) {
-    submit(() -> spaces.drop(shard));
+  public void drop(int shard, Runnable done) {
+    submit(() -> {
+      spaces.drop(shard);
+      afterFlush(done);
+    });
   }
 
   /** Any thread but the loop may call it. It shows every fold that has called back. */

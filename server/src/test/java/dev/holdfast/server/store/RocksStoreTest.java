@@ -261,8 +261,7 @@ class RocksStoreTest {
     fold(0, put(1), 1);
     fold(1, put(1), 1);
     stage(0, put(2));
-    store.drop(0);
-    checkpoint();
+    await(done -> store.drop(0, done));
     assertThat(scan(0)).isEmpty();
 
     restart();

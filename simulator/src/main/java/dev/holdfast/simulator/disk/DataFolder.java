@@ -20,6 +20,7 @@ public final class DataFolder {
   private StoreContents flushed = new StoreContents();
   private long flushedWrites;
   private long notedRun;
+  private boolean unlucky;
   private Generation promised = Generation.FIRST;
   private @Nullable Survivors survivors;
 
@@ -94,9 +95,14 @@ public final class DataFolder {
     return survivors;
   }
 
+  /** From now on, a crash leaves nothing to chance. */
+  public void loseAllUnsyncedInCrashes() {
+    unlucky = true;
+  }
+
   /** Drops a random part of what was not synced, and returns whether the log lost anything. */
   public boolean crash(Dice dice) {
-    boolean worst = dice.chance(0.5);
+    boolean worst = dice.chance(0.5) || unlucky;
     unflushed.subList(worst ? 0 : dice.between(0, unflushed.size()), unflushed.size()).clear();
     boolean lost = false;
     for (LogFile log : logsByRun.values()) {

@@ -139,7 +139,7 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void drop(int shard) {
+  public void drop(int shard, Runnable done) {
     NODES_STAY_SOUND.check(
         checkpointed,
         () -> node + " dropped a copy while a restart would read an earlier run's log");
@@ -150,6 +150,7 @@ public final class FakeStore implements Store {
           write(contents -> contents.drop(shard));
           story.reach(Moment.REPLICA_DROPPED, node, () -> "shard " + shard);
         });
+    flush(done);
   }
 
   private void write(Consumer<StoreContents> operation) {
