@@ -8,8 +8,9 @@ package dev.holdfast.api;
  * its answer may each have 1 MiB.
  *
  * <p>A message whose handler keeps throwing is <em>parked</em> at its receiver until an operator
- * has it tried again. It is never dropped. Later messages from the same sender wait behind it, to
- * keep their order; nothing else does.
+ * has it tried again. Holdfast never drops one by itself, though an operator can, with {@code
+ * parked --drop}. Later messages from the same sender wait behind it, to keep their order; nothing
+ * else does.
  *
  * @param <M> what is sent
  */
