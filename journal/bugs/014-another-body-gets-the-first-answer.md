@@ -14,3 +14,6 @@ they expire, so a repeat across the upgrade gets its answer. The checksum that r
 
 **Cost.** Each kept key takes about 6 more bytes, and one SHA-256 of the request, which was not timed. An older build cannot match a new row, and
 answers its repeat with 422. Keeping the checksums beside the digest made a kept refusal larger than its test allows.
+
+**Review.** On real processes, a hold that the earlier build had granted was repeated with the same answer after an upgrade, and another body under its key got 422.
+An earlier build is now [kept from reading the new rows](an-earlier-build-opened-a-later-folder.md).

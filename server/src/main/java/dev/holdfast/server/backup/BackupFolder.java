@@ -106,10 +106,10 @@ public record BackupFolder(Path path) {
       throw new DamagedBackupException(file, "its checksum is not the one in " + CHECKSUM);
     }
     Manifest manifest = Json.read(json, Manifest.class);
-    if (manifest.format() != Manifest.FORMAT) {
+    if (manifest.format() < Manifest.OLDEST_FORMAT || manifest.format() > Manifest.FORMAT) {
       throw new IOException(
-          "%s has format %d, and this version reads only %d"
-              .formatted(path, manifest.format(), Manifest.FORMAT));
+          "%s has format %d, and this version reads only %d to %d"
+              .formatted(path, manifest.format(), Manifest.OLDEST_FORMAT, Manifest.FORMAT));
     }
     requireOnly(
         path.resolve(SHARDS),

@@ -20,7 +20,10 @@ public record Manifest(
     String pinned,
     String schemas,
     List<Shard> shards) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
+
+  /** The formats since this one have only added kinds of row. */
+  static final int OLDEST_FORMAT = 2;
 
   /**
    * One shard's file.

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -210,6 +211,7 @@ public final class DataFolder implements AutoCloseable {
     Optional<DiskIdentity> identity = readIdentity(folder);
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
+      raiseFormat(folder, identity.get());
     }
     loadNativeLibrary(folder.resolve("native"));
     if (identity.isEmpty()) {
@@ -225,6 +227,14 @@ public final class DataFolder implements AutoCloseable {
     var catalog = Catalog.create(folder.resolve(STORE), fresh.disk());
     Folders.publish(folder, IDENTITY, ByteBuffer.wrap(fresh.encode()));
     return catalog;
+  }
+
+  /** An earlier build would misread what this one is about to write, so it must be shut out. */
+  private static void raiseFormat(Path folder, DiskIdentity identity) throws IOException {
+    byte[] present = identity.encode();
+    if (!Arrays.equals(Files.readAllBytes(folder.resolve(IDENTITY)), present)) {
+      Folders.publish(folder, IDENTITY, ByteBuffer.wrap(present));
+    }
   }
 
   private static Optional<DiskIdentity> readIdentity(Path folder) throws IOException {

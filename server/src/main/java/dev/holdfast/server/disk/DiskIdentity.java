@@ -14,9 +14,13 @@ import java.util.zip.CRC32C;
  * so that a flipped bit is not taken for another cluster, another disk or a newer format.
  */
 record DiskIdentity(String clusterId, NodeId node, long disk) {
-  private static final String FORMAT = "holdfast data folder, format 1\n";
+  private static final String FORMAT = "holdfast data folder, format 2\n";
+
+  /** Format 2 only added kinds of record and row, so a folder of format 1 is read as it is. */
   private static final Pattern FIELDS =
-      Pattern.compile(FORMAT + "cluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
+      Pattern.compile(
+          "holdfast data folder, format [12]\ncluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
+
   private static final int CHECKSUM_LINE_BYTES = checksumLine(new byte[0]).length();
 
   /**
@@ -33,7 +37,7 @@ record DiskIdentity(String clusterId, NodeId node, long disk) {
     var fields = FIELDS.matcher(text);
     if (!fields.matches()) {
       throw new RefusedException(
-          "the data folder says \"%s\", but this version reads only \"%s\""
+          "the data folder says \"%s\", but this version reads nothing after \"%s\""
               .formatted(text.lines().findFirst().orElse(""), FORMAT.strip()));
     }
     long disk = Long.parseUnsignedLong(fields.group(3), 16);

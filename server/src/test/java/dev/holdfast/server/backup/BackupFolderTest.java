@@ -35,6 +35,14 @@ class BackupFolderTest {
   }
 
   @Test
+  void aBackupOfTheFormatBeforeIsReadAndOneOfTheNextIsRefused() throws Exception {
+    assertThat(write("before", 2).manifest().format()).isLessThan(Manifest.FORMAT);
+    assertThatIOException()
+        .isThrownBy(write("next", Manifest.FORMAT + 1)::manifest)
+        .withMessageContaining("has format");
+  }
+
+  @Test
   void anyFlippedBitIsRefused() throws IOException {
     for (Path file : files) {
       byte[] whole = Files.readAllBytes(file);
@@ -134,6 +142,10 @@ class BackupFolderTest {
   }
 
   private BackupFolder write(String id) throws IOException, InterruptedException {
+    return write(id, Manifest.FORMAT);
+  }
+
+  private BackupFolder write(String id, int format) throws IOException, InterruptedException {
     var folder = new BackupFolder(temporary.resolve(id));
     folder.create();
     var shards = new ArrayList<Manifest.Shard>();
@@ -143,7 +155,7 @@ class BackupFolderTest {
       chunks.add((id + " " + shard + " second").getBytes(UTF_8));
       shards.add(folder.write(shard, 7, chunks::poll));
     }
-    folder.finish(new Manifest(Manifest.FORMAT, id, "cluster", "began", "pinned", "", shards));
+    folder.finish(new Manifest(format, id, "cluster", "began", "pinned", "", shards));
     return folder;
   }
 }

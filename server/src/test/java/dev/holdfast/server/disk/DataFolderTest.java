@@ -58,14 +58,28 @@ class DataFolderTest {
   }
 
   @Test
+  void aFolderOfTheFirstFormatIsReadAndThenShutToTheBuildsThatWroteIt() throws IOException {
+    Path identity = data.resolve("identity");
+    String first =
+        "holdfast data folder, format 1\ncluster %s\nnode %s\ndisk %016x\n"
+            .formatted(Run.CLUSTER, Run.NODE, disk);
+    Files.writeString(identity, first + DiskIdentity.checksumLine(first.getBytes(UTF_8)));
+
+    assertSameDisk();
+
+    assertThat(Files.readString(identity)).startsWith("holdfast data folder, format 2\n");
+    assertSameDisk();
+  }
+
+  @Test
   void aFolderOfANewerFormatIsRefused() throws IOException {
-    String newer = "holdfast data folder, format 2\n";
+    String newer = "holdfast data folder, format 3\n";
     Files.writeString(
         data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
         .isInstanceOf(RefusedException.class)
-        .hasMessageContaining("format 2");
+        .hasMessageContaining("format 3");
   }
 
   @Test
