@@ -9,7 +9,7 @@ its successor, so this was a guess. Each of three earlier designs guessed less o
 
 **Fix.** `Survey` looks at a value of another schema before it is read or updated. It objects to a present component that the reader neither has nor
 has retired, to an unknown constant, and to a schema that has retired a component which the reader still has. The turn is then undone, even if its
-handler caught the exception, and [its event waits](037-an-upgrade-parked-messages.md). `replace`, `remove` and `clear` give the old value up, and do not
+handler caught the exception, and [its event waits](037-an-upgrade-parked-messages.md). `replace` gives the old value up, and does not
 read it. A relay still shows the part of a view that it knows, since it stores nothing.
 
 **Tests.** `RollbackTest.oldCodeGivesNobodyAnothersComponents`, and `SchemaFamiliesTest`, which tries every admitted history of three jars over three components.

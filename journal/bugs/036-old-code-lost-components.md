@@ -10,3 +10,7 @@ old task in a list, and after `remove` and `put`.
 **Fix.** Old code cannot read such a task, so it cannot rebuild it.
 
 **Test.** `RollbackTest.oldCodeNeitherMovesNorRewritesWhatItDoesNotKnowAllOf`. **Cost.** That of the rule.
+
+**Review.** `remove` and `clear` did not look at the value, so old code that removed a task unread and put it back from its request still lost the note, with a 204.
+Both now wait, as `put` does (`RollbackTest.oldCodeRemovesNothingThatItDoesNotKnowAllOfEvenUnread`). That costs a read of the value, in objects that another version has written, and
+a removal waits after a rollback. So that a value with a retired constant can still go, it now counts as retired and is kept. `replace` and `delete` do not wait: their meaning is that nothing of the old value is wanted.

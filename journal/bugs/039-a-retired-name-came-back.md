@@ -10,3 +10,7 @@
 schema has retired one of the reader's components.
 
 **Test.** `SchemaChangeTest.aRetiredNameNeverReturns`. **Cost.** The name is spent, though `@StoredAs` lets the Java name be used again.
+
+**Review.** The same bug was left for cells and maps: after `price` had become `newPrice`, a jar that went back to `price` was admitted without a word, and read the old value.
+The history now notes each cell or map that a jar gives up, and taking one back while losing another is refused as a possible rename
+(`SchemaHistoryTest.aCellIsNotRenamedToANameThatAnEarlierJarGaveUp`). The very jar that ran before is still admitted, and reads what it stored itself.

@@ -7,7 +7,7 @@
 **Cause.** A write dropped a retired component wherever it could not tell which record that belonged to.
 
 **Fix.** Under [the one rule](035-old-code-gave-away-components.md), the old jar waits rather than read a value of the retiring jar. And before the retiring jar overwrites or removes
-a value that holds the component, it copies the whole value to `name.retired`, in the same entry. That is an ordinary cell or map, so backups have it, and a
+a value that holds the component, it copies the whole value to `name#retired`, in the same entry. That is an ordinary cell or map, so backups have it, and a
 later jar can declare it with the earlier record and put the data where its author knows that it belongs.
 
 **Tests.** `RollbackTest.whatARetiredComponentHeldIsKeptWhenItsValueIsOverwrittenOrRemoved` and `aValueThatIsKeptNeverTakesThePlaceOfAnother`.
@@ -17,3 +17,6 @@ until it is cleared or its object is deleted. The copy counts towards the 4 MiB 
 changes nothing. A retired component of a message is not kept once the message is handled.
 
 **Not taken.** Putting the component back into the new value is the guess that gave Bob Alice's card. Refusing the write would [stop writes for good](038-a-removal-stopped-writes.md).
+
+**Review.** The copies first went to `name.retired`, which is a name that an application may already have: a player who was removed from `players` turned up in its own `players.retired`.
+No other name may have a `#` (`RollbackTest.aValueThatIsKeptNeverTurnsUpInAnAuthorsOwnMap`).

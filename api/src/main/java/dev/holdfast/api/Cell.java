@@ -24,6 +24,6 @@ public interface Cell<V> {
    */
   void replace(V value);
 
-  /** Removes the value. */
+  /** Removes the value. Like {@link #set}, it waits for a jar that knows all of it. */
   void clear();
 }

@@ -30,7 +30,7 @@ public interface OrderedMap<K, V> {
    */
   void replace(K key, V value);
 
-  /** Removes {@code key}, if it is there. */
+  /** Removes {@code key}, if it is there. It waits for a jar that knows all of its value. */
   void remove(K key);
 
   /**

@@ -10,10 +10,10 @@ import java.lang.annotation.Target;
  * Names the components that a {@linkplain Context stored record} has lost on purpose, or the
  * constants that a stored enum has.
  *
- * <p>Each component and constant that is lost needs this, and its name can never be used again. A
- * value that still holds such a constant cannot be read. One that holds such a component can.
- * Before it is overwritten or removed, it is copied as it is to the cell or map {@code
- * name.retired}, which a later jar may declare with the earlier record.
+ * <p>Each component and constant that is lost needs this in every later jar, and its name can never
+ * be used again. A value that still holds such a constant cannot be read. One that holds such a
+ * component can. Before it is overwritten or removed, it is copied as it is to the cell or map
+ * {@code name#retired}, which a later jar may declare with the earlier record.
  *
  * <p>A jar that still has the component cannot use the values that this record has stored.
  *

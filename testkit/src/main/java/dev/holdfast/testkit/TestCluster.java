@@ -62,7 +62,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void beforeEach(ExtensionContext context) {
     Blueprint first = Blueprint.of(application, settings);
     history = admit(SchemaHistory.EMPTY, first);
-    stage = new Stage(first.withPartlyChecked(history.partlyCheckedTypes()), seed);
+    stage = new Stage(first.withCheckedState(this::isStateChecked), seed);
   }
 
   @Override
@@ -137,7 +137,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void upgradeTo(Application next) {
     Blueprint blueprint = Blueprint.of(next, settings);
     history = admit(history, blueprint);
-    stage().upgradeTo(blueprint.withPartlyChecked(history.partlyCheckedTypes()));
+    stage().upgradeTo(blueprint.withCheckedState(this::isStateChecked));
   }
 
   /**
@@ -193,6 +193,10 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     } catch (IllegalArgumentException refusal) {
       throw new AssertionError(refusal.getMessage(), refusal);
     }
+  }
+
+  private boolean isStateChecked(String name) {
+    return history.hasChecked(name);
   }
 
   private Stage stage() {

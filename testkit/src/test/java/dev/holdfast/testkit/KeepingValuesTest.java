@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an object has stored outlives a write that fails, and a jar that knows less. */
 class KeepingValuesTest {
@@ -69,6 +71,30 @@ class KeepingValuesTest {
     });
     assertThat(run().body()).isEqualTo("2");
     assertThat(cluster.post("/boxes/atrue", "").body()).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gold, perk", "gold, balance", "balance, gold"})
+  void aRenamedCellDoesNotSeemEmptyAlthoughOnlySomeIdsDeclareIt(String before, String after) {
+    cluster.upgradeTo(countingIn(before));
+    run();
+
+    cluster.upgradeTo(countingIn(after));
+    assertThat(run().status()).isEqualTo(503);
+
+    cluster.upgradeTo(countingIn(before));
+    assertThat(run().body()).isEqualTo("2");
+  }
+
+  @Test
+  void aCellThatWasAddedInPlainSightHoldsUpNoRollback() {
+    cluster.upgradeTo(counting(false, "balance"));
+    cluster.upgradeTo(counting(false, "added", "balance"));
+    run();
+
+    cluster.upgradeTo(counting(false, "balance"));
+
+    assertThat(run().body()).isEqualTo("1");
   }
 
   @Test
@@ -173,6 +199,11 @@ class KeepingValuesTest {
                 })
             .get("/boxes/{id}", (count, _) -> Reply.ok(count.get()))
             .post("/boxes/{id}", (count, _) -> Reply.ok(count.next()));
+  }
+
+  /** Only the box that the test uses has this name for its cell. */
+  private static Application countingIn(String cell) {
+    return boxes(self -> self.counter(self.id().equals("a") ? cell : "balance")::next);
   }
 
   private Answer run() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
   private final Map<String, Destination> destinations;
   private final Set<String> retired;
-  private final Set<String> partlyChecked;
+  private final Predicate<String> checkedState;
   private final Router router;
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable Doorkeeper doorkeeper;
@@ -32,7 +33,7 @@ public final class Blueprint {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
     retired = Set.copyOf(declared.retired);
-    partlyChecked = Set.of();
+    checkedState = _ -> true;
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
@@ -44,14 +45,14 @@ public final class Blueprint {
       Blueprint original,
       Map<String, Destination> destinations,
       @Nullable Doorkeeper doorkeeper,
-      Set<String> partlyChecked) {
+      Predicate<String> checkedState) {
     constructors = original.constructors;
     this.destinations = destinations;
     retired = original.retired;
     router = original.router;
     rehearsal = original.rehearsal;
     this.doorkeeper = doorkeeper;
-    this.partlyChecked = partlyChecked;
+    this.checkedState = checkedState;
     classLoader = original.classLoader;
     build = original.build;
   }
@@ -88,17 +89,20 @@ public final class Blueprint {
     var replaced = new TreeMap<>(destinations);
     replaced.replaceAll((_, destination) -> replacement.apply(destination));
     return new Blueprint(
-        this, replaced, doorkeeper == null ? null : new Doorkeeper(authenticator), partlyChecked);
+        this, replaced, doorkeeper == null ? null : new Doorkeeper(authenticator), checkedState);
   }
 
-  /** Returns the same application, for a cluster that could check these types only in part. */
-  public Blueprint withPartlyChecked(Set<String> types) {
-    return new Blueprint(this, destinations, doorkeeper, Set.copyOf(types));
+  /**
+   * Returns the same application, for a cluster whose check at start has seen the cells and maps
+   * that pass a test. Any thread may apply it, and its answers change as other jars start.
+   */
+  public Blueprint withCheckedState(Predicate<String> isChecked) {
+    return new Blueprint(this, destinations, doorkeeper, isChecked);
   }
 
-  /** Returns whether a cell or a map of a type may have been renamed unnoticed. */
-  public boolean isPartlyChecked(String type) {
-    return partlyChecked.contains(type);
+  /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
+  public boolean isStateChecked(String name) {
+    return checkedState.test(name);
   }
 
   /** Returns the application's sample traffic, if it has any. */

@@ -41,7 +41,11 @@ final class Survey {
     if (type instanceof RecordType record && tree instanceof Fields fields) {
       visitRecord(record, fields);
     } else if (type instanceof EnumType constants && !constants.names().contains(tree)) {
-      unknown(constants.whyUnknown(tree));
+      if (constants.retired().contains(tree)) {
+        foundRetired = true;
+      } else {
+        unknown(constants.whyUnknown(tree));
+      }
     } else if (type instanceof ListOf list && tree instanceof List<?> elements) {
       elements.forEach(element -> visit(list.element(), element));
     } else if (type instanceof OptionalOf optional && tree instanceof Optional<?> content) {

@@ -9,11 +9,14 @@ import java.util.Arrays;
  * @param name the cell's or the map's
  */
 record Slot(Key part, String name, Key key) {
-  /** Ends the name of the cell or map that keeps another's values with retired components. */
-  static final String RETIRED = ".retired";
+  /**
+   * Ends the name of the cell or map that keeps another's values with retired components. No other
+   * name of an author's has a #, so nothing is kept among live values.
+   */
+  static final String RETIRED = "#retired";
 
   /**
-   * Returns the same place in {@code name.retired}, or in {@code name.retired2} and so on if that
+   * Returns the same place in {@code name#retired}, or in {@code name#retired2} and so on if that
    * is taken. Only a change of jars can take one, so there are few.
    */
   Key freeKeyForRetired(ObjectState state) {

@@ -28,7 +28,9 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     FEED("feed", "view", "change"),
     ROUTE("route"),
     /** A type whose constructor threw, and so may declare more than is recorded. */
-    UNFINISHED("type");
+    UNFINISHED("type"),
+    /** A cell or a map that some jar has given up, so that what it holds may be out of date. */
+    DROPPED("cell or map");
 
     private final String noun;
     private final List<String> parts;
@@ -70,6 +72,16 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
       }
     }
     return conflicts;
+  }
+
+  /** Returns whether every jar that may follow this may also follow {@code earlier}. */
+  boolean supersedes(Declaration earlier) {
+    return isVersionOf(earlier) && (equals(earlier) || conflictsFollowing(earlier).isEmpty());
+  }
+
+  /** Returns the note that a jar has given up this cell or map. */
+  Declaration dropped() {
+    return new Declaration(Kind.DROPPED, name, List.of());
   }
 
   String describe() {

@@ -2,6 +2,8 @@ package dev.holdfast.runtime.upgrade;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * All that any jar has declared on some cluster's data. Nothing is migrated, so the oldest jar's
- * values may still be there. It only grows, and so two copies of it can always be merged.
+ * values may still be there. It forgets only a version that a later one supersedes, and so two
+ * copies of it can always be merged.
  */
 public final class SchemaHistory {
   /** The history of a cluster on which nothing has run. */
@@ -20,10 +23,17 @@ public final class SchemaHistory {
   private final Set<String> jars;
 
   private final Set<Declaration> declarations;
+  private final Set<String> checkedState;
 
   private SchemaHistory(List<String> jars, List<Declaration> declarations) {
     this.jars = new LinkedHashSet<>(jars);
-    this.declarations = new LinkedHashSet<>(declarations);
+    this.declarations = latestOf(declarations);
+    Set<String> unfinished =
+        namesOf(declarations.stream().filter(it -> it.kind() == Declaration.Kind.UNFINISHED));
+    checkedState =
+        namesOf(
+            declarations.stream()
+                .filter(it -> it.kind().isState() && !unfinished.contains(it.type())));
   }
 
   /** Reads what {@link #encode} wrote. */
@@ -47,22 +57,25 @@ public final class SchemaHistory {
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
   public SchemaHistory admit(JarSchema jar) {
-    List<String> conflicts =
-        jars.contains(jar.fingerprint()) ? List.of() : jar.conflictsFollowing(declarations);
+    var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations());
+    if (jars.contains(jar.fingerprint())) {
+      return merge(own);
+    }
+    List<String> conflicts = jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
       throw new IllegalArgumentException(
           "this jar cannot safely use what earlier jars have stored:\n  "
               + String.join("\n  ", conflicts));
     }
-    return merge(new SchemaHistory(List.of(jar.fingerprint()), jar.declarations()));
+    return merge(own).merge(new SchemaHistory(List.of(), jar.droppedFrom(declarations)));
   }
 
-  /** Returns the types that some jar's constructor threw for, so that names may be missing here. */
-  public Set<String> partlyCheckedTypes() {
-    return declarations.stream()
-        .filter(it -> it.kind() == Declaration.Kind.UNFINISHED)
-        .map(Declaration::name)
-        .collect(Collectors.toUnmodifiableSet());
+  /**
+   * Returns whether a cell or a map, {@code type/name}, has been compared between all jars. It has
+   * not if no jar declared it to the check, or if some jar's constructor of that type threw.
+   */
+  public boolean hasChecked(String state) {
+    return checkedState.contains(state);
   }
 
   /** Returns a history of all that is in either. */
@@ -70,5 +83,24 @@ public final class SchemaHistory {
     return new SchemaHistory(
         Stream.concat(jars.stream(), other.jars.stream()).toList(),
         Stream.concat(declarations.stream(), other.declarations.stream()).toList());
+  }
+
+  /** The history has to fit into one record of the coordinator, however many jars have run. */
+  private static Set<Declaration> latestOf(List<Declaration> all) {
+    var latest = new LinkedHashSet<Declaration>();
+    var byName = new HashMap<String, List<Declaration>>();
+    for (Declaration next : all) {
+      List<Declaration> namesakes = byName.computeIfAbsent(next.name(), _ -> new ArrayList<>());
+      if (namesakes.stream().noneMatch(it -> it.supersedes(next))) {
+        namesakes.removeIf(it -> next.supersedes(it) && latest.remove(it));
+        namesakes.add(next);
+        latest.add(next);
+      }
+    }
+    return latest;
+  }
+
+  private static Set<String> namesOf(Stream<Declaration> declarations) {
+    return declarations.map(Declaration::name).collect(Collectors.toUnmodifiableSet());
   }
 }

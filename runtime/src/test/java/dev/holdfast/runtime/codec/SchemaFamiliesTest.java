@@ -36,7 +36,9 @@ class SchemaFamiliesTest {
         for (int rest = code; jars.size() < 3; rest /= VERSIONS) {
           jars.add(loader.loadClass("V" + rest % VERSIONS));
         }
-        if (follows(jars, 1, 0) && follows(jars, 2, 0) && follows(jars, 2, 1)) {
+        if (follows(jars, 1, 0) && follows(jars, 2, 1)) {
+          // The history relies on this, since it keeps only the latest version.
+          assertThat(follows(jars, 2, 0)).as("%s", jars).isTrue();
           histories++;
           for (Class<?> writer : jars) {
             for (Class<?> rewriter : jars) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,58 @@ class RollbackTest {
     run(CardBuyer.class, shop -> handled.addAll(shop.queue.first(9)));
     assertThat(handled).containsExactly(Map.entry("a", ALICE));
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void oldCodeRemovesNothingThatItDoesNotKnowAllOfEvenUnread() {
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.served.set(ALICE);
+          shop.queue.put("b", BOB);
+        });
+
+    assertWaits(Buyer.class, shop -> shop.served.clear());
+    assertWaits(
+        Buyer.class,
+        shop -> {
+          shop.queue.remove("b");
+          shop.queue.put("b", new Buyer("bob"));
+        });
+
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(ALICE));
+    run(CardBuyer.class, shop -> assertThat(shop.queue.get("b")).contains(BOB));
+  }
+
+  @Test
+  void aValueWithARetiredConstantCanBeRemovedAndIsKept() {
+    enum Way {
+      CARD,
+      CASH
+    }
+    @Retired("CARD")
+    enum LaterWay {
+      CASH
+    }
+    run(Way.class, shop -> shop.served.set(Way.CARD));
+
+    assertWaits(LaterWay.class, shop -> shop.served.get());
+    run(LaterWay.class, shop -> shop.served.clear());
+
+    statusOf(self -> self.cell("served#retired", Way.class), cell -> handled.add(cell.get()));
+    assertThat(handled).containsExactly(Optional.of(Way.CARD));
+  }
+
+  @Test
+  void aValueThatIsKeptNeverTurnsUpInAnAuthorsOwnMap() {
+    run(CardBuyer.class, shop -> shop.queue.put("a", ALICE));
+    run(CashBuyer.class, shop -> shop.queue.remove("a"));
+
+    statusOf(
+        self -> self.map("queue.retired", String.class, CashBuyer.class),
+        own -> handled.add(own.first(9)));
+
+    assertThat(handled).containsExactly(List.of());
   }
 
   @Test
@@ -320,9 +373,9 @@ class RollbackTest {
         });
 
     assertWaits(CardBuyer.class, shop -> shop.served.get());
-    assertThat(kept("served.retired")).containsExactly(ALICE);
+    assertThat(kept("served#retired")).containsExactly(ALICE);
     statusOf(
-        self -> self.map("queue.retired", String.class, CardBuyer.class),
+        self -> self.map("queue#retired", String.class, CardBuyer.class),
         map -> handled.addAll(map.first(9)));
     assertThat(handled).containsExactly(Map.entry("b", BOB));
   }
@@ -334,8 +387,8 @@ class RollbackTest {
       run(CashBuyer.class, shop -> shop.served.clear());
     }
 
-    assertThat(kept("served.retired")).containsExactly(ALICE);
-    assertThat(kept("served.retired2")).containsExactly(BOB);
+    assertThat(kept("served#retired")).containsExactly(ALICE);
+    assertThat(kept("served#retired2")).containsExactly(BOB);
   }
 
   private List<CardBuyer> kept(String name) {

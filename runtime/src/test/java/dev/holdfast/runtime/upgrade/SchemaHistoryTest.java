@@ -115,6 +115,38 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void aCellIsNotRenamedToANameThatAnEarlierJarGaveUp() {
+    start(shop(self -> self.counter("price")));
+    start(shop(self -> self.counter("newPrice"), "shop/price"));
+    Consumer<Context> renamedBack =
+        self -> {
+          self.counter("price");
+          self.timers("more", _ -> {});
+        };
+
+    assertRefused(shop(renamedBack), "lost the cell shop/newPrice and gained the cell shop/price");
+    start(shop(renamedBack, "shop/newPrice"));
+  }
+
+  @Test
+  void theHistoryKeepsOnlyTheLatestVersionOfADeclaration() {
+    start(shop(self -> self.cell("it", Replaced.class)));
+    int alone = history.encode().length;
+    history = SchemaHistory.EMPTY;
+    start(shop(self -> self.cell("it", First.class)));
+    SchemaHistory oldCopy = history;
+    start(shop(self -> self.cell("it", Shrunk.class)));
+    start(shop(self -> self.cell("it", Replaced.class)));
+    start(shop(self -> self.cell("it", First.class)));
+    history = oldCopy.merge(history).merge(oldCopy);
+
+    int fingerprintBytes = 25;
+    assertThat(history.encode()).hasSize(alone + 2 * fingerprintBytes);
+    assertRefused(shop(self -> self.cell("it", Grown.class)), "an earlier jar has retired");
+    assertRefused(shop(self -> self.cell("it", Renamed.class)), "has lost [cents]");
+  }
+
+  @Test
   void whatMayHaveWorkUnderWayMayGoOnlyIfItIsRetired() {
     List<Consumer<Context>> handlers =
         List.of(

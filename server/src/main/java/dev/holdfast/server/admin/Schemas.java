@@ -51,14 +51,14 @@ public final class Schemas {
   }
 
   /**
-   * Returns the history that {@link #admit} would make, and changes nothing. A process may still be
+   * Checks that {@link #admit} would take the jar, and stores nothing. A process may still be
    * refused for other reasons, and a jar that never ran must not count against later ones.
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
-  public static SchemaHistory check(JarSchema jar, SchemaRecord shared, SchemaFile own)
+  public static Schemas check(JarSchema jar, SchemaRecord shared, SchemaFile own)
       throws IOException, InterruptedException {
-    return with(jar, shared.read().history().merge(own.read()));
+    return new Schemas(shared, own, with(jar, shared.read().history().merge(own.read())));
   }
 
   /**
@@ -66,16 +66,21 @@ public final class Schemas {
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
-  public static Schemas admit(JarSchema jar, SchemaRecord shared, SchemaFile own)
-      throws IOException, InterruptedException {
+  public void admit(JarSchema jar) throws IOException, InterruptedException {
     SchemaHistory onDisk = own.read();
     while (true) {
       SchemaRecord.Found found = shared.read();
       SchemaHistory next = with(jar, found.history().merge(onDisk));
       if (shared.compareAndSet(found, next)) {
-        return new Schemas(shared, own, next);
+        known = next;
+        return;
       }
     }
+  }
+
+  /** Asks {@link SchemaHistory#hasChecked} of the latest history. Any thread may. */
+  public boolean hasChecked(String state) {
+    return known.hasChecked(state);
   }
 
   /** Writes the node's copy, and keeps it up to date. The node must hold its data folder. */

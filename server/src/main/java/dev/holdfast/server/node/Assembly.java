@@ -51,8 +51,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGeneratorFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,7 +123,7 @@ final class Assembly {
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
-  Engine join(Membership membership, Set<String> partlyCheckedTypes)
+  Engine join(Membership membership, Predicate<String> isStateChecked)
       throws IOException, InterruptedException {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
@@ -157,7 +157,7 @@ final class Assembly {
                         found,
                         new Ports(network, wal, mark, folder.store(), membership),
                         config.replication(),
-                        blueprint.withPartlyChecked(partlyCheckedTypes),
+                        blueprint.withCheckedState(isStateChecked),
                         runtime,
                         config.limits())))
         .join();

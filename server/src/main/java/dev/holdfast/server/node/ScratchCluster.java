@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -90,7 +89,7 @@ final class ScratchCluster {
 
   private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {
     try {
-      Engine engine = node.join(coordinator.membership(node.loop()), Set.of());
+      Engine engine = node.join(coordinator.membership(node.loop()), _ -> true);
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
       InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();
