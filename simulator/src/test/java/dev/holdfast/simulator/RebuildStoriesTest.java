@@ -312,6 +312,25 @@ class RebuildStoriesTest extends Stories {
     assertThat(open).noneMatch(it -> coordinator().record(it.shard()).members().contains(d.id()));
   }
 
+  /** The disks that reported may be too old to know that e's volume holds anything. */
+  @Test
+  void repairGivesNothingToAnEmptyNodeThatNoRecordNames() {
+    shards = 4;
+    givenMachines(5, 3, 1);
+    Stream.of(a, b, c, d).forEach(Machine::start);
+    givenTheShow();
+    coordinator().lose();
+    d.wipeDisk();
+    rebuildWithout();
+    pass(seconds(2));
+    assertThat(coordinator().records()).anyMatch(it -> !it.provisional());
+
+    c.kill();
+    pass(4 * settings.repairGraceNanos());
+
+    assertThat(coordinator().records()).noneMatch(it -> it.members().contains(e.id()));
+  }
+
   /** Returns a hold that only d and e have. Their volumes are mounted again after the rebuild. */
   private String givenARebuildThatMissedThePresentVoters() {
     givenReplicasAndSpares(3, 2);

@@ -86,24 +86,32 @@ public final class Repair {
   }
 
   /**
-   * R6: the nodes whose disks a rebuild missed, for as long as a shard is shut for that. What they
+   * R6: while a shard is shut from a rebuild, the nodes whose disks it missed, and those whose
+   * disks have no seat, since the records that name them may all be on missing disks. What they
    * were given would vanish when the operator mounts those disks.
    */
   private Set<NodeId> mayLackTheirVolumes() {
-    var nodes = new HashSet<NodeId>();
+    var missed = new HashSet<NodeId>();
+    var seated = new HashSet<ReplicaId>();
     for (int shard = 0; shard < host.map().shardCount(); shard++) {
       ShardRecord record = host.map().record(shard);
       if (record == null && Generation.numberOf(host.self().run()) > 0) {
         return host.roster().members().keySet();
       }
-      if (record != null && record.provisional()) {
+      if (record != null) {
+        record.seats().forEach(seated::add);
         record
             .seats()
-            .filter(it -> it.disk() == ReplicaId.NO_DISK)
-            .forEach(it -> nodes.add(it.node()));
+            .filter(it -> record.provisional() && it.disk() == ReplicaId.NO_DISK)
+            .forEach(it -> missed.add(it.node()));
       }
     }
-    return nodes;
+    if (!missed.isEmpty()) {
+      host.roster().members().values().stream()
+          .filter(member -> !seated.contains(member.replica()))
+          .forEach(member -> missed.add(member.node()));
+    }
+    return missed;
   }
 
   /** A voter that is gone comes before one that is draining, which still holds a good copy. */
