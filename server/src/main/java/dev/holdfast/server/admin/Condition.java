@@ -39,7 +39,12 @@ enum Condition {
       "They lack their copy on %s.",
       "Bring %s back, or wait: it is replaced when the repair's grace period is over."),
   MOVING(false, "A copy is being made on %s.", "Wait."),
-  CATCHING_UP(false, "A copy is behind.", "Wait. If it lasts, look for a slow disk or link.");
+  CATCHING_UP(false, "A copy is behind.", "Wait. If it lasts, look for a slow disk or link."),
+  CROWDED_IN_A_ZONE(
+      false,
+      "Their copies on %s share a zone, though another zone has room for one.",
+      "Wait: the balancer spreads them, once no node is on probation and no shard is shut from a"
+          + " rebuild.");
 
   /** Whether requests to such a shard go unanswered. */
   final boolean shut;

@@ -47,6 +47,20 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aShardIsNotWholeWhileItHasTwoCopiesInAZoneAndNoneInAnother() {
+    members.put("c", new Member(seats("c").getFirst(), "east", Member.State.ACTIVE));
+    members.put("d", new Member(seats("d").getFirst(), "east", Member.State.ACTIVE));
+    members.put("e", new Member(seats("e").getFirst(), "west", Member.State.ACTIVE));
+    reports("d");
+    assertThat(health(1).troubles()).isEmpty();
+
+    reports("e");
+
+    assertThat(trouble()).isEqualTo("crowded_in_a_zone [a, b]");
+    assertThat(health(1).underReplicatedShards()).isOne();
+  }
+
+  @Test
   void aShardThatNobodyMentionsIsNotWhole() {
     assertThat(health(3).underReplicatedShards()).isEqualTo(2);
     assertThat(health(3).unservedShards()).isEqualTo(2);
