@@ -10,6 +10,7 @@ import dev.holdfast.faults.cluster.Folders;
 import dev.holdfast.faults.cluster.Member;
 import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.http.Call;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,35 @@ class LossAfterRestoreIT {
         .containsPattern("holdfast_accepted_losses_total [1-9]");
     assertThat(operator.expect(1, "restore", backup.toString())).contains("reopened empty");
     awaitTickets(keptAccount, soldByLostShow);
+  }
+
+  @Test
+  void aShardThatLosesEveryCopyAlongWithTheCoordinatorNeedsNoBackupToReopen(@TempDir Path backup) {
+    try (var original = new Site("before-rebuild", "--nodes=3", "--shards=8")) {
+      new Operator(original.node(0)).expect(0, "backup", backup.toString());
+    }
+    site = new Site("rebuild-after-restore", "--nodes=4", "--restore=" + backup);
+    site.cluster.awaitFullStrength();
+    List<Node> victims = site.placement("lost").replicas();
+    Node witness = site.cluster.nodes().stream().filter(it -> !victims.contains(it)).findAny().orElseThrow();
+    await("the restore is noted", () -> Files.exists(witness.data().resolve("restored")));
+
+    Member.kill(site.cluster.members());
+    victims.forEach(node -> Folders.empty(node.data()));
+    site.cluster.coordinators().forEach(member -> Folders.empty(member.data()));
+    site.cluster.members().forEach(Member::start);
+    var rebuild =
+        List.of("rebuild-coordinator", "--wait=5s", "--coordinator=" + site.cluster.connectString());
+    await("all have reported", () -> Operator.run(rebuild, () -> "a rebuild hangs").exit() == 0);
+    var operator = new Operator(witness);
+    await("the nodes are back", () -> site.cluster.nodes().stream().allMatch(Node::isReady));
+    operator.awaitShut("majority_lost");
+
+    assertThat(operator.expect(0, "accept-loss", "--confirmed-writes-may-be-lost"))
+        .contains("start empty")
+        .doesNotContain("sealed");
+    operator.awaitFullStrength();
+    sell("lost", "account");
   }
 
   /** Returns the id of some object whose replicas are on such nodes. */

@@ -5,6 +5,7 @@ import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settings those of the cluster that the disk last joined, or null if it has none
  * @param schemas the disk's copy of what the cluster's jars have declared
+ * @param restored each shard's earlier epochs, if the disk knows of a complete restore; else empty
  */
 public record NodeReport(
     DiskReport disk,
     Addresses addresses,
     @Nullable ClusterSettings settings,
-    SchemaHistory schemas) {
+    SchemaHistory schemas,
+    List<Long> restored) {
   NodeId node() {
     return disk.self().node();
   }
@@ -27,7 +30,8 @@ public record NodeReport(
         DiskReport.read(in),
         Addresses.read(in),
         in.flag() ? ClusterSettings.read(in) : null,
-        SchemaHistory.decode(in.bytes()));
+        SchemaHistory.decode(in.bytes()),
+        in.list(Decoder::number));
   }
 
   void write(Encoder out) {
@@ -37,6 +41,6 @@ public record NodeReport(
     if (settings != null) {
       settings.write(out);
     }
-    out.bytes(schemas.encode());
+    out.bytes(schemas.encode()).list(restored, (epochs, _) -> out.number(epochs));
   }
 }

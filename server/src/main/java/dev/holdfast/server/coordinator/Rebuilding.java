@@ -196,6 +196,14 @@ public final class Rebuilding {
             .map(NodeReport::schemas)
             .reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
     SchemaRecord.carryOver(znodes, layout, schemas);
+    // Or a shard whose every copy is lost would be taken for one that still awaits its backup.
+    List<Long> restored =
+        answers.reports().values().stream()
+            .map(NodeReport::restored)
+            .filter(epochs -> !epochs.isEmpty())
+            .findAny()
+            .orElse(List.of());
+    RestoredShards.carryOver(znodes, layout, restored);
     var mailbox = new RebuildMailbox(znodes);
     Optional<Op> unlessOvertaken = mailbox.whileLatest(answers.request());
     if (unlessOvertaken.isEmpty()) {

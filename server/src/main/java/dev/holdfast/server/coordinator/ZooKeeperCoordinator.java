@@ -292,6 +292,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return new RestoredShards(connection, layout, loop);
   }
 
+  /** Once every shard has been restored, gives {@code keep} their earlier epochs, off the loop. */
+  public void onRestored(Consumer<List<Long>> keep) {
+    connection.spawn(() -> keep.accept(RestoredShards.awaitAll(connection, layout)));
+  }
+
   /** An ensemble that has lost this generation's data is of no more use than one that is down. */
   public boolean isConnected() {
     return connection.isConnected() && holdsCluster;

@@ -11,8 +11,10 @@ import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.NodeReport;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.DataFolder;
+import dev.holdfast.server.disk.RestoreFile;
 import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,7 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
       log.warn("Telling a rebuild of the coordinator that {} holds no data", config.data());
       var nothing = Remembered.on(FoundDisk.empty());
       var disk = new DiskReport(self(ReplicaId.NO_DISK), asked, nothing);
-      return new NodeReport(disk, config.addresses(), null, SchemaHistory.EMPTY);
+      return new NodeReport(disk, config.addresses(), null, SchemaHistory.EMPTY, List.of());
     }
     // The folder's lock shows that no earlier run is still at work on it.
     try (var folder =
@@ -45,7 +47,8 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
           disk,
           config.addresses(),
           folder.settings().map(ClusterSettings::decode).orElse(null),
-          new SchemaFile(config.data(), cluster.get()).read());
+          new SchemaFile(config.data(), cluster.get()).read(),
+          new RestoreFile(config.data(), cluster.get()).read());
     }
   }
 

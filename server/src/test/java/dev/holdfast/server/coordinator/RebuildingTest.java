@@ -193,7 +193,8 @@ class RebuildingTest extends CoordinatorFixture {
                 disk,
                 TestNode.applicant(name, 7, Set.of()).addresses(),
                 settings,
-                historyOf(List.of(name)));
+                historyOf(List.of(name)),
+                List.of());
           }
         };
     String servers = ensemble.connectString();
