@@ -39,4 +39,4 @@ The origin then says that the shard was emptied, and a repeated `restore` report
 
 The copy is written just after a shard opens, and again by its next owner after a rebuild of the coordinator. A shard that loses every
 replica while there is no such copy, as when the coordinator's disks go together with its own, stays sealed. `restore` then loads it
-again, which is safe but needs the old backup.
+again, which is safe but needs the old backup. [That has since been mended](bugs/a-restored-shard-stayed-sealed.md).

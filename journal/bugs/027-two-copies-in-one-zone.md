@@ -10,4 +10,4 @@
 
 **Test.** `BalancingTest.shardsThatDoubledUpWhileAZoneWasAwaySpreadOutAgain`.
 
-**Cost.** One more copy of each such shard, within the usual bound on copies that arrive at a node. `status` shows the moves, but says nothing of a poor spread in the seconds before the balancer begins.
+**Cost.** One more copy of each such shard, within the usual bound on copies that arrive at a node.

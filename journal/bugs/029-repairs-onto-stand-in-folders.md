@@ -10,4 +10,4 @@
 
 **Test.** `RebuildStoriesTest.repairGivesNothingToANodeThatMayBeRunningWithoutItsVolume`.
 
-**Cost.** Healthy shards may stay short of a copy, and a drain may wait, until the volumes are back or the loss is accepted.
+**Cost.** Healthy shards may stay short of a copy, and a drain may wait, until the volumes are back or the loss is accepted. A node that is added meanwhile gets nothing either.

@@ -80,7 +80,8 @@ class LossAfterRestoreIT {
     site = new Site("rebuild-after-restore", "--nodes=4", "--restore=" + backup);
     site.cluster.awaitFullStrength();
     List<Node> victims = site.placement("lost").replicas();
-    Node witness = site.cluster.nodes().stream().filter(it -> !victims.contains(it)).findAny().orElseThrow();
+    Node witness =
+        site.cluster.nodes().stream().filter(it -> !victims.contains(it)).findAny().orElseThrow();
     await("the restore is noted", () -> Files.exists(witness.data().resolve("restored")));
 
     Member.kill(site.cluster.members());
@@ -88,7 +89,8 @@ class LossAfterRestoreIT {
     site.cluster.coordinators().forEach(member -> Folders.empty(member.data()));
     site.cluster.members().forEach(Member::start);
     var rebuild =
-        List.of("rebuild-coordinator", "--wait=5s", "--coordinator=" + site.cluster.connectString());
+        List.of(
+            "rebuild-coordinator", "--wait=5s", "--coordinator=" + site.cluster.connectString());
     await("all have reported", () -> Operator.run(rebuild, () -> "a rebuild hangs").exit() == 0);
     var operator = new Operator(witness);
     await("the nodes are back", () -> site.cluster.nodes().stream().allMatch(Node::isReady));
