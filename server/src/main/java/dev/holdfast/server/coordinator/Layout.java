@@ -14,7 +14,7 @@ import java.util.List;
  *             /progress-NAME how far each node's log was lately synced (D9)
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
- *             /nodes/NAME/unstarted  empty; until a run of the node is about to answer peers (D3)
+ *             /unstarted-NAME empty; until a run of the node is about to answer peers (D3)
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
  *             /restored/N    the origin of each shard that has been restored from a backup
@@ -85,8 +85,9 @@ record Layout(ClusterSettings settings) {
     return restored() + "/" + shard;
   }
 
+  /** Not under {@link #nodes}, where the publisher takes whatever changes for a node. */
   String unstarted(NodeId node) {
-    return node(node) + "/unstarted";
+    return base() + "/unstarted-" + node;
   }
 
   String rollback() {

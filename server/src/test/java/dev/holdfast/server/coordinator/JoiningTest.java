@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -217,6 +218,18 @@ class JoiningTest extends CoordinatorFixture {
 
     assertThat(join("n0").registration.isNew()).isFalse();
     assertThat(superseded).isNotDone();
+  }
+
+  /** The publisher watches all that lies there, and fails on a name that is no node's. */
+  @Test
+  void aNewNodePutsNothingButItsRegistrationAmongTheNodes() throws Exception {
+    String nodes = new Layout(form(1, 3).getFirst().coordinator.settings()).nodes();
+
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+      List<String> all = connection.retry(it -> ZKUtil.listSubTreeBFS(it.zooKeeper(), nodes));
+
+      assertThat(all).containsExactlyInAnyOrder(nodes, nodes + "/n0", nodes + "/n1", nodes + "/n2");
+    }
   }
 
   @Test
