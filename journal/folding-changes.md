@@ -18,7 +18,7 @@ The stamp was compared only in probes, and pushes were folded in between. Tests 
 **Nothing for Larkfield in steady state.** The revision counts only turns that write the object's cells or maps without publishing. Kept refusals and the bookkeeping of calls are neither.
 
 **Whole views for the watchers, unless the changes prove right.** Sending 50,000 watchers a megabyte for each step of an upgrade is not possible. So a relay that has fetched a view
-tries the changes that it held back on the old copy. If the result encodes like the fetched view, watchers are sent those changes, and otherwise the whole view. Either way they end at what the owner made. (Only changes with the copy's own stamp are still tried: see [bug 8](bugs/008-changes-across-stamps.md).)
+tries the changes that it held back on the old copy. If the result encodes like the fetched view, watchers are sent those changes, and otherwise the whole view. Either way they end at what the owner made. (Only changes with the copy's own stamp are still tried: see [bug 8](bugs/008-changes-across-stamps.md). Of a JSON feed, [only one](bugs/another-builds-changes.md) of another build's is.)
 
 **Fetches.** A relay with other code now moves only by fetching. Each relay waited a second for each megabyte, but 300 of them would still ask the owner for 300 MB a second. So the owner
 books each fetch and tells the relay how long to wait (`ViewBudget`): all together get 125 MB a second, and a quarter of the object's time. By that arithmetic the watchers of the largest show are up to a second behind during

@@ -18,3 +18,5 @@ A detour has only one helper, so now only a voter's own link counts.
 
 **The cost.** A dead majority cannot be told from a cut, so after 20 s it closes its shard's watchers on healthy nodes too. A stranded watcher is stale for those 20 s.
 We chose them so that two replicas which die together can be restarted first.
+
+**Review.** Both outside scripts pass. By reading, a relay that hears a majority always has a detour to a working owner, since two majorities share a voter. That leaves an owner that answers and refuses, which [did freeze watchers](watchers-froze-beside-an-older-jar.md).

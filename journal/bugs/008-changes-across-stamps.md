@@ -17,3 +17,5 @@ and `Class-Path` entries with characters such as `[`. It now covers them (`Appli
 
 **The cost,** which we did not measure. Each watcher of a busy feed gets one whole view whenever the owner's code changes. An object that mixes published and
 unpublished writes sends its watchers whole views as often as its relays fetch them.
+
+**Review.** Both outside scripts pass. `RandomFeedsTest` mixes published and unpublished writes, withdrawals, upgrades, lapsed leases, and lost and reordered pushes, and judges every step of every listener. It found [one more false view](another-builds-changes.md), and after that fix none in 5,000 seeds.

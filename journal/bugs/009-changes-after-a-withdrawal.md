@@ -15,3 +15,5 @@ it exists, with `Context.publisher(feed, exists, view)`. Larkfield does, or each
 
 **The cost,** which we did not measure. Without `exists`, every turn that publishes to a watched feed makes the view. A view of 64 KiB or more counts as watched
 for as long as its changes are stored, which is a million changes after its last probe. A probe's answer lost a field, so the wire changed.
+
+**Review.** The outside script passes. `RandomFeedsTest` mixes published and unpublished writes, withdrawals, upgrades, lapsed leases, and lost and reordered pushes. In 5,000 seeds no listener got a change from a turn that began with the view withdrawn.

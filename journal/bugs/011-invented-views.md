@@ -13,3 +13,5 @@ in its place. A relay still leaves out the components that it does not know. A f
 
 **The cost.** While an upgrade adds or removes a component of a view, some nodes cannot serve some objects' watchers, who must find another node.
 If it both adds and removes, only nodes with the owner's jar can. Larkfield's view is an array of bytes, and is not affected.
+
+**Review.** The outside script passes. Leaving out a component of a change could still mislead a listener, so such a change now [comes as a whole view](another-builds-changes.md).

@@ -12,3 +12,5 @@
 
 **The cost.** The bound of 125 MB a second on all fetches now holds only up to 250 relays with a view of a megabyte. A view that is always slow, and keeps changing without a publish,
 can take as much of its object's time as probes may, which is half while others wait.
+
+**Review.** The outside script passes, and reading found no other wait that outlasts the lease.

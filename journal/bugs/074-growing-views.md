@@ -12,3 +12,5 @@ for each megabyte. The copy then weighs twice that message, if that is more than
 **The test.** `MirrorTest`, which also shows that a view that changes much and stays small stays light.
 
 **The cost,** which we did not measure, is about one more encoding a second for each busy feed. What a binary copy holds and never shows is still not counted.
+
+**Review.** The outside script passes. The weighing was only read. A view whose decoded form is many times its message is still counted too low, as [security.md](../../docs/security.md) says.

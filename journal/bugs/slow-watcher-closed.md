@@ -9,3 +9,5 @@ The other's node was killed after 8 s, and that reader saw the end after 82 s, o
 
 **What was real.** A node gave a watcher five minutes for one message, even one that kept reading. That time now runs from the last progress (see 067). The 20 s in `FeedLimits` only space the pings.
 A slow watcher is still closed while its thread has too much memory pinned, as [security.md](../../docs/security.md) says.
+
+**Review.** We read the rules for closing again, and found none that closes a watcher whose socket keeps taking bytes on a thread that is not under pressure. The trial was not repeated.

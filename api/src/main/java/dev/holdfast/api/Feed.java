@@ -24,7 +24,8 @@ import java.util.function.Function;
  *       again. If it differs, or more has been published since, watchers get it whole, perhaps at
  *       the version that they already have.
  *   <li>A relay whose view has a component that the owner's lacks, as in a rolling upgrade, sends
- *       its watchers away and refuses new ones with 503.
+ *       its watchers away and refuses new ones with 503. So do all relays while the owner's jar
+ *       cannot read a value that the view is made of.
  * </ul>
  *
  * @param <V> the view: a {@linkplain Context stored value} of at most 8 MiB

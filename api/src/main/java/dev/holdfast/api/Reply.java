@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal such as "that seat is taken" is a {@link Problem}: an ordinary answer, which keeps
  * whatever the turn changed. Like a success, it is kept under the request's idempotency key.
+ *
+ * <p>A reply may have 8 MiB. One that is kept counts among its turn's writes, which may have 4 MiB
+ * in all. Beyond either, the turn is rolled back and the client gets 500.
  */
 public sealed interface Reply {
   /** Returns the HTTP status. */

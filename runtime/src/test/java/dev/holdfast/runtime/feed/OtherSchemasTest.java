@@ -7,8 +7,8 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.feed.Newsroom.Reader;
+import dev.holdfast.runtime.port.Response;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The relay's jar and the owner's give a feed's records different components. */
@@ -30,7 +30,7 @@ class OtherSchemasTest {
   void aRelayRefusesAViewThatLacksAComponentOfItsOwn() {
     Reader reader = join(Priced.class, Plain.class);
 
-    answer(0, Codec.of(Plain.class).encode(new Plain(1)), null);
+    answer(0, Codec.of(Plain.class).encode(new Plain(1)));
 
     assertThat(reader.refusal).isEqualTo(Problems.UNAVAILABLE);
   }
@@ -39,7 +39,7 @@ class OtherSchemasTest {
   void soItDoesIfTheComponentLiesDeeper() {
     Reader reader = join(PricedHall.class, Plain.class);
 
-    answer(0, Codec.of(PlainHall.class).encode(new PlainHall(List.of(new Plain(1)))), null);
+    answer(0, Codec.of(PlainHall.class).encode(new PlainHall(List.of(new Plain(1)))));
 
     assertThat(reader.refusal).isEqualTo(Problems.UNAVAILABLE);
   }
@@ -47,12 +47,24 @@ class OtherSchemasTest {
   @Test
   void itsWatchersAreSentAwayWhenTheObjectMovesToSuchAnOwner() {
     Reader reader = join(Priced.class, Plain.class);
-    answer(0, Codec.of(Priced.class).encode(new Priced(1, 500)), null);
+    answer(0, Codec.of(Priced.class).encode(new Priced(1, 500)));
     assertThat(reader.read()).contains("500");
 
-    answer(0, Codec.of(Plain.class).encode(new Plain(1)), null);
+    answer(0, Codec.of(Plain.class).encode(new Plain(1)));
 
     assertThat(reader.read()).isNull();
+    assertThat(reader.watch.hasEnded()).isTrue();
+  }
+
+  @Test
+  void soTheyAreWhenItMovesToOneThatCannotReadWhatTheViewIsMadeOf() {
+    Reader reader = join(Priced.class, Plain.class);
+    answer(0, Codec.of(Priced.class).encode(new Priced(1, 500)));
+
+    answer(Problems.UNAVAILABLE);
+    assertThat(reader.watch.hasEnded()).isFalse();
+    answer(Problems.NEEDS_ANOTHER_JAR);
+
     assertThat(reader.watch.hasEnded()).isTrue();
   }
 
@@ -60,24 +72,41 @@ class OtherSchemasTest {
   void aRelayShowsTheComponentsThatItKnowsOfAViewThatHasMore() {
     Reader reader = join(Plain.class, Plain.class);
 
-    answer(0, Codec.of(Priced.class).encode(new Priced(1, 500)), null);
+    answer(0, Codec.of(Priced.class).encode(new Priced(1, 500)));
 
     assertThat(reader.read()).isEqualTo("{'version':0,'view':{'sold':1}}");
   }
 
   @Test
+  void aChangeWithTheSameComponentsIsShownIfItLeadsToTheOwnersView() {
+    assertThat(messageAfter(Plain.class, Plain.class, new Plain(0))).contains("'changes'");
+  }
+
+  @Test
   void aChangeThatLacksAComponentComesAsAWholeView() {
+    assertThat(messageAfter(Priced.class, Plain.class, new Plain(0)))
+        .isEqualTo("{'version':1,'view':{'sold':1}}");
+  }
+
+  @Test
+  void soDoesOneThatHasAComponentWhichTheRelayWouldLeaveOut() {
+    assertThat(messageAfter(Plain.class, Priced.class, new Priced(0, 500)))
+        .isEqualTo("{'version':1,'view':{'sold':1}}");
+  }
+
+  /** The change leaves the view as it was. */
+  private <C> String messageAfter(Class<?> relaysType, Class<C> ownersType, C change) {
+    var stamp = new Stamp(new Lineage(2, 1, 0, 0, Codec.of(ownersType).schema()), 0);
     byte[] view = Codec.of(Plain.class).encode(new Plain(1));
-    Reader reader = join(Plain.class, Priced.class);
-    answer(0, view, null);
+    Reader reader = join(Plain.class, relaysType);
+    answer(new Probe.Answer(stamp, 0, 0, null, view).toResponse());
     reader.read();
-    var header = new ChangeHeader(STAMP.lineage().changes());
-    byte[] change = Codec.of(Plain.class).encode(new Plain(0), header);
-    var topic = new Topic(Newsroom.OBJECT, "board");
-
-    answer(1, view, new Push(topic, STAMP, 0, 1, new Encoder().bytes(change).toBytes()));
-
-    assertThat(reader.read()).isEqualTo("{'version':1,'view':{'sold':1}}");
+    byte[] bytes = Codec.of(ownersType).encode(change, new ChangeHeader(stamp.lineage().changes()));
+    var push =
+        new Push(
+            new Topic(Newsroom.OBJECT, "board"), stamp, 0, 1, new Encoder().bytes(bytes).toBytes());
+    answer(new Probe.Answer(stamp, 1, 0, push, view).toResponse());
+    return reader.read();
   }
 
   private <V, C> Reader join(Class<V> view, Class<C> change) {
@@ -86,11 +115,14 @@ class OtherSchemasTest {
     return reader;
   }
 
-  private void answer(long version, byte[] view, @Nullable Push changes) {
+  private void answer(long version, byte[] view) {
+    answer(new Probe.Answer(STAMP, version, 0, null, view).toResponse());
+  }
+
+  private void answer(Response response) {
     while (room.probes.isEmpty()) {
       room.tick();
     }
-    var answer = new Probe.Answer(STAMP, version, 0, changes, view);
-    room.probes.remove().reply().accept(answer.toResponse());
+    room.probes.remove().reply().accept(response);
   }
 }

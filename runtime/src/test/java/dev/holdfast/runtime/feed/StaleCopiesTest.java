@@ -59,14 +59,32 @@ class StaleCopiesTest {
   }
 
   @Test
-  void suchARelayFetchesALargeViewOnlyOnceASecond() {
+  void norDoesItShowAJsonFeedsChangesThatPassThroughAnotherView() {
+    room.upgrade(2, words -> words.toUpperCase(Locale.ROOT));
+    Reader reader = watching();
+    room.write("b");
+    room.erase();
+
+    assertThat(nextMessage(reader)).isEqualTo("{'version':2,'view':''}");
+  }
+
+  /** The watchers of a binary feed are still spared the whole of it. */
+  @ParameterizedTest(name = "binary: {0}, so watchers never get {1}")
+  @CsvSource({"true,view", "false,changes"})
+  void suchARelayFetchesALargeViewOnlyOnceASecond(boolean isBinary, String never) {
     room.write("x".repeat(1_000_000));
     room.upgrade(2, words -> words);
-    Reader reader = watching();
+    Feed<String, String> binary =
+        Feed.binary(
+            "words", String.class, String.class, view -> new JsonCopy<>(view, String::concat));
+    var reader = room.new Reader();
+    room.relay.watch(Newsroom.OBJECT, isBinary ? binary : Newsroom.WORDS, reader);
+    room.run(30);
+    assertThat(reader.read()).contains("'view'");
 
     for (int i = 0; i < 300; i++) {
       write("a");
-      assertThat(String.valueOf(reader.read())).doesNotContain("view");
+      assertThat(String.valueOf(reader.read())).doesNotContain(never);
     }
 
     assertThat(room.viewsSent).isBetween(3, 5);

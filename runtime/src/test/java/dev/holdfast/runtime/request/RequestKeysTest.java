@@ -36,6 +36,17 @@ class RequestKeysTest {
   }
 
   @Test
+  void aChangeWhoseReplyIsTooLargeToKeepFailsAndChangesNothing() {
+    ObjectRequest wordy = rig.post("x", x -> x.count.next() + "a".repeat(5_000_000));
+
+    assertThat(rig.outsider.send(wordy.withKey("k", true)).status).isEqualTo(500);
+    rig.takeOver(rig.b);
+
+    assertThat(rig.outsider.send(wordy.withKey("k", true)).status).isEqualTo(500);
+    assertThat(rig.b.send(increment).body).isEqualTo("1");
+  }
+
+  @Test
   void aRepeatGetsTheFirstAnswerOnAnyNodeAfterATakeover() {
     rig.a.send(increment.withKey("k", false));
     rig.a.send(increment);
