@@ -11,3 +11,5 @@ clients' tests now mark their successes.
 
 **Cost.** A success has 25 more bytes. These clients get no success from an older node, or through a proxy that strips the header: a change then ends
 as `OutcomeUnknown`, whose cause names the header. So upgrade the nodes first.
+
+**Review.** The outside script passes. Both clients were read for another way to a success (a redirect, a body that is not JSON, a proxy's page in place of the map), and none was found.

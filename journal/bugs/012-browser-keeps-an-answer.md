@@ -9,3 +9,5 @@
 **Test.** `GatewayTest.noCacheMayKeepAnAnswer`.
 
 **Cost.** An answer has 25 more bytes. Assets may not be kept either, so an upgrade's page is seen at once.
+
+**Review.** The outside script passes. By reading, both ports and a refused handshake encode their answers in the one place that adds the header.

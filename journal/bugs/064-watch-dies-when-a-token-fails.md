@@ -13,3 +13,5 @@ gives it to `onDisconnect`. An `openSocket` or an `onDisconnect` that throws no 
 **Test.** `HoldfastTest.aWatchAsksAgainForCredentialsThatFailOrNeverCome`, and `holdfast.test.js`.
 
 **Cost.** A supplier that always throws no longer ends its watch.
+
+**Review.** The outside script passes. Both clients were read for a supplier that throws, hangs or returns nothing, and no way to end the watch was found.

@@ -9,3 +9,5 @@
 **Test.** `GuideTest.aSupplierOfCredentialsMayLogInThroughItsOwnClient`.
 
 **Cost.** A new client's first calls go through a seed, which is one more hop.
+
+**Review.** The outside script passes. By reading, nothing waits for a map any more, and no lock is held while the supplier runs.

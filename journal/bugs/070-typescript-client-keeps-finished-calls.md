@@ -9,3 +9,5 @@
 **Test.** In `holdfast.test.js`, a call that has ended leaves no timer.
 
 **Cost.** None is known.
+
+**Review.** The outside script passes. By reading, every timer and listener of a call is cleared on each of its ways out, also while it waits for a handshake's turn.

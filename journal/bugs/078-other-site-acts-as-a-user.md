@@ -13,3 +13,5 @@
 
 **Cost.** A page of another origin whose requests carry any cookie needs `--allow-origin`, as the refusal says. So may a watch behind a proxy that
 changes `Host`.
+
+**Review.** The outside script passes. We read it for `Origin: null`, a same-site origin and a plain page under the name of an encrypted port. Each counts as foreign.

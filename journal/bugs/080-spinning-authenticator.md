@@ -1,6 +1,6 @@
 # A stranger who made the authenticator spin shut all clients out, and the node stayed ready
 
-**Fixed.** A loop in an authenticator or a feed now throws at a [checkpoint](091-greedy-fold.md) once it is given up, so its thread is not lost.
+**Fixed.** A loop in an authenticator or a feed now throws at a [checkpoint](091-greedy-fold.md) half a minute after it is given up, so its thread is not lost.
 A node that has lost 64 helpers of one thread all the same stops, and its service manager starts it afresh.
 
 **How it showed.** After 65 requests that made the authenticator spin, every client got 429 for good, and `/health/ready` said 200.
@@ -13,3 +13,5 @@ The same bound let 64 spinning feeds shut all the feeds of a thread.
 **The tests.** `ApplicationLoaderTest.codeThatNeverReturnsIsStoppedOnceItIsGivenUp`, and `HelperThreadTest.onlySoManyThreadsAreLostAndThenTheNodeStops`. `lateTasksThatHaveEndedDoNotCount` shows that slow calls alone stop nothing.
 
 **The cost.** A stranger who can make the authenticator stick in the JDK's own code can make a node restart every two minutes, which loses no data and closes that node's watchers.
+
+**Review.** Stopping a call after only two seconds [could leave shared state half changed](checkpoints-harmed-correct-code.md), so it now comes later, and never under a lock.

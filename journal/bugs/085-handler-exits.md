@@ -6,7 +6,9 @@
 
 **The cause.** Such a death looks like a kill from outside, which quarantine rightly never counts.
 
-**The fix.** `ApplicationLoader` replaces those calls as it adds its [checkpoints](091-greedy-fold.md). Refusing the jar instead would also refuse libraries that never reach such a call.
+**The fix.** `Rewriter` replaces those calls as it adds its [checkpoints](091-greedy-fold.md). Refusing the jar instead would also refuse libraries that never reach such a call.
 This contains a mistake, and is no sandbox: reflection, a method reference and native code get past it.
 
 **The tests.** `ApplicationLoaderTest.theProcessCannotBeEnded` and `CheckpointsIT.aHandlerCannotHaltTheProcess`. The cost is that of the checkpoints.
+
+**Review.** The outside script passes. The replacements were read for what they change in a correct application: only `readAllBytes` [did](checkpoints-harmed-correct-code.md).

@@ -6,14 +6,16 @@
 
 **The cause.** A fold runs outside any log, so quarantine knew nothing of it, and Java cannot stop a thread.
 
-**The fix.** `ApplicationLoader` puts a call before each backward branch, each new array and each lambda's body, in the application's classes and its libraries'. It does nothing unless the thread is a helper.
+**The fix.** `Rewriter` puts a call before each backward branch, each new array and each lambda's body, in the application's classes and its libraries'. It does nothing unless the thread is a helper.
 There it throws if the task has been given up, asks for an array of over an eighth of the heap, or keeps doubling a buffer past a sixteenth. A task that has allocated much while the heap is nearly full
-waits for a full collection, and throws if 22/32 of the heap survives that. Regular expressions and `readAllBytes` are wrapped, as the JDK's loops that a token most plausibly reaches.
+waits for a full collection, and throws if 22/32 of the heap survives that and the heap has grown meanwhile. Regular expressions and `readAllBytes` are wrapped, as the JDK's loops that a token most plausibly reaches.
 
-**What is left.** The JDK's other code has no checkpoints, so one `String.repeat` or `ByteBuffer.allocate` can still end the node, each time. So can a copy that keeps a little more in each of many calls and never shows it.
+**What is left.** The JDK's other code has no checkpoints, so one `String.repeat` or `ByteBuffer.allocate` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can a loop under a lock, and a copy that keeps a little more in each of many calls and never shows it.
 Noting the running feed in a file and barring it after a restart would cover those, but would also bar whichever innocent feed was waiting for memory at that moment. We did not build that.
 
 **The tests.** `CheckpointsIT.aFeedThatWouldFillTheHeapLosesItsWatchersAndIsNamed`. `oneThatOnlyMakesMoreGarbageThanTheHeapHoldsIsLeftAlone` shows that garbage alone is not punished,
 and `ApplicationLoaderTest` that every class of a large library still passes the verifier.
 
-**The cost,** which we did not measure. Classes load more slowly, and each turn of a loop has one more comparison. Rewritten classes lose their signers and their package's entries in the manifest.
+**The cost,** which we did not measure. Classes load more slowly, and each turn of a loop has one more comparison.
+
+**Review.** The outside script passes. The checkpoints [could harm a correct application](checkpoints-harmed-correct-code.md), and missed arrays of arrays. After that fix, 78,648 classes of 329 libraries were loaded with and without rewriting, with no difference in whether they link, or in their version, location or signers.

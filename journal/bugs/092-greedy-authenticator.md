@@ -9,3 +9,5 @@
 **The fix.** The [checkpoints](091-greedy-fold.md) stop the authenticator before the heap runs out, so the node keeps that rule. An allocation inside the JDK, as by `ByteBuffer.allocate`, meets none.
 
 **The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array and a builder that doubles. The cost is that of the checkpoints.
+
+**Review.** The outside script passes. What [091](091-greedy-fold.md) says holds here too, and `faults/outside/open/one-call-exhausts-the-heap.py` shows what is open.

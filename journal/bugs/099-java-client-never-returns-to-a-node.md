@@ -9,3 +9,5 @@
 **Test.** `GuideTest.aClientWithNoMapReturnsToANodeThatFailedOnce`.
 
 **Cost.** None is known.
+
+**Review.** The outside script passes. By reading, watches forget old failures as calls do.

@@ -10,3 +10,5 @@ hour, would repeat the order under a key that had been forgotten. Its buyer coul
 **Test.** In `holdfast.test.js`, a change is not repeated after its deadline. No test puts the page itself to sleep.
 
 **Cost.** A call has one more option.
+
+**Review.** By reading, the deadline is checked after the credentials and the wait for a connection, just before each attempt. A wall clock that is set back still defeats it.

@@ -15,3 +15,5 @@ thread gives fewer. The wait counts against the call's patience, and not against
 **Test.** In `holdfast.test.js`, a crowd of calls makes its TLS connections one at a time.
 
 **Cost.** A process makes at most 200 connections a second to each node over `https`.
+
+**Review.** By reading, a call that gives up leaves the queue, and a turn that it had been given costs one connection at most. The trial was not repeated.

@@ -1,37 +1,19 @@
 package dev.holdfast.server.turn;
 
-import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.MTD_void;
-
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.Label;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.attribute.StackMapTableAttribute;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
-import java.lang.classfile.instruction.NewReferenceArrayInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
+import java.lang.StackWalker.StackFrame;
 import java.net.JarURLConnection;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,37 +24,24 @@ import org.slf4j.LoggerFactory;
  */
 public final class ApplicationLoader extends URLClassLoader {
   private static final Logger log = LoggerFactory.getLogger(ApplicationLoader.class);
-  private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
-
-  /** Each has a namesake in {@link Checkpoints}, which takes any receiver as this type. */
-  private static final Map<String, Class<?>> REPLACED =
-      Map.of(
-          "java/lang/System.exit", System.class,
-          "java/lang/Runtime.exit", Runtime.class,
-          "java/lang/Runtime.halt", Runtime.class,
-          "java/lang/String.matches", String.class,
-          "java/util/regex/Pattern.matches", Pattern.class,
-          "java/util/regex/Pattern.matcher", Pattern.class,
-          "java/io/InputStream.readAllBytes", InputStream.class,
-          "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
-          "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
-
-  /**
-   * No branch is added, so the old stack maps still hold. Making new ones would need every class
-   * that a method mentions, and libraries mention optional ones.
-   */
-  private static final ClassFile CLASS_FILES =
-      ClassFile.of(
-          ClassFile.StackMapsOption.DROP_STACK_MAPS,
-          ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS,
-          ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
 
   static {
     registerAsParallelCapable();
   }
 
+  private final Map<String, Set<String>> lockingMethodsByClass = new ConcurrentHashMap<>();
+
   public ApplicationLoader(URL jar, ClassLoader parent) {
     super("application", new URL[] {jar}, parent);
+  }
+
+  /** Returns whether a frame is of an application's method that may hold a lock. */
+  static boolean takesLock(StackFrame frame) {
+    return frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
+        && loader
+            .lockingMethodsByClass
+            .getOrDefault(frame.getClassName(), Set.of())
+            .contains(frame.getMethodName() + frame.getDescriptor());
   }
 
   @Override
@@ -85,82 +54,39 @@ public final class ApplicationLoader extends URLClassLoader {
       URLConnection connection = file.openConnection();
       byte[] rewritten;
       try (InputStream in = connection.getInputStream()) {
-        rewritten = rewrite(in.readAllBytes());
+        var rewriter = new Rewriter(in.readAllBytes());
+        lockingMethodsByClass.put(name, rewriter.lockingMethods());
+        rewritten = rewriter.rewritten();
       } catch (IllegalArgumentException e) {
         log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);
         return super.findClass(name);
       }
-      URL source = connection instanceof JarURLConnection jar ? jar.getJarFileURL() : file;
-      return defineClass(
-          name, rewritten, 0, rewritten.length, new CodeSource(source, (CodeSigner[]) null));
-    } catch (IOException e) {
+      CodeSource source =
+          connection instanceof JarURLConnection jar
+              ? enter(jar, name)
+              : new CodeSource(folderOf(file, name), (CodeSigner[]) null);
+      return defineClass(name, rewritten, 0, rewritten.length, source);
+    } catch (IOException | URISyntaxException e) {
       throw new ClassNotFoundException(name, e);
     }
   }
 
-  private static byte[] rewrite(byte[] original) {
-    return CLASS_FILES.transformClass(
-        CLASS_FILES.parse(original),
-        ClassTransform.transformingMethods((method, element) -> {
-          if (element instanceof CodeModel code) {
-            method.withCode(out -> rewrite(code, out));
-          } else {
-            method.with(element);
-          }
-        }));
-  }
-
-  private static void rewrite(CodeModel code, CodeBuilder out) {
-    // A lambda is often the body of a loop in the JDK's code, such as a stream's.
-    if (code.parent().orElseThrow().methodName().stringValue().startsWith("lambda$")) {
-      out.invokestatic(CHECKPOINTS, "pass", MTD_void);
-    }
-    var passed = new HashSet<Label>();
-    for (CodeElement element : code) {
-      switch (element) {
-        case LabelTarget target -> passed.add(target.label());
-        case BranchInstruction branch when passed.contains(branch.target()) ->
-            out.invokestatic(CHECKPOINTS, "pass", MTD_void);
-        case NewPrimitiveArrayInstruction array -> beforeArray(array.typeKind(), out);
-        case NewReferenceArrayInstruction _ -> beforeArray(TypeKind.REFERENCE, out);
-        case InvokeInstruction call when replace(call, out) -> {
-          continue;
-        }
-        default -> {}
+  /** Libraries read their own version from their package, and some check their signers. */
+  private CodeSource enter(JarURLConnection jar, String className) throws IOException {
+    String packageName = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    Manifest manifest = getDefinedPackage(packageName) == null ? jar.getManifest() : null;
+    if (manifest != null && !packageName.isEmpty()) {
+      try {
+        definePackage(packageName, manifest, jar.getJarFileURL());
+      } catch (IllegalArgumentException _) {
+        // Another thread has just defined it.
       }
-      out.with(element);
     }
-    code.findAttribute(Attributes.stackMapTable())
-        .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
+    return new CodeSource(jar.getJarFileURL(), jar.getJarEntry().getCodeSigners());
   }
 
-  private static void beforeArray(TypeKind elements, CodeBuilder out) {
-    int elementBytes =
-        switch (elements) {
-          case BOOLEAN, BYTE -> 1;
-          case CHAR, SHORT -> 2;
-          case INT, FLOAT -> 4;
-          default -> 8;
-        };
-    out.dup()
-        .loadConstant(elementBytes)
-        .invokestatic(CHECKPOINTS, "beforeArray", MethodTypeDesc.of(CD_void, CD_int, CD_int));
-  }
-
-  /** Calls the replacement of a method, and returns false if it has none. */
-  private static boolean replace(InvokeInstruction call, CodeBuilder out) {
-    String name = call.name().stringValue();
-    Class<?> receiver = REPLACED.get(call.owner().asInternalName() + "." + name);
-    if (receiver == null || call.opcode() == Opcode.INVOKESPECIAL) {
-      return false;
-    }
-    MethodTypeDesc type = call.typeSymbol();
-    out.invokestatic(
-        CHECKPOINTS,
-        name,
-        call.opcode() == Opcode.INVOKESTATIC
-            ? type
-            : type.insertParameterTypes(0, ClassDesc.of(receiver.getName())));
-    return true;
+  private static URL folderOf(URL file, String className) throws IOException, URISyntaxException {
+    int depth = (int) className.chars().filter(it -> it == '.').count();
+    return file.toURI().resolve("./" + "../".repeat(depth)).toURL();
   }
 }

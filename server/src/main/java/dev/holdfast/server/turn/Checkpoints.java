@@ -22,9 +22,9 @@ public final class Checkpoints {
   }
 
   /** Comes before an array is made. */
-  public static void beforeArray(int length, int elementBytes) {
+  public static void beforeAllocating(long bytes) {
     if (Thread.currentThread() instanceof StoppableThread helper) {
-      helper.beforeAllocating((long) length * elementBytes);
+      helper.beforeAllocating(bytes);
     }
   }
 
@@ -63,7 +63,7 @@ public final class Checkpoints {
 
   /** Replaces {@link InputStream#readAllBytes}, which may inflate a few bytes to any size. */
   public static byte[] readAllBytes(InputStream in) throws IOException {
-    if (!(Thread.currentThread() instanceof StoppableThread)) {
+    if (!(Thread.currentThread() instanceof StoppableThread) || hasOwnReadAllBytes(in)) {
       return in.readAllBytes();
     }
     return new FilterInputStream(in) {
@@ -72,12 +72,21 @@ public final class Checkpoints {
       @Override
       public int read(byte[] into, int offset, int length) throws IOException {
         // All that is read is copied into one array in the end.
-        beforeArray(Math.clamp(readBytes, 0, Integer.MAX_VALUE), 1);
+        beforeAllocating(readBytes);
         int read = super.read(into, offset, length);
         readBytes += read;
         return read;
       }
     }.readAllBytes();
+  }
+
+  /** Such a method may check a length or a signature, so it must not be bypassed. */
+  private static boolean hasOwnReadAllBytes(InputStream in) {
+    try {
+      return in.getClass().getMethod("readAllBytes").getDeclaringClass() != InputStream.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException("every stream has it", e);
+    }
   }
 
   private record CheckedText(CharSequence text) implements CharSequence {

@@ -1,11 +1,15 @@
 package dev.holdfast.server.turn;
 
 import com.sun.management.ThreadMXBean;
+import java.lang.StackWalker.StackFrame;
 import java.lang.management.ManagementFactory;
+import java.util.function.Predicate;
 
 /**
  * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
- * checkpoint} once it has been given up, or if it is about to exhaust the heap.
+ * checkpoint} once it has been given up, or if it is about to exhaust the heap. Code that may hold
+ * a lock is left to go on, even if that costs the node a restart: a throw would hand what the lock
+ * guards to the next caller half changed.
  */
 final class StoppableThread extends Thread {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -34,6 +38,8 @@ final class StoppableThread extends Thread {
   private static final long LITTLE_BYTES = 1 << 10;
 
   private static final ThreadMXBean METER = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private volatile boolean givenUp;
   private boolean outOfMemory;
@@ -41,6 +47,7 @@ final class StoppableThread extends Thread {
   private int stride;
   private long allocatedAtReading;
   private long allocatedAtCollection;
+  private long leastUsedBytes;
   private long largestStepBytes;
   private int growths;
 
@@ -54,6 +61,7 @@ final class StoppableThread extends Thread {
     outOfMemory = false;
     stride = STRIDE_MIN;
     untilReading = STRIDE_MIN;
+    leastUsedBytes = HEAP_BYTES;
     largestStepBytes = 0;
     growths = 0;
     allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
@@ -68,52 +76,67 @@ final class StoppableThread extends Thread {
   }
 
   void checkpoint() {
-    if (--untilReading > 0) {
-      return;
+    if (--untilReading <= 0) {
+      read(0);
     }
+  }
+
+  /** No lock excuses a huge array, since a length that is negative would throw there too. */
+  void beforeAllocating(long bytes) {
+    if (bytes > ARRAY_BYTES_MAX && !isWithin(StoppableThread::initializesClass)) {
+      outOfMemory = true;
+      throw new Aborted("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+    }
+    if (bytes >= LARGE_BYTES || --untilReading <= 0) {
+      read(bytes);
+    }
+  }
+
+  private void read(long askedBytes) {
     // The count is not reset before a throw, so code that catches it meets another at once.
     untilReading = 0;
-    if (givenUp) {
-      abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
-    }
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;
     allocatedAtReading = allocated;
-    checkGrowth(stepBytes);
-    checkHeap(allocated);
-    stride = stepBytes < LITTLE_BYTES ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
-    untilReading = stepBytes < LARGE_BYTES ? stride : 0;
-  }
-
-  void beforeAllocating(long bytes) {
-    if (bytes > ARRAY_BYTES_MAX) {
-      abortForMemory("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+    if (givenUp) {
+      stopUnlessSpared("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+    } else if (keepsGrowing(stepBytes)) {
+      stopUnlessSpared("It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
+    } else if (fillsHeap(allocated, askedBytes)) {
+      stopUnlessSpared("It is filling the heap.");
+    } else {
+      stride = stepBytes < LITTLE_BYTES ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
+      untilReading = stepBytes < LARGE_BYTES ? stride : 0;
     }
-    if (bytes >= LARGE_BYTES) {
-      untilReading = 0;
-    }
-    checkpoint();
   }
 
   /** A builder or a list that doubles would go from half of the heap to all of it in one step. */
-  private void checkGrowth(long stepBytes) {
-    if (stepBytes >= LARGE_BYTES && stepBytes > largestStepBytes * 5 / 4) {
-      largestStepBytes = stepBytes;
-      if (++growths > GROWTHS_MAX && stepBytes > ARRAY_BYTES_MAX / 2) {
-        abortForMemory("It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
-      }
+  private boolean keepsGrowing(long stepBytes) {
+    if (stepBytes < LARGE_BYTES || stepBytes <= largestStepBytes * 5 / 4) {
+      return false;
     }
+    largestStepBytes = stepBytes;
+    return ++growths > GROWTHS_MAX && stepBytes > ARRAY_BYTES_MAX / 2;
   }
 
-  /** The task waits for the collector, which it could otherwise outrun. */
-  private void checkHeap(long allocated) {
-    if (allocated - allocatedAtCollection > MODEST_BYTES && usedBytes() > USED_BYTES_MAX) {
-      System.gc();
-      allocatedAtCollection = allocated;
-      if (keptBytes() > KEPT_BYTES_MAX) {
-        abortForMemory("It is filling the heap.");
-      }
+  /**
+   * The task waits for the collector, which it could otherwise outrun. It is not blamed for a heap
+   * that was as full before it began.
+   */
+  private boolean fillsHeap(long allocated, long askedBytes) {
+    if (allocated - allocatedAtCollection <= MODEST_BYTES) {
+      return false;
     }
+    long usedBytes = usedBytes();
+    leastUsedBytes = Math.min(leastUsedBytes, usedBytes);
+    if (usedBytes <= USED_BYTES_MAX) {
+      return false;
+    }
+    System.gc();
+    allocatedAtCollection = allocated;
+    long keptBytes = keptBytes();
+    leastUsedBytes = Math.min(leastUsedBytes, keptBytes);
+    return keptBytes > KEPT_BYTES_MAX && keptBytes + askedBytes - leastUsedBytes > MODEST_BYTES;
   }
 
   /** The heap as a whole also holds the garbage that was made while the collector ran. */
@@ -129,17 +152,21 @@ final class StoppableThread extends Thread {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  private void abortForMemory(String why) {
-    outOfMemory = true;
-    abort(why);
-  }
-
-  /** A class whose initializer throws could never be used again, so that is left to finish. */
-  private static void abort(String why) {
-    if (StackWalker.getInstance()
-        .walk(frames -> frames.noneMatch(it -> it.getMethodName().equals("<clinit>")))) {
+  private void stopUnlessSpared(String why) {
+    if (!isWithin(frame -> initializesClass(frame) || ApplicationLoader.takesLock(frame))) {
+      outOfMemory = !givenUp;
       throw new Aborted(why);
     }
+    untilReading = STRIDE_MAX; // Walking the stack is dear.
+  }
+
+  private static boolean isWithin(Predicate<StackFrame> method) {
+    return STACK.walk(frames -> frames.anyMatch(method));
+  }
+
+  /** A class whose initializer throws could never be used again. */
+  private static boolean initializesClass(StackFrame frame) {
+    return frame.getMethodName().equals("<clinit>");
   }
 
   /** An {@code Error}, so that code which catches exceptions lets it pass. */

@@ -3,12 +3,26 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URL;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,24 +34,78 @@ class ApplicationLoaderTest {
   @ParameterizedTest
   @ValueSource(strings = {"spin", "catch", "stream", "regex"})
   void codeThatNeverReturnsIsStoppedOnceItIsGivenUp(String mistake) throws Exception {
-    Consumer<String> code = load();
+    Consumer<String> code = load(Careless.class);
     Thread waiter = Thread.currentThread();
     var thrown = new CompletableFuture<Throwable>();
 
     var _ =
-        HelperThread.run(() -> {
-          waiter.interrupt(); // It gives up at once, and not after two seconds.
-          thrown.complete(catchThrowable(() -> code.accept(mistake)));
-        });
+        HelperThread.run(
+            () -> {
+              waiter.interrupt(); // It gives up at once, and not after two seconds.
+              thrown.complete(catchThrowable(() -> code.accept(mistake)));
+            },
+            Duration.ZERO);
     var _ = Thread.interrupted();
 
     assertThat(thrown.get()).hasMessageContaining("taken longer");
   }
 
+  @Test
+  void codeThatIsOnlyLateFinishesWhatItBegan() throws Exception {
+    Consumer<String> code = load(Careful.class);
+    Thread waiter = Thread.currentThread();
+    var thrown = new CompletableFuture<@Nullable Throwable>();
+
+    var _ =
+        HelperThread.run(() -> {
+          waiter.interrupt();
+          while (!Thread.interrupted()) {
+            LockSupport.park();
+          }
+          thrown.complete(catchThrowable(() -> code.accept("unlocked")));
+        });
+    var _ = Thread.interrupted();
+
+    assertThat(thrown.get()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"method", "block", "lock"})
+  void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
+    assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
+    assertThat(failureOnceGivenUp(load(Careful.class), lock)).isNull();
+  }
+
+  @Test
+  void aHugeArrayOfArraysIsRefused() throws Exception {
+    assertThat(failureOnAHelper(load(Careless.class), "grid")).hasMessageContaining("an eighth");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"grid", "stream"})
+  void whatIsRewrittenStillDoesWhatItSays(String work) throws Exception {
+    assertThat(failureOnAHelper(load(Careful.class), work)).isNull();
+  }
+
+  @Test
+  void aClassKnowsItsVersionAndWhereItCameFrom() throws Exception {
+    URL jar = ObjectMapper.class.getProtectionDomain().getCodeSource().getLocation();
+    try (var loader = loader(jar, ObjectMapper.class.getPackageName())) {
+      assertThat(
+              loader
+                  .loadClass(ObjectMapper.class.getName())
+                  .getPackage()
+                  .getImplementationVersion())
+          .isNotNull();
+    }
+    assertThat(load(Careful.class).getClass().getProtectionDomain().getCodeSource())
+        .isEqualTo(Careful.class.getProtectionDomain().getCodeSource());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"exit", "halt"})
   void theProcessCannotBeEnded(String mistake) throws Exception {
-    Consumer<String> code = load();
+    Consumer<String> code = load(Careless.class);
 
     assertThat(catchThrowable(() -> code.accept(mistake))).hasMessageContaining("may not end");
   }
@@ -62,11 +130,36 @@ class ApplicationLoaderTest {
     }
   }
 
+  private static @Nullable Throwable failureOnAHelper(Consumer<String> code, String work)
+      throws Exception {
+    return failureOf(() -> code.accept(work), false);
+  }
+
+  private static @Nullable Throwable failureOnceGivenUp(Consumer<String> code, String work)
+      throws Exception {
+    return failureOf(() -> code.accept(work), true);
+  }
+
+  private static @Nullable Throwable failureOf(ThrowingCallable code, boolean givenUp)
+      throws Exception {
+    var thrown = new CompletableFuture<@Nullable Throwable>();
+    Runnable task = () -> thrown.complete(catchThrowable(code));
+    var helper =
+        new StoppableThread(
+            () -> ((StoppableThread) Thread.currentThread()).runMetered(task), "helper");
+    if (givenUp) {
+      helper.giveUp();
+    }
+    helper.start();
+    return thrown.get();
+  }
+
   @SuppressWarnings("unchecked")
-  private static Consumer<String> load() throws ReflectiveOperationException {
+  private static Consumer<String> load(Class<? extends Consumer<String>> code)
+      throws ReflectiveOperationException {
     URL classes = Careless.class.getProtectionDomain().getCodeSource().getLocation();
     Class<?> rewritten =
-        loader(classes, ApplicationLoaderTest.class.getName()).loadClass(Careless.class.getName());
+        loader(classes, ApplicationLoaderTest.class.getName()).loadClass(code.getName());
     return (Consumer<String>) rewritten.getConstructor().newInstance();
   }
 
@@ -85,12 +178,80 @@ class ApplicationLoaderTest {
     return new ApplicationLoader(location, parent);
   }
 
+  public static final class Careful implements Consumer<String> {
+    private final Set<Integer> revoked = new HashSet<>();
+    private final Lock lock = new ReentrantLock();
+
+    @Override
+    public void accept(String work) {
+      switch (work) {
+        case "method" -> refillInAMethod();
+        case "block" -> refillInABlock();
+        case "lock" -> refillUnderALock();
+        case "grid" -> {
+          int[][][] grid = new int[2][3][];
+          assertThat(List.of(grid.length, grid[1].length)).containsExactly(2, 3);
+        }
+        case "stream" -> assertThat(readAll(new Unpadded())).containsExactly(7);
+        default -> refill();
+      }
+    }
+
+    private synchronized void refillInAMethod() {
+      refill();
+    }
+
+    private void refillInABlock() {
+      synchronized (revoked) {
+        refill();
+      }
+    }
+
+    private void refillUnderALock() {
+      lock.lock();
+      try {
+        refill();
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private void refill() {
+      revoked.clear();
+      for (int token = 0; token < 10_000; token++) {
+        revoked.add(token);
+      }
+    }
+
+    private static byte[] readAll(InputStream in) {
+      try {
+        return in.readAllBytes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static final class Unpadded extends ByteArrayInputStream {
+    Unpadded() {
+      super(new byte[] {7, 0, 0});
+    }
+
+    @Override
+    public byte[] readAllBytes() {
+      return Arrays.copyOf(super.readAllBytes(), 1);
+    }
+  }
+
   public static final class Careless implements Consumer<String> {
     @Override
     public void accept(String mistake) {
       switch (mistake) {
         case "exit" -> System.exit(1);
         case "halt" -> Runtime.getRuntime().halt(1);
+        case "grid" -> {
+          var _ = new long[1][Integer.MAX_VALUE];
+        }
         case "regex" -> {
           var _ = ("a".repeat(200) + "!").matches("(.*a){30}");
         }

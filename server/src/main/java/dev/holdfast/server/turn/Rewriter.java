@@ -1,0 +1,178 @@
+package dev.holdfast.server.turn;
+
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Puts {@link Checkpoints} into one class file. */
+final class Rewriter {
+  private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
+  private static final MethodTypeDesc TAKES_BYTES = MethodTypeDesc.of(CD_void, CD_long);
+
+  /** An array's header, and the reference to it. */
+  private static final double ROW_BYTES = 24;
+
+  /** Each has a namesake in {@link Checkpoints}, which takes any receiver as this type. */
+  private static final Map<String, Class<?>> REPLACED =
+      Map.of(
+          "java/lang/System.exit", System.class,
+          "java/lang/Runtime.exit", Runtime.class,
+          "java/lang/Runtime.halt", Runtime.class,
+          "java/lang/String.matches", String.class,
+          "java/util/regex/Pattern.matches", Pattern.class,
+          "java/util/regex/Pattern.matcher", Pattern.class,
+          "java/io/InputStream.readAllBytes", InputStream.class,
+          "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
+          "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
+
+  /**
+   * No branch is added, so the old stack maps still hold. Making new ones would need every class
+   * that a method mentions, and libraries mention optional ones.
+   */
+  private static final ClassFile CLASS_FILES =
+      ClassFile.of(
+          ClassFile.StackMapsOption.DROP_STACK_MAPS,
+          ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS,
+          ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
+
+  private final ClassModel original;
+
+  Rewriter(byte[] classFile) {
+    original = CLASS_FILES.parse(classFile);
+  }
+
+  /** Returns the name and descriptor of each method that takes a lock anywhere in its body. */
+  Set<String> lockingMethods() {
+    return original.methods().stream()
+        .filter(Rewriter::takesLock)
+        .map(it -> it.methodName().stringValue() + it.methodType().stringValue())
+        .collect(toUnmodifiableSet());
+  }
+
+  /** A lock may be of any class, but it is given back by a method with such a name. */
+  private static boolean takesLock(MethodModel method) {
+    return method.flags().has(AccessFlag.SYNCHRONIZED)
+        || method.code().stream()
+            .flatMap(CodeModel::elementStream)
+            .anyMatch(it ->
+                it instanceof MonitorInstruction
+                    || (it instanceof InvokeInstruction call
+                        && call.name().stringValue().startsWith("unlock")));
+  }
+
+  byte[] rewritten() {
+    return CLASS_FILES.transformClass(
+        original,
+        ClassTransform.transformingMethods((method, element) -> {
+          if (element instanceof CodeModel code) {
+            method.withCode(out -> rewrite(code, out));
+          } else {
+            method.with(element);
+          }
+        }));
+  }
+
+  private static void rewrite(CodeModel code, CodeBuilder out) {
+    // A lambda is often the body of a loop in the JDK's code, such as a stream's.
+    if (code.parent().orElseThrow().methodName().stringValue().startsWith("lambda$")) {
+      out.invokestatic(CHECKPOINTS, "pass", MTD_void);
+    }
+    var passed = new HashSet<Label>();
+    for (CodeElement element : code) {
+      switch (element) {
+        case LabelTarget target -> passed.add(target.label());
+        case BranchInstruction branch when passed.contains(branch.target()) ->
+            out.invokestatic(CHECKPOINTS, "pass", MTD_void);
+        case NewPrimitiveArrayInstruction array -> beforeArray(array.typeKind(), out);
+        case NewReferenceArrayInstruction _ -> beforeArray(TypeKind.REFERENCE, out);
+        case NewMultiArrayInstruction arrays ->
+            beforeArrays(arrays, ((CodeAttribute) code).maxLocals(), out);
+        case InvokeInstruction call when replace(call, out) -> {
+          continue;
+        }
+        default -> {}
+      }
+      out.with(element);
+    }
+    code.findAttribute(Attributes.stackMapTable())
+        .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
+  }
+
+  private static void beforeArray(TypeKind elements, CodeBuilder out) {
+    out.dup().i2l().loadConstant(bytesOf(elements)).lmul();
+    out.invokestatic(CHECKPOINTS, "beforeAllocating", TAKES_BYTES);
+  }
+
+  /** The lengths wait in spare locals. The size is a double, which cannot wrap round. */
+  private static void beforeArrays(NewMultiArrayInstruction arrays, int spare, CodeBuilder out) {
+    ClassDesc elements = arrays.arrayType().asSymbol();
+    for (int i = arrays.dimensions() - 1; i >= 0; i--) {
+      out.istore(spare + i);
+      elements = elements.componentType();
+    }
+    out.loadConstant((double) bytesOf(TypeKind.from(elements)));
+    for (int i = arrays.dimensions() - 1; i >= 0; i--) {
+      out.iload(spare + i).i2d().dmul().loadConstant(ROW_BYTES).dadd();
+    }
+    out.d2l().invokestatic(CHECKPOINTS, "beforeAllocating", TAKES_BYTES);
+    for (int i = 0; i < arrays.dimensions(); i++) {
+      out.iload(spare + i);
+    }
+  }
+
+  private static long bytesOf(TypeKind element) {
+    return switch (element) {
+      case BOOLEAN, BYTE -> 1;
+      case CHAR, SHORT -> 2;
+      case INT, FLOAT -> 4;
+      default -> 8;
+    };
+  }
+
+  /** Calls the replacement of a method, and returns false if it has none. */
+  private static boolean replace(InvokeInstruction call, CodeBuilder out) {
+    String name = call.name().stringValue();
+    Class<?> receiver = REPLACED.get(call.owner().asInternalName() + "." + name);
+    if (receiver == null || call.opcode() == Opcode.INVOKESPECIAL) {
+      return false;
+    }
+    MethodTypeDesc type = call.typeSymbol();
+    out.invokestatic(
+        CHECKPOINTS,
+        name,
+        call.opcode() == Opcode.INVOKESTATIC
+            ? type
+            : type.insertParameterTypes(0, ClassDesc.of(receiver.getName())));
+    return true;
+  }
+}
