@@ -242,8 +242,8 @@ public final class Copy {
     unlessDropped(onProgress).run();
   }
 
-  boolean hasShelvedEntriesToFold() {
-    return log.shelvedThrough() > folding;
+  long shelvedBytesToFold() {
+    return log.weight(folding, log.shelvedThrough());
   }
 
   long pinnedBytes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.ListShelf;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.port.MarkFile;
@@ -16,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopiesTest {
   private static final long SHARD_BYTES_MAX = Settings.DEFAULTS.unfoldedBytesMax();
@@ -101,6 +104,24 @@ class CopiesTest {
       log.syncs.remove().run();
     }
     assertThat(ledger.entriesWritten()).isEqualTo(600);
+  }
+
+  @ParameterizedTest(name = "{0} entries")
+  @CsvSource({"1, true", "100, false"})
+  void aShutShardsShelvedEntriesPutOffCheckpointsOnlyIfMemoryCannotTakeThem(
+      int entries, boolean copiedForward) {
+    var log = new SlowLog();
+    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    var node =
+        new Copies(ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(4 << 20, 0), () -> 0);
+    Recovery.Recovered shut = recovered(entries);
+    shut.log().shelve(new ListShelf(0));
+    node.open(0, shut, () -> {});
+    log.end = Settings.DEFAULTS.checkpointBytes();
+
+    node.tick();
+
+    assertThat(ledger.entriesWritten()).isEqualTo(copiedForward ? entries : 0);
   }
 
   private static Recovery.Recovered recovered(int entries) {

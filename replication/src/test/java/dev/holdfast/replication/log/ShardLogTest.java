@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ShardLogTest {
   @Test
   void shelvedEntriesAreReadBackAsTheyStandAfterATruncation() {
-    var shelf = new ListShelf();
+    var shelf = new ListShelf(0);
     var log = new ShardLog(LogPoint.ORIGIN);
     IntStream.of(1, 2, 3).forEach(it -> log.append(new Entry(1, new byte[] {(byte) it})));
     log.shelve(shelf);
@@ -87,30 +87,5 @@ class ShardLogTest {
       log.append(new Entry(epoch, new byte[0]));
     }
     return log;
-  }
-
-  private static final class ListShelf implements Shelf {
-    private final List<byte[]> contents = new ArrayList<>();
-
-    @Override
-    public long heldBytesMax() {
-      return 0;
-    }
-
-    @Override
-    public long put(byte[] bytes) {
-      contents.add(bytes);
-      return contents.size() - 1L;
-    }
-
-    @Override
-    public byte[] get(long place) {
-      return contents.get((int) place);
-    }
-
-    @Override
-    public void clear() {
-      contents.clear();
-    }
   }
 }

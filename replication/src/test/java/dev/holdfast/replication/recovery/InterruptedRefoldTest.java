@@ -3,9 +3,9 @@ package dev.holdfast.replication.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.log.ListShelf;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
-import dev.holdfast.replication.log.Shelf;
 import dev.holdfast.replication.port.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ class InterruptedRefoldTest {
     FoundDisk diskWith(List<Entry> store) {
       var folded = new TreeMap<Integer, LogPoint>();
       folded.put(0, endOf(store));
-      var shelf = new SmallShelf(random.nextInt(1000), new ArrayList<>());
+      var shelf = new ListShelf(random.nextInt(1000));
       return new FoundDisk(new Store.Checkpoint(1, 0), folded, records, 0, false, shelf);
     }
 
@@ -125,24 +125,6 @@ class InterruptedRefoldTest {
         records.add(new LogRecord.Appended(0, after, log.subList(after, through)).encode());
         after = through;
       }
-    }
-  }
-
-  private record SmallShelf(long heldBytesMax, List<byte[]> contents) implements Shelf {
-    @Override
-    public long put(byte[] bytes) {
-      contents.add(bytes);
-      return contents.size() - 1L;
-    }
-
-    @Override
-    public byte[] get(long place) {
-      return contents.get((int) place);
-    }
-
-    @Override
-    public void clear() {
-      contents.clear();
     }
   }
 }
