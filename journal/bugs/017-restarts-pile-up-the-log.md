@@ -17,7 +17,11 @@
 **The tests.** `LogStoriesTest.restartsDoNotPileUpTheLog`, `RefoldTest`, `CopiesTest`, and `LongLogTest`, which recovers 100 MB of either kind of log in a heap of 48 MB.
 
 **The cost.** About 25 bytes of log for each shard in each fold, and a start reads the log nine times, mostly from the page cache. Old logs are read, but an older build stops at the new
-record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back. While shelved entries
-are undecided the node takes no checkpoint, so the log of its other shards grows on disk until that shard has an owner again.
+record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back. While more shelved entries
+are undecided than one shard may hold unfolded, the node takes no checkpoint, so the log of its other shards grows on disk until those shards have owners again.
 
 **What we did not do.** Counting the copied bytes towards the next checkpoint stops the pile, but starts no node that already has one. To presume that old entries are durable would be a guess.
+
+**Review.** `InterruptedRefoldTest` cuts the folding short at random points of 2,000 random logs, with branches, repeats and a tiny shelf, and found nothing. On real processes, the build from before this fix left
+over 100 MB of log on each node. This build then started on it in 256 MB, had its power cut eight times while its shelf was in use, and lost no write. Two things did break. One shelved entry of a shut shard held up the node's checkpoints
+for good, which now takes more than a shard's bound (`CopiesTest`). And the replay had an older fault: [a deleted copy could come back](a-deleted-copy-came-back-trusted.md).

@@ -12,3 +12,5 @@ Both are needed: by time alone a quiet node with a slow table would lose its sha
 **The tests.** `LogStoriesTest.aNodeWhoseCheckpointNeverEndsStopsWritingAndMakesWay`, and `aSlowCheckpointHoldsUpNothingWhileTheLogIsShort` for the other side.
 
 **The cost.** If that happens on a majority at once, its shards serve nothing until a checkpoint ends.
+
+**Review.** We ran the case that first showed it again, and it held. The one other way that we found for the log to grow without a checkpoint was [the shelf](017-restarts-pile-up-the-log.md).

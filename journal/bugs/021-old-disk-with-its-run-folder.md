@@ -1,13 +1,13 @@
 # One old disk that came back with its run folder lost writes
 
-**Fixed,** for nodes and for the coordinator's members, unless somebody writes an old mark's bytes into the live file in memory.
+**Fixed** for nodes. For a coordinator's member it is fixed unless an old mark's bytes are written into the live file in memory, and then the nodes still refuse the coordinator (D7).
 
 **How it showed.** A node's data folder and run folder were put back to copies. It was trusted, formed a majority with a lagging node, and five of eight writes were gone.
 
 **The cause.** A mark was believed wherever it came from, within one boot.
 
 **The fix.** A mark is sealed with its file's device and inode, so a copy is void. A snapshot of a volume brings back the inode too, so a mark outside tmpfs never
-proves a disk current. It still gives an older disk away (`RunFolder`, D2). An overwritten mark is caught only if the disk is also [behind its progress](025-all-disks-rolled-back.md).
+proves a disk current. It still gives an older disk away (`RunFolder`, D2).
 
 **The tests.** `MappedMarkFileTest.aCopyOfAMarkIsNone` and `aMarkOnADiskVouchesForNothingSinceASnapshotCouldBringItBack`, `RecoveryTest`,
 and `EnsembleMemberTest.anOldDiskThatComesBackWithACopyOfItsMarkIsStillInDoubt`.
@@ -16,3 +16,7 @@ and `EnsembleMemberTest.anOldDiskThatComesBackWithACopyOfItsMarkIsStillInDoubt`.
 so the first start of this build costs that too.
 
 **What failed.** Our first version voided a mark on a disk altogether. That lost the evidence against a disk that went back alone.
+
+**Review.** A plain `cp` onto an existing file keeps its inode, so such a mark was still believed. A node's mark now holds its file's time of last change, which a copy moves and stores to a mapped page do not,
+and it vouches only while the two agree (`MappedMarkFileTest.anOldMarkThatIsCopiedOverItsOwnFileVouchesForNothing`). If anything else touches the file, or the kernel swaps its page out, the next restart may cost what a reboot does.
+A coordinator's member moves its mark by system calls, each of which changes that time, so the same check does not fit it.

@@ -10,4 +10,6 @@
 
 **The tests.** `MappedMarkFileTest.eachDiskMeetsItsOwnMarkAndNoOther` and `OldDiskStoriesTest.volumesThatWereMissingForOneRunReopenTheirShard`.
 
-**The cost.** Each disk that a node has had leaves a file of 48 bytes until the next reboot.
+**The cost.** Each disk that a node has had leaves a file of 56 bytes until the next reboot.
+
+**Review.** We ran the case that first showed it again, and it held. So did a series of power cuts with torn writes and wiped disks.

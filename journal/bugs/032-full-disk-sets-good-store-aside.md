@@ -11,3 +11,5 @@
 **The test.** `DiagnosisTest.aStoreThatCannotWriteAsItOpensIsNotDamaged`.
 
 **The cost.** A disk that fails every write must be replaced by an operator. The messages are RocksDB's, so check them when it is upgraded.
+
+**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.

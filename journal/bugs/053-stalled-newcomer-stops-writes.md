@@ -11,3 +11,5 @@
 **The test.** `SeedingStoriesTest.writesGoOnWhileANewcomerConfirmsNothing`.
 
 **The cost.** A receiver that stalls for over a second while the owner's memory is full has to start again.
+
+**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.

@@ -21,3 +21,5 @@ while its link is saturated may be replaced after 6 s, and not after 600 ms.
 
 **What failed.** We first had the owner leave the shard out of its heartbeats, but that word waited in the same queue, for ten seconds and more. We then allowed
 any two takeovers in 45 s. With every node slow, two former owners had full queues, their answers to a fence came after the claim had lapsed, and the shard had no owner at all.
+
+**Review.** We ran the case that first showed it again, and it held. We read the fix for harm to an ordinary takeover. An owner whose machine dies in the middle of a frame is doubted after at most 750 ms, in place of 600 ms.

@@ -13,3 +13,5 @@ Each run also watches its own registration, and halts when a later run appears t
 
 **The cost.** A node that comes back at once after a crash, with a new disk or a new address, waits some 6 s for its old session to expire. An ordinary restart does not wait.
 If a supervisor keeps starting the second process, that one gets the name when the real node is next down, and the real node is refused until the second is stopped.
+
+**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.

@@ -14,3 +14,5 @@ Parts that wait for credit get half of that, so that a busy shard's copy does no
 **The cost.** Shards are seeded a few at a time, the oldest transfer first. Two receivers that are up and confirm nothing can hold up a third. The room is on top of the shares in `HeapBudget`.
 
 **What failed.** Our first bound could be less than one transfer's pipeline. In the simulator a busy shard then outran its copy for good.
+
+**Review.** We ran the case that first showed it again, and it held. We followed each way in which a transfer can end, and each gives its room back.

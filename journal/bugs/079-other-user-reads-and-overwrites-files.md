@@ -12,3 +12,5 @@ another user than root, or can be changed by everybody and is not sticky. A mark
 **The test.** `FoldersTest`.
 
 **The cost.** A tool that reads those folders must run as the node's user. A coordinator's or backup's folder that exists already keeps its permissions.
+
+**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.

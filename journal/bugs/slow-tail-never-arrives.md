@@ -11,3 +11,5 @@ A claimant now waits for as long as its lender's bytes keep coming, up to 30 s f
 **The test** is `SlowLinkStoriesTest.aClaimantWaitsForATailThatTakesSecondsToArrive`.
 
 **The cost.** If the question was lost, and the lender's link is never idle, the claimant asks again only after 30 s.
+
+**Review.** We read the fix. A lender that dies in the middle of a frame stops counting as arriving after at most 750 ms.

@@ -9,19 +9,19 @@ public record ListShelf(long heldBytesMax, List<byte[]> contents) implements She
     this(heldBytesMax, new ArrayList<>());
   }
 
-    @Override
-    public long put(byte[] bytes) {
-      contents.add(bytes);
-      return contents.size() - 1L;
-    }
-
-    @Override
-    public byte[] get(long place) {
-      return contents.get((int) place);
-    }
-
-    @Override
-    public void clear() {
-      contents.clear();
-    }
+  @Override
+  public long put(byte[] bytes) {
+    contents.add(bytes);
+    return contents.size() - 1L;
   }
+
+  @Override
+  public byte[] get(long place) {
+    return contents.get((int) place);
+  }
+
+  @Override
+  public void clear() {
+    contents.clear();
+  }
+}

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,22 @@ class MappedMarkFileTest {
   }
 
   @Test
+  void anOldMarkThatIsCopiedOverItsOwnFileVouchesForNothing() throws Exception {
+    var running = open();
+    running.write(OLD);
+    Path file = Folders.list(folder).getFirst();
+    byte[] copy = Files.readAllBytes(file);
+    running.write(NEW);
+    Thread.sleep(50); // A file's times move in ticks of up to 10 ms.
+
+    Files.write(file, copy, StandardOpenOption.WRITE);
+
+    for (int start = 0; start < 2; start++) {
+      assertThat(open().read()).contains(new Mark(OLD.run(), OLD.syncedEnd(), false));
+    }
+  }
+
+  @Test
   void aMarkOnADiskVouchesForNothingSinceASnapshotCouldBringItBack() throws IOException {
     assumeFalse(Files.getFileStore(onDisk).type().equals("tmpfs"));
     MappedMarkFile.open(onDisk, Run.CLUSTER, Run.DISK).write(OLD);
@@ -87,16 +104,17 @@ class MappedMarkFileTest {
     open().write(NEW);
     Path file = Folders.list(folder).getFirst();
     byte[] intact = Files.readAllBytes(file);
+    var touched = Optional.of(new Mark(NEW.run(), NEW.syncedEnd(), false));
 
     for (int bit = 0; bit < intact.length * Byte.SIZE; bit++) {
       Files.write(file, intact);
       Damage.flip(file, bit / Byte.SIZE, bit % Byte.SIZE);
-      assertThat(open().read()).isIn(Optional.empty(), Optional.of(NEW));
+      assertThat(open().read()).isIn(Optional.empty(), Optional.of(NEW), touched);
     }
     for (int length = 0; length < intact.length; length++) {
       Files.write(file, intact);
       Damage.cut(file, length);
-      assertThat(open().read()).isIn(Optional.empty(), Optional.of(NEW));
+      assertThat(open().read()).isIn(Optional.empty(), Optional.of(NEW), touched);
     }
   }
 
