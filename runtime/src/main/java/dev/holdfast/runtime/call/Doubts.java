@@ -14,33 +14,39 @@ import java.util.concurrent.TimeUnit;
  * to be dropped. A timer is often the time-out of such a call, so the caller's timers wait until
  * the service has had a fair chance to say it again. For the loop only.
  *
- * <p>That chance is a little under a second from the call's attempt. Calls that are still waiting
- * for theirs, or are in a crowd of attempts, count for as long as the queue moves, but never beyond
- * {@code longestNanos}.
+ * <p>That chance is a little under a second from the call's attempt, and while that attempt lasts,
+ * until the timer is as late. Calls that are still waiting for theirs, or are in a {@link Crowd},
+ * count for as long as the queue moves, but never beyond {@code longestNanos}. Time for which the
+ * node has stood still does not count.
  */
 final class Doubts {
   /** Enough for a slow service, or a few quick failures, and leaves a timer under a second late. */
-  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final long PATIENCE_MILLIS = 800;
 
-  /** So many attempts may be queueing for connections, or at the service. */
-  private static final int CROWD = 128;
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
 
+  private final Crowd crowd;
   private final long longestNanos;
-  private final long openedAtNanos;
   private final Map<ObjectAddress, Caller> callers = new LinkedHashMap<>();
+
+  /** Waits are judged as of the last tick, so that none runs out in a stall not yet noticed. */
+  private long tickedAtNanos;
+
+  private long openedAtNanos;
 
   /** When the queue of inherited calls last moved, at a service that was not down. */
   private long movedAtNanos;
-
-  /** Until when all attempts are waited for, because a crowd of them is being answered. */
-  private long crowdedUntilNanos;
 
   private int sentAtLastTick;
 
   private static final class Caller {
     final Set<Key> unsent = new HashSet<>();
     final Set<Key> sent = new HashSet<>();
-    final long sinceNanos;
+
+    /** Those of {@link #sent} whose attempt has neither failed nor been answered. */
+    final Set<Key> underWay = new HashSet<>();
+
+    long sinceNanos;
     long patientUntilNanos;
 
     Caller(long sinceNanos) {
@@ -48,26 +54,35 @@ final class Doubts {
       patientUntilNanos = sinceNanos;
     }
 
-    void await(Key call, long untilNanos) {
-      sent.add(call);
+    void await(PendingCall call, long untilNanos) {
+      sent.add(call.key());
+      if (call.isUnderWay()) {
+        underWay.add(call.key());
+      }
       if (untilNanos - patientUntilNanos > 0) {
         patientUntilNanos = untilNanos;
       }
     }
   }
 
-  Doubts(long nowNanos, long longestNanos) {
+  Doubts(Crowd crowd, long nowNanos, long longestNanos) {
+    this.crowd = crowd;
     this.longestNanos = longestNanos;
+    tickedAtNanos = nowNanos;
     openedAtNanos = nowNanos;
     movedAtNanos = nowNanos;
-    crowdedUntilNanos = nowNanos;
   }
 
   /** An earlier owner's call has been read from the store. */
-  void inherit(PendingCall call, long nowNanos) {
-    if (nowNanos - openedAtNanos < longestNanos) {
+  void inherit(PendingCall call) {
+    if (isInheriting()) {
       callers.computeIfAbsent(call.caller(), _ -> new Caller(openedAtNanos)).unsent.add(call.key());
     }
+  }
+
+  /** Inherited calls are being read from the store, which is as good as a queue that moves. */
+  void onReading(long nowNanos) {
+    movedAtNanos = nowNanos;
   }
 
   /** An attempt begins. One at a service that is down is no reason to wait any longer. */
@@ -75,20 +90,33 @@ final class Doubts {
     Caller caller = callers.get(call.caller());
     if (caller != null && caller.unsent.remove(call.key())) {
       movedAtNanos = serviceIsDown ? movedAtNanos : nowNanos;
-      caller.await(call.key(), movedAtNanos + PATIENCE_NANOS);
+      caller.await(call, movedAtNanos + PATIENCE_NANOS);
     }
   }
 
   /** The answer to an attempt of this owner's may be unread, or has been dropped. */
   void suspect(PendingCall call, long nowNanos) {
-    callers
-        .computeIfAbsent(call.caller(), _ -> new Caller(nowNanos))
-        .await(call.key(), nowNanos + PATIENCE_NANOS);
+    Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
+    if (!awaitsSent(caller, PATIENCE_MILLIS)) {
+      // Its late timers were free to fire, so this is a new wait.
+      caller.sinceNanos = tickedAtNanos;
+    }
+    caller.await(call, nowNanos + PATIENCE_NANOS);
   }
 
-  /** The node has stood still, which must not use up the patience with calls not yet attempted. */
+  /** The node has stood still since the last tick. */
   void onStall(long nowNanos) {
+    long stallNanos = nowNanos - tickedAtNanos;
+    openedAtNanos += stallNanos;
     movedAtNanos = nowNanos;
+    callers.values().forEach(caller -> caller.sinceNanos += stallNanos);
+  }
+
+  void onFailure(PendingCall call) {
+    Caller caller = callers.get(call.caller());
+    if (caller != null) {
+      caller.underWay.remove(call.key());
+    }
   }
 
   /** The call's answer is in its caller's mailbox, where no later timer can pass it. */
@@ -96,9 +124,9 @@ final class Doubts {
     Caller caller = callers.get(call.caller());
     if (caller != null) {
       caller.unsent.remove(call.key());
-      if (caller.sent.remove(call.key()) && sentAtLastTick >= CROWD) {
-        crowdedUntilNanos = nowNanos + PATIENCE_NANOS;
-        movedAtNanos = nowNanos;
+      caller.underWay.remove(call.key());
+      if (caller.sent.remove(call.key())) {
+        crowd.onAnswer(nowNanos + PATIENCE_NANOS);
       }
     }
   }
@@ -110,29 +138,44 @@ final class Doubts {
   }
 
   /** Returns whether inherited calls that have had no attempt yet are still worth waiting for. */
-  boolean awaitsUnsent(long nowNanos) {
-    return nowNanos - movedAtNanos < PATIENCE_NANOS && nowNanos - openedAtNanos < longestNanos;
+  boolean awaitsUnsent() {
+    return isInheriting()
+        && (tickedAtNanos - movedAtNanos < PATIENCE_NANOS || crowd.isMoving(tickedAtNanos));
   }
 
-  /** Returns whether an object's timers must wait for one of the calls that are known here. */
-  boolean concern(ObjectAddress object, long nowNanos) {
+  /** Returns whether a timer that is so late must wait for one of the calls that are known here. */
+  boolean concern(ObjectAddress object, long lateMillis) {
     Caller caller = callers.get(object);
     return caller != null
-        && (awaitsSent(caller, nowNanos) || (!caller.unsent.isEmpty() && awaitsUnsent(nowNanos)));
+        && (awaitsSent(caller, lateMillis) || (!caller.unsent.isEmpty() && awaitsUnsent()));
   }
 
   /** Forgets the callers for whom nothing can be gained by waiting. */
   void tick(long nowNanos) {
-    boolean inheriting = nowNanos - openedAtNanos < longestNanos;
-    callers
-        .values()
-        .removeIf(it -> !awaitsSent(it, nowNanos) && (it.unsent.isEmpty() || !inheriting));
-    sentAtLastTick = callers.values().stream().mapToInt(it -> it.sent.size()).sum();
+    tickedAtNanos = nowNanos;
+    callers.values().removeIf(it -> !awaitsSent(it, 0) && (it.unsent.isEmpty() || !isInheriting()));
+    countSent(callers.values().stream().mapToInt(it -> it.sent.size()).sum());
   }
 
-  private boolean awaitsSent(Caller caller, long nowNanos) {
+  void fence() {
+    callers.clear();
+    countSent(0);
+  }
+
+  private void countSent(int sent) {
+    crowd.grow(sent - sentAtLastTick);
+    sentAtLastTick = sent;
+  }
+
+  private boolean isInheriting() {
+    return tickedAtNanos - openedAtNanos < longestNanos;
+  }
+
+  private boolean awaitsSent(Caller caller, long lateMillis) {
     return !caller.sent.isEmpty()
-        && (nowNanos - caller.patientUntilNanos < 0 || nowNanos - crowdedUntilNanos < 0)
-        && nowNanos - caller.sinceNanos < longestNanos;
+        && tickedAtNanos - caller.sinceNanos < longestNanos
+        && (tickedAtNanos - caller.patientUntilNanos < 0
+            || crowd.isMoving(tickedAtNanos)
+            || (!caller.underWay.isEmpty() && lateMillis < PATIENCE_MILLIS));
   }
 }

@@ -6,7 +6,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
 
 /**
  * One object's due timers. Only the first few hundred are in memory, and the rest overflow to disk,
@@ -28,7 +27,7 @@ final class Lane {
   private final ObjectHost host;
   private final PagedIndex<Timer> index;
   private final ObjectAddress object;
-  private final Predicate<ObjectAddress> mustWait;
+  private final ShardTimers timers;
   private final ArrayDeque<Timer> due = new ArrayDeque<>(2);
   private final ArrayDeque<Timer> firing = new ArrayDeque<>(2);
   private final Overflow overflow;
@@ -36,15 +35,11 @@ final class Lane {
   /** No timer of the lane was due earlier. It is exact just after a tick. */
   private long firstDueMillis = Long.MAX_VALUE;
 
-  Lane(
-      ObjectHost host,
-      PagedIndex<Timer> index,
-      ObjectAddress object,
-      Predicate<ObjectAddress> mustWait) {
+  Lane(ObjectHost host, PagedIndex<Timer> index, ObjectAddress object, ShardTimers timers) {
     this.host = host;
     this.index = index;
     this.object = object;
-    this.mustWait = mustWait;
+    this.timers = timers;
     overflow = new Overflow((key, _) -> TimerId.ofRow(key).object().equals(object));
   }
 
@@ -92,7 +87,7 @@ final class Lane {
     if (!overflow.isEmpty()
         && due.size() + firing.size() <= (BATCHES - 1) * batchRows()
         && (firing.isEmpty() || !firing.element().isGone())
-        && !mustWait.test(object)) {
+        && !mustWait()) {
       index.readBack(overflow, (long) batchRows() * ROW_BYTES, this::fire);
     }
   }
@@ -107,13 +102,18 @@ final class Lane {
   }
 
   private boolean mayFire() {
-    return firing.size() < BATCH_ROWS_MAX && host.tenure().hasRoom() && !mustWait.test(object);
+    return firing.size() < BATCH_ROWS_MAX && host.tenure().hasRoom() && !mustWait();
+  }
+
+  private boolean mustWait() {
+    long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
+    return timers.mustWait(object, nextDueMillis);
   }
 
   private boolean isSlow(long nowNanos) {
     boolean slow =
         firing.isEmpty()
-            ? mustWait.test(object)
+            ? mustWait()
             : nowNanos - firing.element().deliveredAtNanos() > host.limits().burstNanos() / 4;
     return host.isStuck(object)
         || (slow && (!overflow.isEmpty() || index.overflowCount() < SLOW_LANES_MAX));

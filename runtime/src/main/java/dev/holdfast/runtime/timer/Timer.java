@@ -66,9 +66,9 @@ final class Timer extends Row implements Event {
     withFamily(
         turn,
         (family, name) -> {
-          // If the clock has been set back, or the object has just been resumed, the row stays,
-          // and comes due again.
-          if (dueMillis <= turn.wallMillis() && !timers.isRetrying(turn.address())) {
+          // If the clock has been set back, or something has just come that must go first, the row
+          // stays, and comes due again.
+          if (dueMillis <= turn.wallMillis() && !timers.isHeld(turn.address())) {
             family.fire(name, dueMillis);
           }
         });

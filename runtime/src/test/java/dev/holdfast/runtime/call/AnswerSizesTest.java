@@ -80,6 +80,20 @@ class AnswerSizesTest {
     assertThat(handled).hasSize(5).endsWith("expiry");
   }
 
+  @Test
+  void norOneThatWaitsSecondsForItsRoom() {
+    declare(String.class);
+    rig.onLine = handled::add;
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(2)));
+    holdLargeAnswers("x", 4);
+    rig.passMillis(4000);
+    rig.log.syncs = true;
+    rig.service = call -> call.answer(200, LARGE);
+    rig.passMillis(5000);
+
+    assertThat(handled).hasSize(5).endsWith("expiry");
+  }
+
   @ParameterizedTest
   @ValueSource(classes = {Void.class, Nothing.class, String.class})
   void anEmptyBodyIsAnAnswerWhereNothingIsNeededOfIt(Class<?> type) {

@@ -2,9 +2,12 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -150,6 +153,141 @@ class TimeOutsTest {
     rig.service = call -> call.answer(call.request().equals("charge") ? 200 : 500, "approved");
     takeOverAfterAnOutage();
     rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aSlowRepeatIsAwaitedUntilTheTimerIsNearlyASecondLate() {
+    charge();
+    rig.calls.clear();
+    rig.takeOver(rig.b);
+    rig.passMillis(1700);
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void butNoLonger() {
+    var fired = new ArrayList<String>();
+    rig.onLine = fired::add;
+    charge();
+    rig.takeOver(rig.b);
+    rig.passMillis(1850);
+
+    assertThat(fired).containsExactly("expiry");
+  }
+
+  @Test
+  void aLongStallJustAfterATakeoverUsesUpNoPatience() {
+    charge();
+    takeOverAfterAnOutage();
+    rig.passMillis(20);
+    rig.leap(Duration.ofSeconds(15));
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void norDoesAnAttemptThatHasHungSinceTheTakeover() {
+    rig.turn("x", thing -> thing.calls.post("/", "hangs"));
+    rig.takeOver(rig.b);
+    rig.passMillis(9950);
+    charge();
+    rig.leap(Duration.ofSeconds(3));
+    rig.passMillis(200);
+
+    rig.calls.removeLast().answer(200, "approved");
+    rig.passMillis(700);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anAttemptThatTimesOutAsTheNodeWakesIsRepeatedBeforeTimersFire() {
+    charge();
+    rig.standStill(Duration.ofSeconds(15));
+    rig.calls.removeFirst().done().accept(new CallTransport.Failed("timed out"));
+    rig.settle();
+
+    rig.service = call -> call.answer(200, "approved");
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aClockThatJumpsForwardLeavesACallTimeToBeAnswered() {
+    charge();
+    rig.wallOffsetMillis += 3_600_000;
+    rig.passMillis(200);
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anAnswerThatIsPassedOnIsTakenThoughItsCallIsNotInMemory() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    backlog(100);
+    charge();
+    while (rig.calls.stream().noneMatch(call -> call.request().equals("charge"))) {
+      // Only the owner that saw these refused has set them aside.
+      List.copyOf(rig.calls).forEach(call -> call.answer(503, "refused"));
+      rig.calls.clear();
+      rig.wallOffsetMillis -= 10;
+      rig.passMillis(10);
+    }
+    rig.calls.removeIf(call -> !call.request().equals("charge"));
+    Rig.Call first = rig.calls.removeFirst();
+    rig.takeOver(rig.b);
+
+    first.answer(200, "approved");
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anAnswerIsPassedOnThroughTwoTakeovers() {
+    charge();
+    Rig.Call first = rig.calls.removeFirst();
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.log.syncs = false;
+    first.answer(200, "approved");
+    rig.passMillis(100);
+
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.a);
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aTimerWaitsForASlowDiskToYieldTheInheritedCalls() {
+    charge();
+    rig.calls.clear();
+    rig.wallOffsetMillis += 5000;
+    var slowReads = new ArrayList<Runnable>();
+    // The head is read first, and then the calls.
+    int[] reads = {0};
+    rig.stallsWorker = task -> ++reads[0] == 2 && slowReads.add(task);
+    rig.takeOver(rig.b);
+    rig.passMillis(1500);
+
+    rig.service = call -> call.answer(200, "approved");
+    slowReads.forEach(Runnable::run);
+    rig.passMillis(20);
 
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }

@@ -16,6 +16,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.feed.Feeds;
@@ -79,6 +80,9 @@ public final class Rig implements Clock {
   public Predicate<Frame> intercept = _ -> false;
   public Consumer<Call> service = calls::add;
 
+  /** Returns true if it keeps a worker's task, to run it later. */
+  public Predicate<Runnable> stallsWorker = _ -> false;
+
   /** Runs within the turn whenever a timer, a message or an answer adds a line to a diary. */
   public Consumer<String> onLine = _ -> {};
 
@@ -106,6 +110,8 @@ public final class Rig implements Clock {
   private final List<Site> sites = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private final int shardCount;
+  private final SecondShard second = new SecondShard();
   private ShardRecord record;
   private long nanos;
 
@@ -140,6 +146,11 @@ public final class Rig implements Clock {
   }
 
   public Rig(Limits limits, Destination destination) {
+    this(limits, destination, 1);
+  }
+
+  private Rig(Limits limits, Destination destination, int shardCount) {
+    this.shardCount = shardCount;
     this.limits = limits;
     application = Blueprint.of(app -> define(app, destination), Map.of());
     List<ReplicaId> voters =
@@ -150,6 +161,29 @@ public final class Rig implements Clock {
     outsider = new Site("outsider", 1);
     takeOver(a);
     outsider.map.learn(record);
+  }
+
+  /** Makes a rig with one more shard, for what shards share on a node. {@code a} owns both. */
+  public static Rig withSecondShard(Destination destination) {
+    var rig = new Rig(Limits.DEFAULTS, destination, 2);
+    rig.second.record = ShardRecord.initial(1, rig.record.voters());
+    rig.takeOverSecondShard(rig.a);
+    return rig;
+  }
+
+  public void takeOverSecondShard(Site successor) {
+    if (second.log != null) {
+      second.log.fence();
+    }
+    second.record = second.record.claimedBy(successor.self);
+    a.map.learn(second.record);
+    b.map.learn(second.record);
+    second.log = new HandLog(second.record, second.store, fates, successor.shards);
+    settle();
+  }
+
+  public int shardOf(String id) {
+    return new ObjectAddress("thing", id).shard(a.map);
   }
 
   public static Limits limits(long windowBytes, long nodeCacheBytes) {
@@ -226,7 +260,7 @@ public final class Rig implements Clock {
     record = record.claimedBy(successor.self);
     a.map.learn(record);
     b.map.learn(record);
-    log = new HandLog(record.epoch(), store, fates, successor.shards);
+    log = new HandLog(record, store, fates, successor.shards);
     settle();
   }
 
@@ -268,7 +302,7 @@ public final class Rig implements Clock {
         }
       }
       sites.forEach(site -> site.shards.flush());
-    } while (log.advance() || !tasks.isEmpty() || !work.isEmpty());
+    } while (log.advance() || second.advance() || !tasks.isEmpty() || !work.isEmpty());
   }
 
   /** Lets time pass, in ticks of 10 ms. */
@@ -278,9 +312,14 @@ public final class Rig implements Clock {
     }
   }
 
+  /** Lets time pass, with no tick at all. */
+  public void standStill(Duration time) {
+    nanos += time.toNanos();
+  }
+
   /** Lets time pass, in one tick. */
   public void leap(Duration time) {
-    nanos += time.toNanos();
+    standStill(time);
     sites.forEach(site -> site.shards.tick());
     settle();
   }
@@ -337,7 +376,7 @@ public final class Rig implements Clock {
   public final class Site implements Network {
     public final Peer self;
     public final Shards shards;
-    private final ShardMap map = new ShardMap(1);
+    private final ShardMap map = new ShardMap(shardCount);
     private final FrontDesk desk;
 
     private Site(String name, long run) {
@@ -345,7 +384,11 @@ public final class Rig implements Clock {
       var ports =
           new RuntimePorts(
               tasks::add,
-              work::add,
+              task -> {
+                if (!stallsWorker.test(task)) {
+                  work.add(task);
+                }
+              },
               Rig.this,
               random,
               new Outside(),
@@ -369,7 +412,7 @@ public final class Rig implements Clock {
               self,
               map,
               new Detours(self.node(), this, Rig.this, (_, _) -> {}),
-              store,
+              new Stores(),
               application,
               feeds.subscribers(),
               ports,
@@ -405,6 +448,28 @@ public final class Rig implements Clock {
     @Override
     public boolean hasRoom(NodeId to) {
       return true;
+    }
+  }
+
+  private static final class SecondShard {
+    final MemoryStore store = new MemoryStore();
+    ShardRecord record;
+    HandLog log;
+
+    boolean advance() {
+      return log != null && log.advance();
+    }
+  }
+
+  private final class Stores implements StoreReader {
+    @Override
+    public byte[] get(int shard, byte[] key) {
+      return (shard == 0 ? store : second.store).get(shard, key);
+    }
+
+    @Override
+    public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+      (shard == 0 ? store : second.store).scan(shard, from, to, cursor);
     }
   }
 

@@ -258,6 +258,22 @@ class RollbackTest {
   }
 
   @Test
+  void aTimeOutDoesNotPassAnAnswerThatWaits() {
+    rig.onLine = handled::add;
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.service = call -> call.done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    rig.wallOffsetMillis += 5000;
+
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(60_000);
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(100);
+
+    assertThat(handled).containsExactly(ALICE, "expiry");
+  }
+
+  @Test
   void workForAHandlerThatThisJarLacksWaitsUnparked() {
     runHoldingMessages(shop -> shop.messages.send("y", ALICE));
 
