@@ -19,6 +19,7 @@ import dev.holdfast.faults.http.Provider.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,24 @@ class PaymentsIT {
     owner.kill();
 
     expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+  }
+
+  @Test
+  void anOwnerThatIsStoppingPassesOnTheAnswersThatItAwaits() {
+    String show = SITE.newShow();
+    Placement placement = SITE.placement(show);
+    Node survivor = placement.followers().getFirst();
+    var asked = new AtomicBoolean();
+    SITE.provider.setPolicy((path, body) ->
+        body.contains('"' + show + '"') && asked.getAndSet(true)
+            ? Verdict.FAILURE
+            : Verdict.of(path, true, 2000));
+    String hold = SITE.hold(survivor, show, "buyer", 1);
+    await("the first owner has called", asked::get);
+
+    placement.owner().terminate();
+
+    awaitState(survivor, show, hold, "paid");
   }
 
   @Test

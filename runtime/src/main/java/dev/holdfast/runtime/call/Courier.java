@@ -42,6 +42,10 @@ final class Courier {
     }
   }
 
+  boolean isIdle() {
+    return bytes == 0;
+  }
+
   void flush() {
     while (!pausing.isEmpty() && clock.nanos() - pausing.element().pausedAtNanos >= PAUSE_NANOS) {
       Load load = pausing.remove();

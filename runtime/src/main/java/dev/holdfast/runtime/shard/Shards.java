@@ -109,6 +109,11 @@ public final class Shards implements Tenant.Factory, Reception {
         || served.values().stream().anyMatch(tenant -> tenant.timers().hasDue());
   }
 
+  /** Returns whether the answer to a call would be lost if the node stopped now. */
+  public boolean awaitsAnswers() {
+    return dispatchers.awaitAnswers();
+  }
+
   /** Does whatever has come due. */
   public void tick() {
     long now = ports.clock().nanos();
