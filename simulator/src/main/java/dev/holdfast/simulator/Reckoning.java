@@ -74,14 +74,14 @@ final class Reckoning {
     String hold = granted.json().required("hold").stringValue();
     long deadline = world.scheduler.now() + millis(office.show().holdMillis()) + seconds(1);
     world.scheduler.runFor(millis(office.show().holdMillis()));
-    while (true) {
-      long askedAt = world.scheduler.now();
-      if (!answer(office.readHold(hold)).json().required("endedAt").isNull()) {
-        return;
-      }
-      HOLDS_EXPIRE_ON_TIME.check(askedAt < deadline, () -> hold + " is over a second late");
+    // A read waits for a late timer (A3), so what counts is when it is answered, and not what it
+    // says.
+    while (answer(office.readHold(hold)).json().required("endedAt").isNull()
+        && world.scheduler.now() < deadline) {
       world.scheduler.runFor(POLL);
     }
+    HOLDS_EXPIRE_ON_TIME.check(
+        world.scheduler.now() < deadline, () -> hold + " is over a second late");
   }
 
   private void awaitNoHolds() {

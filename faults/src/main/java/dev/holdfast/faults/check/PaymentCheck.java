@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** The provider must get exactly the calls that the ledger owes it, and be obeyed. */
@@ -111,15 +112,17 @@ final class PaymentCheck {
 
   /**
    * An answer that is lost with its owner can be learnt only by asking again. So it takes two
-   * faults to excuse an expiry, one of a node and one of the provider, or else a clock that is
-   * wrong.
+   * faults to excuse an expiry: one of a node that could have lost this answer, and one of the
+   * provider after it. A clock that is wrong excuses it too.
    */
   private boolean couldNotBeKnown(Payment answer, long asked, long expired) {
-    List<Fault> faults = show.faults.stream().filter(it -> it.overlaps(asked, expired)).toList();
-    return faults.stream().anyMatch(it -> it.kind().equals(Fault.CLOCK_JUMP))
-        || (faults.stream().anyMatch(it -> !it.struck(Fault.PROVIDER))
-            && faults.stream()
-                .anyMatch(it -> it.struck(Fault.PROVIDER) && it.end() >= answer.end()));
+    return hadFault(it -> it.kind().equals(Fault.CLOCK_JUMP), asked, expired)
+        || (hadFault(it -> !it.struck(Fault.PROVIDER), answer.start(), expired)
+            && hadFault(it -> it.struck(Fault.PROVIDER), answer.end(), expired));
+  }
+
+  private boolean hadFault(Predicate<Fault> kind, long from, long to) {
+    return show.faults.stream().anyMatch(it -> kind.test(it) && it.overlaps(from, to));
   }
 
   private void requireWord(Hold hold, String word) {

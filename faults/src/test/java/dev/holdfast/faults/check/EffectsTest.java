@@ -83,6 +83,14 @@ class EffectsTest {
     assertThat(approvedInTime().note(kill).note(outage).broken()).isEmpty();
   }
 
+  @Test
+  void aNodesFaultThatWasOverBeforeTheCallIsNoExcuse() {
+    var kill = new Fault(0, 224_000, "kill", "n1", "");
+    var outage = new Fault(300_000, 2_000_000, "provider down", Fault.PROVIDER, "");
+
+    assertThat(approvedInTime().note(kill).note(outage).broken()).containsExactly(PAYMENTS);
+  }
+
   private static Story approvedInTime() {
     return new Story().pay(225, "/charges", "c3", charge("h3", "b3", 4, 5), "approved");
   }

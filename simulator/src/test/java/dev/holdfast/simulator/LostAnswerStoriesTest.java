@@ -1,0 +1,64 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Provider;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The provider approves a charge at once, and the owner dies before it has the answer. */
+class LostAnswerStoriesTest extends Stories {
+  private BoxOffice brief;
+  private String hold;
+
+  @Test
+  void theHoldIsPaidThoughItsTimePassesWithNoOwner() {
+    givenAnApprovalThatNoNodeHas();
+    loseCoordinator(b, c);
+    pass(seconds(5));
+
+    heal();
+    awaitOwnerOtherThan(a);
+
+    assertThat(state()).isEqualTo("paid");
+    itEndsWell();
+  }
+
+  @Test
+  @KnownBug("001-approved-hold-expires")
+  void andAlsoIfTheProviderDoesNotSayItAgainInTime() {
+    givenAnApprovalThatNoNodeHas();
+    world.provider.setFailureRate(1);
+    pass(seconds(10));
+
+    assertThat(state()).isEqualTo("paid");
+  }
+
+  @Test
+  void aBuyerWhoLosesTheHoldThatWayIsRefunded() {
+    givenAnApprovalThatNoNodeHas();
+    world.provider.setFailureRate(1);
+    pass(seconds(10));
+
+    world.provider.setFailureRate(0);
+
+    // The provider's books must show a refund for each hold that has expired.
+    itEndsWell();
+  }
+
+  private void givenAnApprovalThatNoNodeHas() {
+    givenReplicas(3);
+    brief = world.addShow("brief", 10, 0, 3_000);
+    answer(brief.create(() -> {}).persist());
+    var request = brief.hold(Provider.APPROVED + "ann", List.of(1), null, true).sendTo(b);
+    await(() -> world.provider.hasCharged("brief", "h1"));
+    a.kill();
+    hold = answer(request).json().required("hold").stringValue();
+  }
+
+  private String state() {
+    return answer(brief.readHold(hold).sendTo(b)).json().required("state").stringValue();
+  }
+}
