@@ -1,6 +1,6 @@
 # An approved hold expired after a change of owner
 
-**Mended, but for two remainders.** A timer now waits for its object's calls that may have been answered, and a fenced owner passes its answers on
+**Mended, but for an answer that is lost with its owner and not repeated in time.** A timer now waits for its object's calls that may have been answered, and a fenced owner passes its answers on
 (rules A1 and A2 in [the architecture](../../docs/architecture.md#calls-and-their-time-outs)).
 
 **How it showed.** Under faults, 182 of 120,568 holds expired and were refunded, although the provider had answered half a second or more before their time.
@@ -14,12 +14,41 @@ answer, or 800 ms after the attempt. Inherited calls that have had no attempt, o
 
 **The tests.** `TimeOutsTest`. `PAYMENTS` now reports such an expiry (`EffectsTest`).
 
-**What remains.**
-- The owner dies, or stays cut off, with the answer unsaved, and the provider does not repeat it within 800 ms. No node that is left can tell this from a provider
-  that never answered, and the contract has that hold expire within a second. The buyer is refunded.
-- A new owner that needs over ten seconds to reach a call in its backlog lets the timer fire. Waiting longer would shut the object for as long as a backlog lasts.
+**What remains.** The owner dies, is paused or stays cut off with the answer unsaved, and the provider does not repeat it in time. That is within 800 ms of the new owner's attempt or of
+the hold's deadline, whichever is later. The hold expires, and the buyer is refunded. `LostAnswerStoriesTest` shows both, the first as a known bug.
+
+No fix is possible. Take two runs that differ only in whether the provider said 200 to the dead owner. Every node that is left sees the same in both, until the provider answers again.
+In one the contract has the hold expire within a second, and in the other never. Saving the answer sooner only narrows the gap, since the owner can die while the answer is on the wire.
+
+The same happens if the new owner needs over ten seconds to reach the call in its backlog, or to find room for a large answer. That bound is a choice: without it an object would be shut
+for as long as a backlog lasts, and the expiries of its unanswered holds would be as late.
 
 **The cost.** After a takeover or a stall of 300 ms, an object with an open call has its timers up to 800 ms late. Behind a backlog that is draining they may be ten seconds
 late, for every object of the shard while inherited calls are still on disk. No answer shows that, since requests wait, but a watcher may notice. `Errand.Answer` is new on the wire.
+
+**Review.** A review found ten more ways past an answer. Each has a test that failed first.
+
+| what happened | the mend |
+|---|---|
+| A shard's inherited call waited behind another shard's backlog, so its own queue seemed to stand still | Shards take turns in `Dispatcher` |
+| Its attempt was in another shard's crowd | There is one `Crowd` for a node and a destination |
+| A repeat that was sent before the deadline got no time after it | A timer waits for that attempt until it is 800 ms late |
+| A pause of over ten seconds, just after a takeover, used up the whole wait | Stalls do not count |
+| An attempt timed out as its node woke, before the stall was noticed | Attempts that have failed since the last tick are in doubt too |
+| The timers were read from a slow disk before the calls | Reading calls counts as progress |
+| An answer was passed on for a call that was not in memory, and was refused until the hold had expired | The call is read from the store |
+| An answer waited for another jar, and its time-out ran | `PostponedAnswers` |
+| An answer waited over 800 ms for room ([051](051-large-answers.md)) | Its call stays in doubt until it is sent again and that attempt ends |
+| A node exited on SIGTERM with calls under way (`PaymentsIT`) | It waits for them, and passes their answers on |
+
+Calls and timers now also read the wall clock once in a tick, so that a pause between the two cannot go unnoticed. That came from reading, and has no test. Two takeovers in a row lost no answer.
+One outside check of four minutes, with 36 faults and before these mends, found no breach among 32,068 holds that were answered in time.
+
+These mends cost more waiting. For ten seconds after a takeover or a stall, an object with an attempt that hangs has its timers 800 ms late, and its requests may wait 300 ms. A node with a call under
+way takes up to three seconds longer to stop. An object whose answer waits for another jar fires no timer, and so refuses requests once one is overdue, until that jar comes.
+An outbox remembers 16,384 such answers, and any others are only in doubt.
+
+The review also found that the simulator could no longer see a late expiry: its read waited for the timer, and was then told "expired". `Reckoning` now requires the answer itself within the second.
+`PAYMENTS` no longer takes a node's fault that was over before the call as an excuse.
 
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

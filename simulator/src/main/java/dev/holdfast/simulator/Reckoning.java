@@ -74,14 +74,16 @@ final class Reckoning {
     String hold = granted.json().required("hold").stringValue();
     long deadline = world.scheduler.now() + millis(office.show().holdMillis()) + seconds(1);
     world.scheduler.runFor(millis(office.show().holdMillis()));
-    // A read waits for a late timer (A3), so what counts is when it is answered, and not what it
-    // says.
-    while (answer(office.readHold(hold)).json().required("endedAt").isNull()
-        && world.scheduler.now() < deadline) {
+    // A read waits for a late timer (A3), so it is the answer that must come in time.
+    var reads = new ArrayList<Errand>();
+    while (reads.stream()
+        .flatMap(read -> read.outcome().stream())
+        .allMatch(it -> it.json().required("endedAt").isNull())) {
+      HOLDS_EXPIRE_ON_TIME.check(
+          world.scheduler.now() < deadline, () -> hold + " is over a second late");
+      world.cluster.machines().forEach(node -> reads.add(office.readHold(hold).sendTo(node)));
       world.scheduler.runFor(POLL);
     }
-    HOLDS_EXPIRE_ON_TIME.check(
-        world.scheduler.now() < deadline, () -> hold + " is over a second late");
   }
 
   private void awaitNoHolds() {
