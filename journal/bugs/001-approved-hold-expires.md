@@ -48,7 +48,7 @@ These mends cost more waiting. For ten seconds after a takeover or a stall, an o
 way takes up to three seconds longer to stop. An object whose answer waits for another jar fires no timer, and so refuses requests once one is overdue, until that jar comes.
 An outbox remembers 16,384 such answers, and any others are only in doubt.
 
-The review also found that the simulator could no longer see a late expiry: its read waited for the timer, and was then told "expired". `Reckoning` now requires the answer itself within the second.
+The review also found that the simulator could no longer see a late expiry: its read waited for the timer, and was then told "expired". `Reckoning` now also times a second expiry by its answer. Behind an inherited backlog that fails, which is [open](expiry-behind-a-backlog.md).
 `PAYMENTS` no longer takes a node's fault that was over before the call as an excuse.
 
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

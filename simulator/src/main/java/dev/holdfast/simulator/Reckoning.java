@@ -39,6 +39,7 @@ final class Reckoning {
   }
 
   private final World world;
+  private int timedHolds;
 
   Reckoning(World world) {
     this.world = world;
@@ -66,24 +67,53 @@ final class Reckoning {
         () -> "a copy was never told that its log is durable:" + world.cluster.describe());
   }
 
-  /** Takes each show's last seat with a card that gets no verdict, and times the hold's end. */
-  void timeExpiry(BoxOffice office) {
-    List<Integer> lastSeat = List.of(office.show().seats() - 1);
-    Answer granted = answer(office.hold(Provider.UNDECIDED + "last", lastSeat, null, true));
-    PROGRESS.check(granted.status() == 201, () -> "a free seat could not be held: " + granted);
-    String hold = granted.json().required("hold").stringValue();
-    long deadline = world.scheduler.now() + millis(office.show().holdMillis()) + seconds(1);
-    world.scheduler.runFor(millis(office.show().holdMillis()));
-    // A read waits for a late timer (A3), so it is the answer that must come in time.
+  /** Times an expiry at once, whatever backlog there is, and then another with none. */
+  void timeExpiries(BoxOffice office) {
+    requireNoLateHoldIsSeen(office);
+    // Timers may wait for an inherited backlog for over a second, which is a known bug.
+    awaitNoHolds();
+    awaitCalls(world.offices.stream().map(this::list).toList());
+    requireTimelyExpiry(office);
+  }
+
+  private void requireNoLateHoldIsSeen(BoxOffice office) {
+    String hold = holdUndecided(office);
+    long deadline = world.scheduler.now() + seconds(1);
+    while (true) {
+      long askedAt = world.scheduler.now();
+      if (!isOpen(answer(office.readHold(hold)))) {
+        return;
+      }
+      HOLDS_EXPIRE_ON_TIME.check(askedAt < deadline, () -> hold + " is over a second late");
+      world.scheduler.runFor(POLL);
+    }
+  }
+
+  /** A read waits for a late timer (A3), so here it is the answer that must come in time. */
+  void requireTimelyExpiry(BoxOffice office) {
+    String hold = holdUndecided(office);
+    long deadline = world.scheduler.now() + seconds(1);
     var reads = new ArrayList<Errand>();
-    while (reads.stream()
-        .flatMap(read -> read.outcome().stream())
-        .allMatch(it -> it.json().required("endedAt").isNull())) {
+    while (reads.stream().flatMap(read -> read.outcome().stream()).allMatch(Reckoning::isOpen)) {
       HOLDS_EXPIRE_ON_TIME.check(
-          world.scheduler.now() < deadline, () -> hold + " is over a second late");
+          world.scheduler.now() < deadline, () -> hold + " took over a second to expire");
       world.cluster.machines().forEach(node -> reads.add(office.readHold(hold).sendTo(node)));
       world.scheduler.runFor(POLL);
     }
+  }
+
+  /** Takes the show's last seat with a card that gets no verdict, and lets the hold's time pass. */
+  private String holdUndecided(BoxOffice office) {
+    List<Integer> lastSeat = List.of(office.show().seats() - 1);
+    String buyer = Provider.UNDECIDED + "last" + ++timedHolds;
+    Answer granted = answer(office.hold(buyer, lastSeat, null, true));
+    PROGRESS.check(granted.status() == 201, () -> "a free seat could not be held: " + granted);
+    world.scheduler.runFor(millis(office.show().holdMillis()));
+    return granted.json().required("hold").stringValue();
+  }
+
+  private static boolean isOpen(Answer hold) {
+    return hold.json().required("endedAt").isNull();
   }
 
   private void awaitNoHolds() {

@@ -102,7 +102,7 @@ final class Simulation {
     new Trials(world, dice.fork()).run(crowd);
     // A new connection would hide an old one that has stopped following.
     world.watchers.forEach(watcher -> watcher.setRestlessness(0));
-    reckoning.timeExpiry(world.offices.getFirst());
+    reckoning.timeExpiries(world.offices.getFirst());
     reckoning.audit();
     reckoning.awaitFullStrength();
     reckoning.awaitDurableMarks();

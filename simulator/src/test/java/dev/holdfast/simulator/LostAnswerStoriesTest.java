@@ -1,11 +1,14 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The provider approves a charge at once, and the owner dies before it has the answer. */
@@ -48,6 +51,23 @@ class LostAnswerStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @Test
+  @KnownBug("expiry-behind-a-backlog")
+  void theSearchForSuchApprovalsMakesNoOtherHoldExpireLate() {
+    limits = withSmallWindows(limits);
+    givenReplicas(3);
+    brief = world.addShow("brief", 10, 0, 100);
+    answer(brief.create(() -> {}).persist());
+    world.provider.setFailureRate(1);
+    IntStream.range(0, 300).forEach(seat -> hold(b, seat));
+    a.kill();
+    world.provider.setFailureRate(0);
+    world.provider.setExtraDelay(millis(500));
+    awaitOwnerOtherThan(a);
+
+    new Reckoning(world).requireTimelyExpiry(brief);
+  }
+
   private void givenAnApprovalThatNoNodeHas() {
     givenReplicas(3);
     brief = world.addShow("brief", 10, 0, 3_000);
@@ -56,6 +76,24 @@ class LostAnswerStoriesTest extends Stories {
     await(() -> world.provider.hasCharged("brief", "h1"));
     a.kill();
     hold = answer(request).json().required("hold").stringValue();
+  }
+
+  private static Limits withSmallWindows(Limits usual) {
+    return new Limits(
+        usual.deadlineNanos(),
+        usual.burstNanos(),
+        usual.queueDelayNanos(),
+        usual.objectWaitingBytes(),
+        usual.nodeWaitingBytes(),
+        usual.objectCacheBytes(),
+        usual.nodeCacheBytes(),
+        usual.idleNanos(),
+        8 << 10,
+        usual.nodeWindowBytes(),
+        usual.nodeViewBytes(),
+        usual.feedFanOut(),
+        usual.messageBacklog(),
+        usual.keyLifeNanos());
   }
 
   private String state() {
