@@ -1,6 +1,6 @@
 # Re-seeding did not finish under load
 
-**Fixed for a slow install,** of up to about 32 s. A receiver that always stages more slowly than the shard writes still starts over.
+**Fixed for a slow install,** of up to about 32 s. A receiver that always stages more slowly than the shard writes still starts over, as `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` shows.
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 

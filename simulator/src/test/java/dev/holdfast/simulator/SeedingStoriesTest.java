@@ -78,6 +78,24 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  @KnownBug("054-snapshot-starts-over")
+  void aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame() {
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.wipeDisk();
+    restart(c);
+    c.drive().slowDown(600);
+
+    while (status(c).trust() != Trust.TRUSTED && seats < 12_000) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(millis(10));
+    }
+
+    assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
+  }
+
+  @Test
   void aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends() {
     shards = 48;
     settings = Tuning.with(settings, "batchBytes", 16);
