@@ -53,7 +53,7 @@ public sealed interface Application {
   record Notebooks(int rate, boolean upgraded) implements Application {
     @Override
     public List<String> clusterOptions(URI provider) {
-      return List.of("--app", jar("v1").toString(), "--set", "printer=" + provider);
+      return List.of("--app", firstJar().toString(), "--set", "printer=" + provider);
     }
 
     @Override
@@ -64,6 +64,10 @@ public sealed interface Application {
     @Override
     public Optional<Path> nextJar() {
       return upgraded ? Optional.of(jar("v2")) : Optional.empty();
+    }
+
+    public Path firstJar() {
+      return jar("v1");
     }
 
     private static Path jar(String version) {

@@ -87,6 +87,13 @@ public final class Rig implements AutoCloseable {
                 .allMatch(node -> nemesis.upgrade(node, jar)));
   }
 
+  /**
+   * Takes every node back to an earlier jar, in turn, and returns whether the cluster recovered.
+   */
+  public boolean rollBackTo(Path jar) {
+    return scene.cluster().nodes().stream().allMatch(node -> nemesis.upgrade(node, jar));
+  }
+
   /** Audits the cluster, stops it, and judges the record. Disks are kept only as evidence. */
   public Report finish() {
     scene.load().finish();

@@ -8,6 +8,7 @@ import dev.holdfast.faults.http.Trust;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** A member that serves objects. */
@@ -45,7 +46,8 @@ public final class Node extends Member {
   }
 
   public boolean hasApplication(Path jar) {
-    return command().contains(jar.toString());
+    List<String> words = command();
+    return words.get(words.lastIndexOf("--app") + 1).equals(jar.toString());
   }
 
   public boolean isReady() {

@@ -34,4 +34,25 @@ class NotebooksIT {
       assertThat(recovered).isTrue();
     }
   }
+
+  @Test
+  void noPromiseIsBrokenWhenEveryNodeIsRolledBackAndUpgradedAgain() {
+    var notebooks = new Application.Notebooks(150, true);
+    var plan =
+        new Nemesis.Plan(
+            1, List.of(Episode.ZOMBIE), List.of(Harm.KILL, Harm.TERMINATE), Duration.ofSeconds(30));
+    try (var rig =
+        new Rig(
+            Cluster.checkout(),
+            Site.freshFolder("notebooks-back").getParent(),
+            List.of("--nodes=3", Site.NO_REHEARSAL),
+            notebooks,
+            plan)) {
+      boolean recovered = rig.upgrade(1) && rig.rollBackTo(notebooks.firstJar()) && rig.upgrade(1);
+      Report report = rig.finish();
+
+      assertThat(report.broken()).as(report.text()).isEmpty();
+      assertThat(recovered).isTrue();
+    }
+  }
 }
