@@ -18,3 +18,5 @@ finite. A decimal is still rounded to the nearest `double` if that is the declar
 
 **What failed.** Demanding the spelling that a key's `toString()` gives would refuse JavaScript's `.000Z` and a UUID in capitals. Jackson shows its
 reader of `OptionalDouble` to no modifier, so that one is replaced.
+
+**Review.** Its script passed on real processes. No new case was tried.

@@ -16,3 +16,5 @@ went out as null.
 **Cost.** In TypeScript a field's type depends on its value, though arithmetic that mixes them throws. Trailing zeros are not kept there: 10.50 is
 10.5. An answer with a long run of digits is scanned again. We did not make it an error, because one such value would then end a watch or hide a
 refusal.
+
+**Review.** Its script passed on real processes. No new case was tried.

@@ -20,3 +20,5 @@ the busy ones must answer throughout, as before, which under this rule takes an 
 component in one release and filling it in the next avoids that. No stored format changed, and values that were carried before are still read.
 
 **Not taken.** Activating a schema once every node has it, or handing the shard to a newer node, would help an upgrade and not a rollback.
+
+**Review.** `NotebooksIT` now also rolls every node back under load and faults, and forward again. No promise was broken.

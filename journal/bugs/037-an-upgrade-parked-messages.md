@@ -16,3 +16,5 @@ object and what its jar lacks. A handler or type that the jar has retired will n
 **Cost.** What waits is tried again every few seconds, and each try constructs its object anew. It counts towards its shard's backlog of messages or calls,
 so a waiting object's writes are refused once its shard's calls have half filled theirs, which leaves its neighbours the rest.
 A waiting call relies on the service to remember its key for that long. A message for a handler that no jar has waits until that name is retired.
+
+**Review.** Its script passed on real processes. Events for a retired handler are still parked, which keeps them, and shows them to an operator.

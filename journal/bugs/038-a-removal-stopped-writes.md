@@ -12,3 +12,5 @@
 
 **Cost.** A jar that mends an older one after a rollback must declare the newer one's components. A jar that an earlier build admitted without `@Retired`
 still starts, and its values that hold the component wait until a jar retires it.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.

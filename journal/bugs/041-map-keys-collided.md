@@ -9,3 +9,5 @@
 **Fix.** `Compatibility` compares the names within a key exactly, also where the same class was already compared outside one.
 
 **Test.** `SchemaChangeTest.aMapsKeyKeepsItsComponents`. **Cost.** Other keys need another map.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.

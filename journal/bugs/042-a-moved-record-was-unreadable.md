@@ -10,3 +10,5 @@ newer jar could then neither read nor set the cell.
 **Fix.** Nothing is carried, so a value is always written with its own jar's schema. A value that was already damaged so still needs `replace`.
 
 **Test.** `RollbackTest.oldCodeCannotMoveAComponentToWhereItHasAnotherType`. **Cost.** That of the rule.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.

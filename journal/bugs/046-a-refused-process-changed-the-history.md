@@ -10,3 +10,5 @@
 A node whose clients' port is taken has served its peers by then, so its jar rightly counts.
 
 **Test.** `UpgradeIT.theJarOfAProcessThatWasRefusedDoesNotCountAgainstLaterOnes`. **Cost.** One more read of the coordinator at start.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.

@@ -12,3 +12,5 @@ applies it to keys.
 **Test.** `JsonCoercionTest.anyOtherFormIsRefused`.
 
 **Cost.** Such decimals cannot be sent as numbers. A handler that parses one from a string must bound it itself.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.

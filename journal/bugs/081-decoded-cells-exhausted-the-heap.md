@@ -9,3 +9,5 @@
 **Fix.** `Footprint` estimates the decoded value, so the object is evicted in time. A value that cannot be shared is no longer held at all.
 
 **Test.** `UpgradeTest.aValueThatACellKeepsDecodedCountsTowardsItsObjectsMemory`. **Cost.** One more walk of a value when a cell decodes it, which has not been timed.
+
+**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
