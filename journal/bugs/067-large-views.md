@@ -13,3 +13,5 @@ and two more for each megabyte that it has taken, so that a trickle cannot hold 
 **The tests.** `WatchersTest`: `aViewThatIsLargerThanTheBoundOnPinnedMemoryReachesAWatcherThatReads` and `aWatcherThatKeepsReadingMayTakeLongerOverOneMessageThanItMayStall`.
 
 **The cost.** Each feed thread may pin one more message, of up to 32 MiB, outside the heap. Other large views on that thread wait for it, at worst two seconds for each of its megabytes.
+
+**Review.** The outside script passes. A view of 8.3 MB was also watched on each of three nodes with 256 MB of heap, through published and unpublished writes and the owner's death. Both surviving watchers stayed, and ended at the true value.

@@ -14,4 +14,4 @@ The same bound let 64 spinning feeds shut all the feeds of a thread.
 
 **The cost.** A stranger who can make the authenticator stick in the JDK's own code can make a node restart every two minutes, which loses no data and closes that node's watchers.
 
-**Review.** Stopping a call after only two seconds [could leave shared state half changed](checkpoints-harmed-correct-code.md), so it now comes later, and never under a lock.
+**Review.** Stopping a call after only two seconds [could leave shared state half changed](checkpoints-harmed-correct-code.md), so it now comes later, and never under a lock. The outside script passes with that change: 80 such requests stopped no node.

@@ -13,3 +13,5 @@ makes by default, changes nothing.
 **Test.** `HttpServerTest.soDoesAnObsoleteHandshakeThatWouldSwallowTheStartOfTheNextRequest`, and the three tests after it.
 
 **Cost.** A refused handshake loses its connection.
+
+**Review.** The outside script passes. Fifteen more ways to hide a request behind another were sent to a real node, such as chunks in HTTP/1.0, bare line feeds, folded headers and chunk sizes that wrap. Only a refused `CONNECT` was followed by a request that ran, and a proxy opens no tunnel after a refusal.

@@ -4,7 +4,7 @@
 A feed's fold meets the same checkpoints, and has the same gap: see journal/bugs/091-greedy-fold.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
-import http.client, json, os, subprocess, sys, tempfile, time
+import http.client, json, os, shutil, subprocess, sys, tempfile, time
 from pathlib import Path
 
 SOURCE = """import dev.holdfast.api.*;
@@ -42,8 +42,9 @@ with tempfile.TemporaryDirectory() as name:
     javac = f"{jdks[0]}/bin/javac" if jdks else "javac"
     built = subprocess.run([javac, "-proc:none", "-cp", "api/target/*:api/target/classes", "-d", folder / "app", folder / "Greedy.java"])
     require(built.returncode == 0, "the application does not compile")
+    jar = shutil.make_archive(folder / "app", "zip", folder / "app")
     cluster = subprocess.Popen(["./holdfast", "cluster", "--dir", folder / "cluster", "--base-port", "26120", "--nodes", "3", "--heap", "256m",
-                                "--app", folder / "app"], stdout=subprocess.DEVNULL)
+                                "--app", jar], stdout=subprocess.DEVNULL)
     try:
         description, deadline = folder / "cluster/cluster.json", time.monotonic() + 120
         while not description.exists() and cluster.poll() is None and time.monotonic() < deadline:
