@@ -62,12 +62,13 @@ final class VersionTable {
       offset = allocate(HEADER_BYTES + key.length() + Math.max(0, length));
       records.putInt(offset, next).putInt(offset + KEY_LENGTH_AT, key.length());
       System.arraycopy(key.bytes(), 0, records.array(), offset + HEADER_BYTES, key.length());
-      slots[index] = (long) hash << Integer.SIZE | (offset + 1);
     }
     records.putInt(offset + VALUE_LENGTH_AT, length);
     if (value != null) {
       System.arraycopy(value, 0, records.array(), offset + HEADER_BYTES + key.length(), length);
     }
+    // Last, because a handler's read gets here, and its stack may overflow at any call.
+    slots[index] = (long) hash << Integer.SIZE | (offset + 1);
   }
 
   /** Forgets every key, and keeps the memory for the next ones. */
@@ -110,18 +111,20 @@ final class VersionTable {
     return offset;
   }
 
+  /** The table is replaced only once it is whole, or an overflow of the stack would lose writes. */
   private void growSlots() {
-    long[] before = slots;
-    slots = new long[Math.max(SLOTS_MIN, 2 * before.length)];
-    for (long slot : before) {
+    long[] grown = new long[Math.max(SLOTS_MIN, 2 * slots.length)];
+    int mask = grown.length - 1;
+    for (long slot : slots) {
       if (slot != 0) {
-        int index = home(hashOf(slot));
-        while (slots[index] != 0) {
-          index = next(index);
+        int index = hashOf(slot) & mask;
+        while (grown[index] != 0) {
+          index = (index + 1) & mask;
         }
-        slots[index] = slot;
+        grown[index] = slot;
       }
     }
+    slots = grown;
   }
 
   private int home(int hash) {

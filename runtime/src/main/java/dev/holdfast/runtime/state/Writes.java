@@ -25,6 +25,21 @@ final class Writes {
   private List<Key> abandoned = List.of();
   private @Nullable Map<Key, Integer> index;
 
+  /** How many changes have begun and not ended. A stack can overflow in the middle of any. */
+  private int unfinished;
+
+  void beginChange() {
+    unfinished++;
+  }
+
+  void endChange() {
+    unfinished--;
+  }
+
+  boolean isTorn() {
+    return unfinished > 0;
+  }
+
   boolean isEmpty() {
     return count == 0 && abandoned.isEmpty();
   }
@@ -108,11 +123,13 @@ final class Writes {
     }
     abandoned = List.of();
     count = 0;
+    unfinished = 0;
     heldBytes = 0;
   }
 
   private void append(Key key, byte @Nullable [] value, boolean isReadable) {
     hold(key.length() + lengthOf(value));
+    beginChange();
     if (count == keys.length) {
       resize(Math.max(UNINDEXED_MAX, 2 * count));
     }
@@ -127,6 +144,7 @@ final class Writes {
         index.put(keys[i], i);
       }
     }
+    endChange();
   }
 
   /** Fails a turn that is far too large to be saved, before its writes have filled the heap. */
@@ -158,8 +176,9 @@ final class Writes {
   }
 
   private void resize(int capacity) {
-    keys = Arrays.copyOf(keys, capacity);
+    // The keys' length is taken for all three, so it must not grow if the stack overflows here.
     values = Arrays.copyOf(values, capacity);
     readable = Arrays.copyOf(readable, capacity);
+    keys = Arrays.copyOf(keys, capacity);
   }
 }

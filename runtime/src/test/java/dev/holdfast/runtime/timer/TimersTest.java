@@ -72,6 +72,20 @@ class TimersTest {
   }
 
   @Test
+  void aTimerThatIsDueAtTheLastMillisecondOutlastsATakeoverAndCanBeCancelled() {
+    Duration longest = Duration.ofMillis(Long.MAX_VALUE - rig.wallMillis() - 1);
+    assertThat(rig.turn("x", thing -> thing.timers.set("last", longest)).status).isEqualTo(200);
+    rig.turn("x", thing -> thing.timers.set("soon", SECOND));
+    rig.takeOver(rig.b);
+    rig.passMillis(3000);
+
+    assertThat(rig.diary("x")).containsExactly("soon");
+    assertThat(rig.store.count(Layout.TIMERS)).isOne();
+    assertThat(rig.turn("x", thing -> thing.timers.cancel("last")).status).isEqualTo(200);
+    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+  }
+
+  @Test
   void aTimerWhoseHandlerThrowsIsTriedAgainAndHoldsUpNoOther() {
     rig.poison.add("bad");
     rig.turn("x", thing -> thing.timers.set("bad", Duration.ZERO));
