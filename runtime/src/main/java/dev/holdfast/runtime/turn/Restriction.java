@@ -82,21 +82,23 @@ record Restriction(
 
   /** Counts the lost owners that ran out of heap, and forgets those that did not. */
   Restriction given(Function<Peer, Fate> fates) {
-    int first = Math.min(1, whose(sharedOwners, fates, Fate.OUT_OF_MEMORY).size());
-    return new Restriction(
-        state,
-        event,
-        Math.max(deaths, first) + whose(lostOwners, fates, Fate.OUT_OF_MEMORY).size(),
-        whose(lostOwners, fates, Fate.UNKNOWN),
-        whose(sharedOwners, fates, Fate.UNKNOWN));
+    int first = Math.max(deaths, Math.min(1, whose(sharedOwners, fates, Fate.OUT_OF_MEMORY).size()));
+    int alone = whose(lostOwners, fates, Fate.OUT_OF_MEMORY).size();
+    List<Peer> silent = whose(lostOwners, fates, Fate.UNKNOWN);
+    List<Peer> silentShared = whose(sharedOwners, fates, Fate.UNKNOWN);
+    if (first == 0 && alone > 0 && !silentShared.isEmpty()) {
+      // Owners come back in any order. One that speaks late may still have been the first to die.
+      return new Restriction(state, event, alone, with(silent, silentShared.getLast()), List.of());
+    }
+    return new Restriction(state, event, first + alone, silent, silentShared);
   }
 
   boolean awaitsFates() {
     return !lostOwners.isEmpty() || !sharedOwners.isEmpty();
   }
 
-  boolean isSuspect() {
-    return !stopsObject() && state != State.DROPPED;
+  boolean suspects(Label label) {
+    return !stopsObject() && state != State.DROPPED && event.equals(label);
   }
 
   boolean stopsObject() {

@@ -69,6 +69,11 @@ final class Supervisor {
 
   /** Takes a letter that may run only once the log says so, and perhaps only alone. */
   void hold(Letter letter, boolean alone, long nowNanos) {
+    if (letter.isSame(accused)) {
+      // It seemed slow because its worker was. It has not run, so it has proved nothing.
+      accused = null;
+      host.quarantine().withdraw(resident.address());
+    }
     acquit();
     held = letter;
     if (alone) {

@@ -95,6 +95,9 @@ public final class Rig implements Clock {
   /** Is offered each task that a worker is about to run, and returns whether it keeps it. */
   public Predicate<Runnable> delaysWork = _ -> false;
 
+  /** Carries out each post to the loop, so that a worker can stall before or after it. */
+  public Consumer<Runnable> aroundPost = Runnable::run;
+
   public HandLog log;
   public boolean workersSpin;
   public int constructed;
@@ -383,7 +386,7 @@ public final class Rig implements Clock {
       self = new Peer(new NodeId(name), 1, run);
       var ports =
           new RuntimePorts(
-              tasks::add,
+              task -> aroundPost.accept(() -> tasks.add(task)),
               task -> {
                 if (!stallsWorker.test(task)) {
                   work.add(task);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
@@ -368,6 +369,60 @@ class QuarantineTest {
     assertThat(rig.log.length()).as("the timer's turn alone").isOne();
   }
 
+  @Test
+  void aTurnThatHasEndedIsNotGivenUpThoughItsWorkerStallsAndItsObjectIsSuspended() {
+    int[] outcomes = {0};
+    rig.log.confirms = false;
+    rig.aroundPost =
+        post -> {
+          rig.aroundPost = Runnable::run;
+          post.run();
+          rig.passMillis(1500);
+          rig.tenant().objects().quarantine().suspend(X);
+          rig.passMillis(20);
+        };
+    rig.tenant().objects().deliver(X, new Reading(() -> outcomes[0]++));
+    rig.settle();
+    rig.log.confirms = true;
+    rig.passMillis(20);
+
+    assertThat(outcomes[0]).isOne();
+  }
+
+  @Test
+  void aTrialThatSeemsSlowBeforeItHasBegunKeepsItsDeaths() {
+    // Each worker stalls before it posts, so the loop sees the letter before it is asked to hold it.
+    rig.aroundPost =
+        post -> {
+          rig.passMillis(30);
+          post.run();
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
+  @Test
+  void twoDeathsAreEnoughThoughTheSecondOwnerSpeaksFirst() {
+    fate = Fate.UNKNOWN;
+    rig.onLine =
+        _ -> {
+          if (deaths == 1) {
+            fate = Fate.OUT_OF_MEMORY;
+          }
+          kill();
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+    rig.fates.put(lost.getFirst(), Fate.OUT_OF_MEMORY);
+    rig.passMillis(100);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
   private void fillBacklogAndSetTimer() {
     rig.turn(
         "x",
@@ -391,5 +446,15 @@ class QuarantineTest {
 
   private List<StoppedObject> stopped() {
     return rig.owner().shards.stopped();
+  }
+
+  private record Reading(Output outcome) implements Event {
+    @Override
+    public void run(Turn turn) {
+      turn.emit(outcome);
+    }
+
+    @Override
+    public void failed(Turn turn, ApplicationException failure) {}
   }
 }
