@@ -2,8 +2,12 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DispatchersTest {
@@ -31,6 +35,40 @@ class DispatchersTest {
     rig.leap(Duration.ofNanos(700_000));
 
     assertThat(rig.unflushedCalls).isZero();
+  }
+
+  @Test
+  void theCallsOfABlockedCallerDoNotPileUpBehindAnothersEachTimeTheyAreReadBack() {
+    var slow = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withConcurrency(2));
+    slow.turn("y", y -> IntStream.range(0, 3).forEach(_ -> y.calls.post("/", "waits")));
+    slow.turn("x", x -> IntStream.range(0, 200).forEach(_ -> x.calls.post("/", "call")));
+    slow.a.submit(slow.get("x", _ -> ""));
+    Runnable blocked = slow.stallWorker();
+    slow.passMillis(120_000);
+
+    assertThat(slow.tenant().calls("service").dispatcher().queued()).isLessThan(200);
+
+    blocked.run();
+    slow.service = call -> call.answer(200, "ok");
+    slow.calls.forEach(slow.service);
+    slow.passMillis(20_000);
+    assertThat(slow.diary("x")).hasSize(200);
+  }
+
+  @Test
+  void aLongQueueOfCallsThatAreAllWantedKeepsItsOrder() {
+    var slow = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1));
+    List<String> posted = IntStream.range(0, 5000).mapToObj(Integer::toString).toList();
+    var sent = new ArrayList<String>();
+    slow.service =
+        call -> {
+          sent.add(call.request());
+          call.answer(200, "ok");
+        };
+    slow.turn("x", x -> posted.forEach(it -> x.calls.post("/", it)));
+    slow.passMillis(60_000);
+
+    assertThat(sent).isEqualTo(posted);
   }
 
   private void call() {
