@@ -1,0 +1,109 @@
+package dev.holdfast.runtime.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.rig.Rig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Serves small shards that earlier builds stored, one for each format of the data folder that this
+ * build opens. If it cannot, then it cannot serve their disks and backups either. Never change a
+ * sample. For a new format, add its number here, and the test writes its sample.
+ */
+class StoredFormatTest {
+  private static final HexFormat HEX = HexFormat.of();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aShardThatAnEarlierBuildStoredIsServed(int format) throws IOException {
+    List<String> sample = sample("shard-of-format-" + format + ".txt");
+    assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)))
+        .as("each space of the layout")
+        .contains(1, 2, 3, 4, 5, 6, 7);
+    var rig = new Rig();
+    ObjectRequest keyed = keyedRequest(rig);
+    for (String row : sample) {
+      String[] parts = row.split(":", -1);
+      rig.store.put(HEX.parseHex(parts[0]), HEX.parseHex(parts[1]));
+    }
+    rig.service = call -> call.answer(200, "ok");
+    rig.takeOver(rig.b);
+    rig.passMillis(60_000);
+
+    assertThat(rig.b.send(keyed).body).isEqualTo("1");
+    assertThat(rig.b.send(rig.get("x", x -> x.count.get() + x.label.get().orElseThrow())).body)
+        .isEqualTo("\"1cell\"");
+    assertThat(rig.diary("x")).containsExactlyInAnyOrder("charge=ok", "timer", "note=4");
+    assertThat(rig.diary("y")).containsExactly("delivered", "open");
+    assertThat(rig.b.send(rig.get("suspended", _ -> "")).status).isEqualTo(503);
+    assertThat(rig.parked()).map(ParkedEvent::object).contains(thing("parked"));
+    rig.retry("parked");
+    rig.passMillis(1000);
+    assertThat(rig.diary("parked")).containsExactlyInAnyOrder("bad", "bad", "bad=ok");
+  }
+
+  private static List<String> sample(String name) throws IOException {
+    try (InputStream pinned = StoredFormatTest.class.getResourceAsStream(name)) {
+      if (pinned == null) {
+        Path written = Files.write(Path.of("target", name), rowsOfThisBuild());
+        throw new AssertionError("Move " + written + " to this test's resources");
+      }
+      return new String(pinned.readAllBytes(), UTF_8).lines().toList();
+    }
+  }
+
+  private static List<String> rowsOfThisBuild() {
+    var rig = new Rig();
+    rig.a.send(keyedRequest(rig));
+    rig.poison.addAll(List.of("bad", "bad=ok"));
+    rig.service = call -> call.answer(200, "ok");
+    rig.turn("parked", it -> it.timers.set("bad", Duration.ZERO));
+    rig.turn("parked", it -> it.calls.post("/", "bad"));
+    rig.turn("sender", it -> it.notes.send("parked", "bad"));
+    rig.turn("x", x -> x.notes.send("y", "delivered"));
+    rig.passMillis(30_000);
+    rig.tenant().objects().quarantine().suspend(thing("suspended"));
+    rig.tenant().messages().hold();
+    rig.service = rig.calls::add;
+    rig.turn(
+        "x",
+        x -> {
+          x.label.set("cell");
+          x.timers.set("timer", Duration.ofSeconds(5));
+          x.calls.post("/charges", "charge");
+          x.notes.send("y", "open");
+          x.lengths.send("y", "note");
+        });
+    rig.passMillis(100);
+
+    var rows = new ArrayList<String>();
+    rig.store.scan(
+        0,
+        Layout.HEAD.bytes(),
+        Layout.END.bytes(),
+        (key, value) -> rows.add(HEX.formatHex(key) + ":" + HEX.formatHex(value)));
+    return rows;
+  }
+
+  /** A rig numbers its requests' paths, so this must be its first. */
+  private static ObjectRequest keyedRequest(Rig rig) {
+    return rig.post("x", x -> x.count.next()).withKey("key", false);
+  }
+
+  private static ObjectAddress thing(String id) {
+    return new ObjectAddress("thing", id);
+  }
+}
