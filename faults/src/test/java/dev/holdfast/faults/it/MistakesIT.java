@@ -138,8 +138,7 @@ class MistakesIT {
     assertThat(read(door, "/things/greedy").body()).isEqualTo("0");
     assertThat(site.cluster.nodes()).allMatch(Node::isRunning);
     assertThat(operator.run("status").output()).contains("ran out of heap in the last");
-    // It takes two if the owner notices the turn before the heap is gone, which is a race.
-    assertThat(deaths.get()).isBetween(2, 4);
+    assertThat(deaths).hasValue(2);
   }
 
   @Test

@@ -118,6 +118,7 @@ public final class Mistakes implements Application {
     private final Sender<String> orders;
     private final Calls<String> calls;
     private final Publisher<String> news;
+    private final List<byte[]> leaked = new ArrayList<>();
 
     Thing(Context self) {
       id = self.id();
@@ -142,7 +143,9 @@ public final class Mistakes implements Application {
     }
 
     private void obey(String mistake) {
-      make(mistake);
+      if (make(mistake).equals("leak")) {
+        leaked.add(new byte[1 << 20]);
+      }
       done.next();
     }
   }

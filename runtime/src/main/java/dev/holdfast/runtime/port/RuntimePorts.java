@@ -2,6 +2,7 @@ package dev.holdfast.runtime.port;
 
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
  * @param workersSpin whether so many turns are stuck and using a core that no more should join
  *     them. Workers ask.
  * @param allocatedBytes how much heap the calling thread has ever allocated, garbage included
+ * @param heapShortages how often the heap has all but run out. Any thread may ask, in every turn.
  */
 public record RuntimePorts(
     Executor loop,
@@ -29,4 +31,5 @@ public record RuntimePorts(
     RuntimeMetrics metrics,
     TimeLimit timeLimit,
     BooleanSupplier workersSpin,
-    LongSupplier allocatedBytes) {}
+    LongSupplier allocatedBytes,
+    IntSupplier heapShortages) {}

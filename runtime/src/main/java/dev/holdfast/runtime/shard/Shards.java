@@ -121,6 +121,7 @@ public final class Shards implements Tenant.Factory, Reception {
     served.values().forEach(tenant -> tenant.tick(now));
     residents.inspect(now);
     residents.evict(now);
+    residents.evictIfShort(ports.heapShortages().getAsInt());
     residents.loadWaiting(now);
   }
 

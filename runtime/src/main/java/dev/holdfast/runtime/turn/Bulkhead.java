@@ -17,7 +17,7 @@ final class Bulkhead {
   private static final int UNCOUNTED_MAX = 16;
 
   /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
-  private static final int TURNS_WHILE_SPINNING_MAX = 16;
+  static final int TURNS_WHILE_SPINNING_MAX = 16;
 
   private final AtomicInteger workers = new AtomicInteger();
   private final Map<String, Integer> turnsByHandler = new HashMap<>();

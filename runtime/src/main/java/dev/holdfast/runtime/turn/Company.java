@@ -6,7 +6,7 @@ enum Company {
   ANY,
   /** It is the node's only trial. Nothing else can lead to quarantine. */
   ALONE,
-  /** It is one of several trials. */
+  /** It is one of several trials, or another turn has allocated much beside it. */
   OTHER_TRIALS,
   /** It is a trial that has taken so long that the next was started beside it. */
   OUTLASTED

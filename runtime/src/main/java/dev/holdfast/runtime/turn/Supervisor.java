@@ -92,11 +92,35 @@ final class Supervisor {
     }
   }
 
-  /** Records that another trial is starting beside this one, unless the log says as much. */
+  /** Records what now runs beside this trial, unless the log says as much. */
   void accuseAgain(Company beside) {
     if (accused != null && company != beside && company != Company.OUTLASTED) {
       logAccusation(accused, beside);
     }
+  }
+
+  /**
+   * Accuses the present turn, which has allocated much and waits for {@code proceed}. It could
+   * otherwise exhaust the heap before it was seen to be slow, or before the log had heard of that.
+   */
+  void onGreedy(Runnable proceed, long nowNanos) {
+    Letter current = mailbox.current();
+    if (accused != null && !accused.isSame(current)) {
+      acquit();
+    }
+    if (current != null && held == null) {
+      accuseIfRoom(current, current.event().label());
+    }
+    if (accused == null) {
+      proceed.run();
+    } else {
+      trials.onGreedy(this, proceed, nowNanos);
+    }
+  }
+
+  /** Whether the log has yet to make the latest accusation durable. */
+  boolean isAccusedUnsaved() {
+    return accused != null && !host.isFenced() && host.tenure().durable() < accusedAtPosition;
   }
 
   /** Whether the object stands still only until an accusation is durable. */
@@ -168,13 +192,17 @@ final class Supervisor {
     }
   }
 
+  private void accuseIfRoom(Letter letter, Label label) {
+    if (accused == null && !label.equals(Label.NONE) && host.tenure().hasRoom()) {
+      accused = letter;
+      logAccusation(letter, Company.ANY);
+    }
+  }
+
   private void onSlow(Letter slow) {
     if (slowEvent.equals(Label.NONE)) {
       slowEvent = slow.event().label();
     }
-    if (accused == null && !slowEvent.equals(Label.NONE) && host.tenure().hasRoom()) {
-      accused = slow;
-      host.quarantine().accuse(resident.address(), slowEvent, Company.ANY);
-    }
+    accuseIfRoom(slow, slowEvent);
   }
 }

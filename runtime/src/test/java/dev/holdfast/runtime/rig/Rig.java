@@ -31,6 +31,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
+import dev.holdfast.runtime.port.TurnTask;
 import dev.holdfast.runtime.request.FrontDesk;
 import dev.holdfast.runtime.shard.ShardTenant;
 import dev.holdfast.runtime.shard.Shards;
@@ -100,6 +101,7 @@ public final class Rig implements Clock {
 
   public HandLog log;
   public boolean workersSpin;
+  public int heapShortages;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
   public final Site a;
@@ -116,6 +118,7 @@ public final class Rig implements Clock {
   private final int shardCount;
   private final SecondShard second = new SecondShard();
   private ShardRecord record;
+  private Runnable running;
   private long nanos;
 
   public record Frame(Site from, NodeId to, byte[] bytes) {}
@@ -301,7 +304,7 @@ public final class Rig implements Clock {
         boolean isWork = tasks.isEmpty();
         Runnable next = (isWork ? work : tasks).remove();
         if (!isWork || !delaysWork.test(next)) {
-          next.run();
+          run(next);
         }
       }
       sites.forEach(site -> site.shards.flush());
@@ -335,6 +338,19 @@ public final class Rig implements Clock {
   @Override
   public long wallMillis() {
     return wallOffsetMillis + nanos / 1_000_000;
+  }
+
+  /** Within a turn: reports it as greedy, and runs {@code proceed} once it may go on. */
+  public void allocateMuch(Runnable proceed) {
+    ((TurnTask) running).onGreedy(proceed);
+    settle();
+  }
+
+  private void run(Runnable task) {
+    Runnable outer = running;
+    running = task;
+    task.run();
+    running = outer;
   }
 
   private Site site(NodeId node) {
@@ -398,7 +414,8 @@ public final class Rig implements Clock {
               RuntimeMetrics.NONE,
               TimeLimit.NONE,
               () -> workersSpin,
-              () -> allocatedBytes.getAsLong());
+              () -> allocatedBytes.getAsLong(),
+              () -> heapShortages);
       var feeds =
           new Feeds(
               self.node(),

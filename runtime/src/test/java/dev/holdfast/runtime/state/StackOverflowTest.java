@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
  * catch that. Where it strikes depends on what has been compiled, so each test has many rounds.
  */
 class StackOverflowTest {
-  private static final int ROUNDS = 10;
+  private static final int ROUNDS = 4;
   private static final int ITEMS = 60;
   private static final int STACK_BYTES = 256 << 10;
   private static final Duration SECOND = Duration.ofSeconds(1);

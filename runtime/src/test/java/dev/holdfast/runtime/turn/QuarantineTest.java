@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.StoppedObject.Cause;
+import dev.holdfast.runtime.port.TurnTask;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.state.Layout;
@@ -421,6 +422,93 @@ class QuarantineTest {
 
     assertThat(deaths).isEqualTo(2);
     assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
+  @Test
+  void aGreedyEventThatKillsAtOnceCostsOnlyTwoOwners() {
+    millisToKill = 0;
+    rig.onLine =
+        _ -> {
+          awaitLeaveToAllocate();
+          kill();
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
+  @Test
+  void aSlowTrialIsNotBlamedForHeapsThatAGreedyNeighbourExhausts() {
+    deathsMax = 4;
+    rig.onLine =
+        _ -> {
+          rig.passMillis(50);
+          Rig.Site owner = rig.owner();
+          int before = deaths;
+          owner.send(
+              rig.get(
+                  "hog" + deaths,
+                  _ -> {
+                    awaitLeaveToAllocate();
+                    return deaths == before ? kill() : "repeated";
+                  }));
+        };
+    rig.turn("x", x -> x.timers.set("innocent", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(4);
+    assertThat(stopped()).isEmpty();
+    assertThat(rig.diary("x")).containsExactly("innocent");
+  }
+
+  @Test
+  void aGreedyNeighbourDoesNotExcuseAGreedyTrial() {
+    rig.onLine =
+        _ -> {
+          greedyTurnOf("before");
+          awaitLeaveToAllocate();
+          greedyTurnOf("after");
+          kill();
+        };
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+  }
+
+  @Test
+  void aGreedyTurnWaitsForAMajorityButNotForEverAndLeavesNoSuspicion() {
+    long[] waitedNanos = {0};
+    rig.log.syncs = false;
+    Answer answer = rig.turn("x", _ -> waitedNanos[0] = awaitLeaveToAllocate());
+    rig.log.syncs = true;
+    rig.passMillis(20);
+    assertThat(waitedNanos[0]).isEqualTo(TurnTask.GREEDY_WAIT_NANOS_MAX);
+    assertThat(answer.status).isEqualTo(200);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.turn("x", _ -> waitedNanos[0] = awaitLeaveToAllocate()).status).isEqualTo(200);
+      assertThat(waitedNanos[0]).isLessThanOrEqualTo(Duration.ofMillis(10).toNanos());
+    }
+    assertThat(rig.store.count(Layout.RESTRICTIONS)).isZero();
+  }
+
+  private void greedyTurnOf(String id) {
+    rig.owner().send(rig.get(id, _ -> awaitLeaveToAllocate()));
+  }
+
+  /** Within a turn: reports it as greedy, and returns for how many nanoseconds it was paused. */
+  private long awaitLeaveToAllocate() {
+    long began = rig.nanos();
+    boolean[] proceeds = {false};
+    rig.allocateMuch(() -> proceeds[0] = true);
+    while (!proceeds[0]) {
+      rig.passMillis(10);
+    }
+    return rig.nanos() - began;
   }
 
   private void fillBacklogAndSetTimer() {

@@ -37,6 +37,7 @@ import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.HeapBudget;
+import dev.holdfast.server.process.HeapReserve;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
@@ -249,6 +250,7 @@ final class Assembly {
 
   private RuntimePorts runtimePorts() {
     pulse.add(workers::inspect, () -> workers.isIdle() ? Long.MAX_VALUE : 0);
+    pulse.add(HeapReserve.INSTANCE::maintain, () -> Long.MAX_VALUE);
     instruments.watch(workers);
     byte[] seed = new byte[48];
     new SecureRandom().nextBytes(seed);
@@ -262,7 +264,8 @@ final class Assembly {
         metrics,
         new FeedTimeLimit(),
         workers::areSpinning,
-        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes);
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
+        HeapReserve.INSTANCE::shortages);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

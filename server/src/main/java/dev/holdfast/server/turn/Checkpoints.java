@@ -8,23 +8,23 @@ import java.util.regex.Pattern;
 
 /**
  * What an application's classes call once the {@link ApplicationLoader} has rewritten them. At a
- * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws. On any
- * other thread a checkpoint is one comparison, which the compiler can move out of its loop.
+ * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws, and so
+ * does a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
  */
 public final class Checkpoints {
   private Checkpoints() {}
 
   /** Comes before each turn of a loop. */
   public static void pass() {
-    if (Thread.currentThread() instanceof StoppableThread helper) {
-      helper.checkpoint();
+    if (Thread.currentThread() instanceof CheckedThread thread) {
+      thread.checkpoint();
     }
   }
 
   /** Comes before an array is made. */
   public static void beforeAllocating(long bytes) {
-    if (Thread.currentThread() instanceof StoppableThread helper) {
-      helper.beforeAllocating(bytes);
+    if (Thread.currentThread() instanceof CheckedThread thread) {
+      thread.beforeAllocating(bytes);
     }
   }
 
@@ -48,7 +48,7 @@ public final class Checkpoints {
   /** Replaces {@link Pattern#matcher}, which may backtrack for ever. */
   public static Matcher matcher(Pattern pattern, CharSequence text) {
     return pattern.matcher(
-        Thread.currentThread() instanceof StoppableThread ? new CheckedText(text) : text);
+        Thread.currentThread() instanceof CheckedThread ? new CheckedText(text) : text);
   }
 
   /** Replaces {@link Pattern#matches}. */

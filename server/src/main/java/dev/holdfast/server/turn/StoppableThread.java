@@ -1,9 +1,7 @@
 package dev.holdfast.server.turn;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.StackWalker.StackFrame;
+import dev.holdfast.server.process.HeapReserve;
 import java.lang.management.ManagementFactory;
-import java.util.function.Predicate;
 
 /**
  * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
@@ -11,35 +9,20 @@ import java.util.function.Predicate;
  * a lock is left to go on, even if that costs the node a restart: a throw would hand what the lock
  * guards to the next caller half changed.
  */
-final class StoppableThread extends Thread {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;
-  private static final long LARGE_BYTES = HEAP_BYTES / 1024;
 
   /** A task that has allocated less than this is not what makes the heap short. */
   private static final long MODEST_BYTES = HEAP_BYTES / 64;
 
-  /** Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}. */
-  private static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22;
+  /** Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}, and the reserve. */
+  private static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22 + HeapReserve.BYTES;
 
   /** Most of a heap's use may be garbage, so above this a collection has to tell. */
   private static final long USED_BYTES_MAX = HEAP_BYTES / 32 * 25;
 
   /** After this many ever larger allocations, a task is taken to be doubling a buffer. */
   private static final int GROWTHS_MAX = 4;
-
-  /**
-   * Reading the meter is a native call. So it is done at one checkpoint in this many, and ever less
-   * often while a task allocates little, or it would take most of a tight loop's time.
-   */
-  private static final int STRIDE_MIN = 16;
-
-  private static final int STRIDE_MAX = 2048;
-  private static final long LITTLE_BYTES = 1 << 10;
-
-  private static final ThreadMXBean METER = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-  private static final StackWalker STACK =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private volatile boolean givenUp;
   private boolean outOfMemory;
@@ -53,7 +36,6 @@ final class StoppableThread extends Thread {
 
   StoppableThread(Runnable work, String name) {
     super(work, name);
-    setDaemon(true);
   }
 
   /** Runs a task on this thread, and returns whether it was stopped to save the heap. */
@@ -75,6 +57,7 @@ final class StoppableThread extends Thread {
     givenUp = true;
   }
 
+  @Override
   void checkpoint() {
     if (--untilReading <= 0) {
       read(0);
@@ -82,8 +65,9 @@ final class StoppableThread extends Thread {
   }
 
   /** No lock excuses a huge array, since a length that is negative would throw there too. */
+  @Override
   void beforeAllocating(long bytes) {
-    if (bytes > ARRAY_BYTES_MAX && !isWithin(StoppableThread::initializesClass)) {
+    if (bytes > ARRAY_BYTES_MAX && !isWithin(CheckedThread::initializesClass)) {
       outOfMemory = true;
       throw new Aborted("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
     }
@@ -153,26 +137,10 @@ final class StoppableThread extends Thread {
   }
 
   private void stopUnlessSpared(String why) {
-    if (!isWithin(frame -> initializesClass(frame) || ApplicationLoader.takesLock(frame))) {
+    if (!isSpared()) {
       outOfMemory = !givenUp;
       throw new Aborted(why);
     }
     untilReading = STRIDE_MAX; // Walking the stack is dear.
-  }
-
-  private static boolean isWithin(Predicate<StackFrame> method) {
-    return STACK.walk(frames -> frames.anyMatch(method));
-  }
-
-  /** A class whose initializer throws could never be used again. */
-  private static boolean initializesClass(StackFrame frame) {
-    return frame.getMethodName().equals("<clinit>");
-  }
-
-  /** An {@code Error}, so that code which catches exceptions lets it pass. */
-  private static final class Aborted extends Error {
-    Aborted(String why) {
-      super(why);
-    }
   }
 }

@@ -1,9 +1,13 @@
 package dev.holdfast.server.turn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.loop.Pace;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +97,31 @@ class WorkersTest {
       }
 
       assertThat(few.threads()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void tasksThatWaitForSocketsAreOutgrownLongBeforeTheyAreRunaways() throws Exception {
+    var waiting = new AtomicInteger();
+    try (var few = new Workers(2, 2, getClass().getClassLoader(), posted::add, pace)) {
+      var sockets = new ArrayList<DatagramSocket>();
+      for (int i = 0; i < 20; i++) {
+        var silent = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        sockets.add(silent);
+        few.execute(() -> {
+          waiting.incrementAndGet();
+          var _ = catchThrowable(() -> silent.receive(new DatagramPacket(new byte[1], 1)));
+        });
+      }
+      few.flush();
+
+      for (int inspections = 0; inspections < 99 && waiting.get() < 20; inspections++) {
+        Thread.sleep(50);
+        few.inspect();
+      }
+
+      assertThat(waiting).hasValue(20);
+      sockets.forEach(DatagramSocket::close);
     }
   }
 

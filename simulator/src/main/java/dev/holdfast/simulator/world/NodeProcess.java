@@ -196,6 +196,7 @@ public final class NodeProcess {
         Reporter.metrics(cluster, machine),
         TimeLimit.NONE,
         () -> false,
+        () -> 0,
         () -> 0);
   }
 

@@ -1,0 +1,63 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.Limits;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Takes back what is held by turns that have outlasted a request's deadline, once other objects
+ * need it. Their senders have been told to try again by then. For the loop only.
+ *
+ * <p>Such a turn may be correct and only slow. So the oldest are always left to finish, and no turn
+ * is given up while little is held, or if it is a timer's or an answer's.
+ */
+final class OverdueTurns {
+  /** Large requests share half of the node's room, and overdue ones may keep half of that. */
+  private static final int PARTS_OF_ROOM = 4;
+
+  private final Limits limits;
+  private long reviewedAtNanos;
+
+  private record Overdue(Resident resident, long forNanos) {}
+
+  OverdueTurns(Limits limits) {
+    this.limits = limits;
+  }
+
+  void review(Collection<Resident> busy, long nowNanos) {
+    if (Math.abs(nowNanos - reviewedAtNanos) < limits.burstNanos()) {
+      return;
+    }
+    reviewedAtNanos = nowNanos;
+    long keptBytes = 0;
+    int keptTurns = 0;
+    for (Resident resident : oldestFirst(busy)) {
+      resident.shedOlderThan(nowNanos - limits.deadlineNanos());
+      long bytes = resident.runningBytes();
+      if (bytes == 0) {
+        continue;
+      }
+      boolean shutsRoute =
+          keptTurns + 1 >= Bulkhead.TURNS_WHILE_SPINNING_MAX
+              && resident.host().ports().workersSpin().getAsBoolean();
+      boolean fillsRoom =
+          keptTurns > 0 && keptBytes + bytes > limits.nodeWaitingBytes() / PARTS_OF_ROOM;
+      if (shutsRoute || fillsRoom) {
+        resident.host().quarantine().suspendBriefly(resident.address());
+      } else {
+        keptBytes += bytes;
+        keptTurns++;
+      }
+    }
+  }
+
+  private List<Resident> oldestFirst(Collection<Resident> busy) {
+    return busy.stream()
+        .flatMap(it ->
+            it.stuckFor(limits.deadlineNanos()).map(as -> new Overdue(it, as.nanos())).stream())
+        .sorted(Comparator.comparingLong(Overdue::forNanos).reversed())
+        .map(Overdue::resident)
+        .toList();
+  }
+}

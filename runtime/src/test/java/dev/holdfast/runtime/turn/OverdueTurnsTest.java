@@ -1,0 +1,117 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.StoppedObject.Cause;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The node has 4 MB of room. Turns block by running the rest of the test within themselves. */
+class OverdueTurnsTest {
+  private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+
+  @Test
+  void blockedTurnsDoNotKeepTheRoomBeyondTheirDeadline() {
+    whileBlocked(
+        10,
+        250_000,
+        () -> {
+          assertThat(send("innocent", 20_000, () -> {}).status).isEqualTo(429);
+          rig.passMillis(12_000);
+          assertThat(send("innocent", 20_000, () -> {}).status).isEqualTo(200);
+        });
+
+    assertThat(countOf("blocked10")).as("the oldest, which was left to finish").isEqualTo("1");
+    rig.passMillis(11_000);
+    assertThat(countOf("blocked4")).as("one that was given up").isEqualTo("0");
+    assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @Test
+  void requestsBehindABlockedTurnLeaveOnceTheyArePastTheirDeadline() {
+    whileBlocked(
+        1,
+        0,
+        () -> {
+          IntStream.range(0, 4).forEach(_ -> send("blocked1", 200_000, () -> {}));
+          rig.passMillis(9000);
+          assertThat(rig.a.shards.stats().waitingBytes()).isGreaterThan(800_000);
+          rig.passMillis(3000);
+          assertThat(rig.a.shards.stats().waitingBytes()).isLessThan(10_000);
+        });
+
+    assertThat(countOf("blocked1")).isEqualTo("1");
+  }
+
+  @Test
+  void requestsThatSpinAreGivenUpUntilTheirRouteIsOpen() {
+    whileBlocked(
+        30,
+        0,
+        () -> {
+          rig.workersSpin = true;
+          rig.passMillis(12_000);
+          assertThat(count(Cause.STUCK)).isEqualTo(Bulkhead.TURNS_WHILE_SPINNING_MAX - 1);
+        });
+  }
+
+  @Test
+  void manySlowTurnsThatHoldLittleAreLeftToFinish() {
+    whileBlocked(100, 5_000, () -> rig.passMillis(15_000));
+
+    assertThat(IntStream.rangeClosed(1, 100)).allMatch(n -> countOf("blocked" + n).equals("1"));
+  }
+
+  @Test
+  void turnsThatFillTheRoomAndEndInTimeAreLeftToFinish() {
+    rig.workersSpin = true;
+    whileBlocked(8, 240_000, () -> rig.passMillis(9000));
+
+    assertThat(IntStream.rangeClosed(1, 8)).allMatch(n -> countOf("blocked" + n).equals("1"));
+  }
+
+  /** What is asserted within a turn would only fail that turn, so it is carried out of them all. */
+  private void whileBlocked(int turns, int bodyBytes, Runnable meanwhile) {
+    var outcome = new FutureTask<>(meanwhile, true);
+    block(turns, bodyBytes, outcome);
+    assertThat(outcome).succeedsWithin(Duration.ZERO);
+  }
+
+  private void block(int turns, int bodyBytes, Runnable meanwhile) {
+    Runnable rest =
+        () -> {
+          rig.passMillis(20);
+          block(turns - 1, bodyBytes, meanwhile);
+        };
+    if (turns == 0) {
+      meanwhile.run();
+    } else if (send("blocked" + turns, bodyBytes, rest).status == 429) {
+      rest.run();
+    }
+  }
+
+  private Rig.Answer send(String id, int bodyBytes, Runnable handler) {
+    ObjectRequest small =
+        rig.post(
+            id,
+            thing -> {
+              long count = thing.count.next();
+              handler.run();
+              return count;
+            });
+    return rig.a.send(
+        new ObjectRequest(small.object(), "POST", small.target(), new byte[bodyBytes], null, false));
+  }
+
+  private String countOf(String id) {
+    return rig.a.send(rig.get(id, it -> it.count.get())).body;
+  }
+
+  private long count(Cause cause) {
+    return rig.a.shards.stopped().stream().filter(it -> it.cause() == cause).count();
+  }
+}

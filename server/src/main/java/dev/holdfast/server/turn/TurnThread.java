@@ -1,0 +1,98 @@
+package dev.holdfast.server.turn;
+
+import dev.holdfast.runtime.port.TurnTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of a worker. At a {@linkplain Checkpoints checkpoint} its turn throws if it has been
+ * stopped, and pauses once if it is {@linkplain TurnTask#onGreedy greedy}.
+ */
+final class TurnThread extends CheckedThread {
+  static final long GREEDY_BYTES = HEAP_BYTES / 16;
+
+  private final Runnable beforePause;
+  private volatile boolean stopped;
+
+  /** The task, until it has been found greedy. */
+  private @Nullable TurnTask metered;
+
+  private int untilReading;
+  private int stride;
+  private long allocatedAtStart;
+  private long allocatedAtReading;
+
+  /**
+   * @param beforePause sends the loop what this thread has posted
+   */
+  TurnThread(Runnable work, String name, Runnable beforePause) {
+    super(work, name);
+    this.beforePause = beforePause;
+  }
+
+  /** Call it on this thread, before each task. */
+  void begin(@Nullable TurnTask task) {
+    if (stopped) {
+      stopped = false;
+    }
+    metered = task;
+    stride = STRIDE_MIN;
+    untilReading = STRIDE_MIN;
+    allocatedAtStart = METER.getCurrentThreadAllocatedBytes();
+    allocatedAtReading = allocatedAtStart;
+  }
+
+  /** Call it on this thread after each task, or an idle thread would keep an object alive. */
+  void end() {
+    metered = null;
+  }
+
+  /** Has the present task throw, whether it waits or loops. Any thread may call it. */
+  void stopTask() {
+    stopped = true;
+    // Only a hint, for a loop that waits each time round and would take long to count down.
+    untilReading = 0;
+    interrupt();
+  }
+
+  @Override
+  void checkpoint() {
+    if (--untilReading <= 0) {
+      check(0);
+    }
+  }
+
+  @Override
+  void beforeAllocating(long bytes) {
+    if (bytes >= LARGE_BYTES || --untilReading <= 0) {
+      check(bytes);
+    }
+  }
+
+  private void check(long comingBytes) {
+    // The count is not reset before a throw, so code that catches it meets another at once.
+    untilReading = 0;
+    if (stopped && !isSpared()) {
+      throw new Aborted("Its turn has been given up.");
+    }
+    long allocated = METER.getCurrentThreadAllocatedBytes();
+    long stepBytes = allocated - allocatedAtReading;
+    allocatedAtReading = allocated;
+    TurnTask task = metered;
+    if (task != null && allocated + comingBytes - allocatedAtStart > GREEDY_BYTES) {
+      metered = null;
+      pauseFor(task);
+    }
+    boolean calm = metered == null || stepBytes < LITTLE_BYTES;
+    stride = calm ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
+    untilReading = stride;
+  }
+
+  private void pauseFor(TurnTask task) {
+    var proceed = new CompletableFuture<Boolean>();
+    task.onGreedy(() -> proceed.complete(true));
+    beforePause.run();
+    proceed.completeOnTimeout(false, TurnTask.GREEDY_WAIT_NANOS_MAX, TimeUnit.NANOSECONDS).join();
+  }
+}
