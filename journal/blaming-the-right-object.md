@@ -45,5 +45,5 @@ first parked event, so one that throws may be tried twice.
 
 ## A leak in an object's fields
 
-A quick timer that kept 200 kB each time killed an owner every 13 seconds, and no turn was slow enough to be accused. That is
-not mended. `status` now exits with 5 for ten minutes after any node returns from a full heap, but it does not name the object.
+A quick timer that kept 200 kB each time killed an owner every 13 seconds, and no turn was slow enough to be accused. That was
+[mended later](bugs/084-a-leak-in-an-objects-fields.md). `status` now exits with 5 for ten minutes after any node returns from a full heap, but it does not name the object.

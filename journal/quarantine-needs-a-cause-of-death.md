@@ -21,7 +21,7 @@ Only the last was built.
 - **Have the next run say it in its heartbeats.** They go to exactly the nodes that share its shards, are repeated anyway, and begin as soon as it can vote.
 
 We had written that a dying process cannot say why it died. It can: the JVM runs the command in `-XX:OnOutOfMemoryError` before it exits.
-Ours creates an empty file in the run folder. The log still says which event was running, and now names the run too.
+Ours creates an empty file in the [data folder](bugs/quarantine-needed-the-run-folder.md). The log still says which event was running, and now names the run too.
 
 The word comes only with the restart, and the second owner has died by then. With three replicas the shard reopens when the first of them is back, so a third
 owner would die before the second had spoken. A trial therefore waits for that word, for at most a minute, but only once one heap is known to have run out.

@@ -1,0 +1,17 @@
+# An object that leaked in its own fields killed every owner
+
+**Fixed for an object's own fields, and open for static ones.** When the heap has all but run out, the node drops every instance and goes on.
+
+**How it showed.** A timer added a megabyte to a list in each of its quick turns, and killed owner after owner. No turn was slow, so quarantine saw nothing.
+
+**The fix.** `HeapReserve` holds a sixteenth of the heap, and at most 64 MiB, through a soft reference. The collector must clear that before it may declare the heap exhausted.
+Once it has, each busy object drops its instance as its turn ends, and the idle ones are evicted. The API has always allowed both, so nobody need be blamed.
+
+**What else we weighed.** A mark on the heap's use is passed by garbage alone, and a forced collection to tell the two apart would be paid for by correct, busy nodes.
+Holding the instances themselves softly fails because the heap usually runs out in the leaking object's own turn.
+
+**What is left.** A static field cannot be dropped. Nothing in one JVM says which object added to it, short of a guess from allocation, which would point at the hottest object.
+
+**The tests.** `FullHeapIT`, for one object and for many idle ones, and `HeapShortageTest`. `turnsThatMakeFarMoreGarbageThanTheHeapHoldsAreLeftAlone` shows that garbage does not trip it.
+
+**The cost.** The collector has that much less room in ordinary work, and an idle node uses that much more memory. A leaking node pauses for a full collection each time that its heap fills. We measured neither.

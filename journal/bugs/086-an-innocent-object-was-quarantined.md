@@ -1,0 +1,22 @@
+# An innocent object was quarantined, and a guilty one cost up to four owners
+
+**Fixed where the culprit is a turn that allocates in the application's own loops or arrays.** Such a turn is now accused before it can exhaust the heap, and that excuses its neighbours.
+
+**How it showed.** A timer slept for eight seconds, while requests to other objects exhausted three owners' heaps. The sleeper was quarantined for good. And `MistakesIT` accepted two to four deaths, where two are promised.
+
+**The causes.** A trial counted as alone if no other *trial* ran beside it. A hoarding turn was accused only if the loop saw it twice and got that into the log before the heap was gone. Reading the code found two more:
+
+- If the second dead owner came back before the first, its death was counted as the first, and the other's was then ignored.
+- If a trial's worker was slow to post its `hold`, the loop accused the event as slow, and `hold` then acquitted it before it had run. That reset its deaths, so it could kill without end.
+
+**The fix.** A turn that has allocated a sixteenth of the heap is *greedy*. It pauses at a [checkpoint](091-greedy-fold.md) until its accusation is durable, or for two seconds.
+A trial that runs beside it, and is not greedy itself, is recorded as not alone within the same pause. `Restriction.given` counts deaths in any order, and a late `hold` withdraws the accusation without acquitting.
+
+**What else we weighed.** Counting a death only against a trial that has allocated much would let off a turn that exhausts the heap in one call of the JDK's, which no checkpoint sees, and that turn would kill for ever.
+
+**What is left.** For the same reason, a slow trial is still blamed if something that no checkpoint sees exhausts two heaps beside it. The log of the two cases is the same.
+
+**The tests.** In `QuarantineTest`: `aSlowTrialIsNotBlamedForHeapsThatAGreedyNeighbourExhausts`, `aGreedyEventThatKillsAtOnceCostsOnlyTwoOwners`, `twoDeathsAreEnoughThoughTheSecondOwnerSpeaksFirst` and
+`aTrialThatSeemsSlowBeforeItHasBegunKeepsItsDeaths`. `MistakesIT` demands exactly two deaths. `aGreedyTurnWaitsForAMajorityButNotForEverAndLeavesNoSuspicion` and `FullHeapIT` show that correct greedy turns go on.
+
+**The cost.** A greedy turn waits for one round trip and up to one tick. Each turn of a loop in a handler counts down a field, and each run of turns reads its thread's meter. We did not measure that.

@@ -1,0 +1,18 @@
+# Spinning turns shut a route for good
+
+**Fixed.** A turn that is given up is now stopped, so it leaves the bulkhead. If too many cannot be stopped, the node halts.
+
+**How it showed.** One input made a handler loop in 90 objects. After all had been suspended, innocent objects still got 429 on that route, and the node was ready.
+
+**The cause.** Their threads spun on, and `Bulkhead` counted them for ever.
+
+**The fix.** `Watchdog` interrupts such a turn, and has it throw at its next [checkpoint](091-greedy-fold.md). It does the same ten seconds after an owner is fenced, when nobody can suspend the turn any more.
+Not sooner: a hoarding turn may get its owner deposed first, and would never be blamed if it were then stopped. With no operator, [overdue requests](089-blocked-turns-filled-the-room.md) are given up until the route is open.
+
+The node halts once turns that were given up ten seconds ago include 16 that spin, or hold an eighth of the heap or 1,250 threads. Fenced turns do not count, because their events run again at the next owner, and each move of a shard would stop a node.
+
+**What is left.** Timers and answers that spin have no deadline, and cannot be told from long work. They hold their handler until an operator suspends them.
+
+**The tests.** `WatchdogTest`, and `OverdueTurnsTest.requestsThatSpinAreGivenUpUntilTheirRouteIsOpen`. `aTurnThatCountsIsNeverStoppedHoweverLongItTakes` is the correct use.
+
+**The cost.** Regular expressions in handlers now read their text through a wrapper, as in authenticators.

@@ -1,0 +1,12 @@
+# An overflow of the stack left a timer, a call or a message half made
+
+**Fixed.** A turn fails as a whole if anything was thrown in the middle of such a change, even if its handler caught that.
+
+**How it showed.** A test set timers, posted calls and sent messages with ever more of the stack free, catching each `StackOverflowError`. The turns were saved with timers, calls and messages that the owner never fired or sent.
+
+**The cause.** Each is several steps: one or two rows, and an output that tells the shard's index. An overflow can come between any two.
+
+**The fix.** `ObjectState.beginChange` and `endChange` count the changes that are under way, and `commit` refuses a turn that has one left. What outlives a failed turn cannot be mended so.
+So the tables that a read fills now publish a slot, or a larger table, only when it is whole, and a cell forgets its value before it writes. We could not make those two fail, and changed them on reading alone.
+
+**The test.** `StackOverflowTest`. `aHandlerMayCatchAnOverflowOfItsOwnOrARefusalAndCarryOn` is the correct use.
