@@ -82,7 +82,8 @@ record Restriction(
 
   /** Counts the lost owners that ran out of heap, and forgets those that did not. */
   Restriction given(Function<Peer, Fate> fates) {
-    int first = Math.max(deaths, Math.min(1, whose(sharedOwners, fates, Fate.OUT_OF_MEMORY).size()));
+    int first =
+        Math.max(deaths, Math.min(1, whose(sharedOwners, fates, Fate.OUT_OF_MEMORY).size()));
     int alone = whose(lostOwners, fates, Fate.OUT_OF_MEMORY).size();
     List<Peer> silent = whose(lostOwners, fates, Fate.UNKNOWN);
     List<Peer> silentShared = whose(sharedOwners, fates, Fate.UNKNOWN);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.rig.Rig;
 import org.junit.jupiter.api.Test;
 
-/** When the heap runs short, every object lets go of its fields, and loses nothing that it wrote. */
+/**
+ * When the heap runs short, every object lets go of its fields, and loses nothing that it wrote.
+ */
 class HeapShortageTest {
   private final Rig rig = new Rig();
 

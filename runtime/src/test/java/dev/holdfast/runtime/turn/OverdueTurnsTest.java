@@ -105,7 +105,8 @@ class OverdueTurnsTest {
               return count;
             });
     return rig.a.send(
-        new ObjectRequest(small.object(), "POST", small.target(), new byte[bodyBytes], null, false));
+        new ObjectRequest(
+            small.object(), "POST", small.target(), new byte[bodyBytes], null, false));
   }
 
   private String countOf(String id) {

@@ -392,7 +392,8 @@ class QuarantineTest {
 
   @Test
   void aTrialThatSeemsSlowBeforeItHasBegunKeepsItsDeaths() {
-    // Each worker stalls before it posts, so the loop sees the letter before it is asked to hold it.
+    // Each worker stalls before it posts, so the loop sees the letter before it is asked to hold
+    // it.
     rig.aroundPost =
         post -> {
           rig.passMillis(30);

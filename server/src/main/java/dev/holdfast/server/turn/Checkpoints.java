@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 
 /**
  * What an application's classes call once the {@link ApplicationLoader} has rewritten them. At a
- * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws, and so
- * does a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
+ * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws, and so does
+ * a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
  */
 public final class Checkpoints {
   private Checkpoints() {}

@@ -15,7 +15,10 @@ final class StoppableThread extends CheckedThread {
   /** A task that has allocated less than this is not what makes the heap short. */
   private static final long MODEST_BYTES = HEAP_BYTES / 64;
 
-  /** Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}, and the reserve. */
+  /**
+   * Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}, and the
+   * reserve.
+   */
   private static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22 + HeapReserve.BYTES;
 
   /** Most of a heap's use may be garbage, so above this a collection has to tell. */
