@@ -10,6 +10,7 @@ import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.http.Call;
 import dev.holdfast.faults.mistakes.Mistakes;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -47,7 +48,11 @@ class FullHeapIT {
 
     assertThat(read(door, "/things/busy").body()).isEqualTo("10");
     assertThat(door.askAdmin("/parked").body()).doesNotContain("thing/busy");
-    site.cluster.nodes().forEach(it -> assertThat(it.log()).content().doesNotContain(SHORTAGE));
+    for (Node node : site.cluster.nodes()) {
+      // The launcher keeps the log of a node's first run.
+      Path log = site.cluster.folder().resolve("logs").resolve(node.name() + ".log");
+      assertThat(log).content().contains("is ready for requests").doesNotContain(SHORTAGE);
+    }
   }
 
   @Test
