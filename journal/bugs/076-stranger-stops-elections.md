@@ -10,6 +10,8 @@ On the leader's quorum port, 9,000 connections held as many threads.
 **Fix.** `Handshakes` does them on virtual threads, with ten seconds for the whole of one, and at most 256 for a port. At that bound the oldest is closed. Refusing the newest would let
 a stranger who holds 256 connections keep the members out. `ElectionPort` overrides a public method to use it. A leader's listener has no such hook, so `QuorumPort` is put in its place by reflection.
 
+The other two ports had [a like flaw](strangers-fill-the-coordinators-other-ports.md).
+
 **Test.** `StrangersTest`, which also fails if an upgrade of ZooKeeper moves that field.
 
 **Cost.** None that we could see. A stranger who opens 256 connections in the time of one handshake can still push a member's out, for as long as they keep that pace up.

@@ -11,8 +11,6 @@ import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** Mutual TLS in ZooKeeper's terms. It reads a member's files for itself. */
 public final class ZooKeeperTls {
-  private static final int HANDSHAKES_AT_ONCE_MAX = 512;
-
   private ZooKeeperTls() {}
 
   /** A client also checks that the certificate names the host that it dialled. */
@@ -41,8 +39,6 @@ public final class ZooKeeperTls {
       }
     }
     System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
-    System.setProperty(
-        "zookeeper.netty.server.outstandingHandshake.limit", "" + HANDSHAKES_AT_ONCE_MAX);
     // Closing a TLS socket writes to it, and an election must not wait for a paused member to read.
     System.setProperty("zookeeper.leader.closeSocketAsync", "true");
     System.setProperty("zookeeper.learner.closeSocketAsync", "true");

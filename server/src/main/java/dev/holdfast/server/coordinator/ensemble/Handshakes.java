@@ -11,14 +11,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes the TLS handshakes of one port, so that ZooKeeper is shown only members. ZooKeeper
- * itself would let a stranger hold a thread for as long as bytes keep dripping. Any thread may use
- * it.
+ * Completes the TLS handshakes of one port, so that only members are served there. ZooKeeper itself
+ * would let a stranger hold a thread for as long as bytes keep dripping. Any thread may use it.
  */
 final class Handshakes {
   /** At this bound the oldest makes way. A member takes milliseconds, and so is seldom that. */
@@ -35,7 +35,9 @@ final class Handshakes {
   void begin(Socket accepted, Consumer<Socket> onMember) {
     var handshake =
         new FutureTask<Void>(() -> {
-          ((UnifiedSocket) accepted).getSslSocket().startHandshake();
+          var tls =
+              accepted instanceof UnifiedSocket lazy ? lazy.getSslSocket() : (SSLSocket) accepted;
+          tls.startHandshake();
           return null;
         });
     enter(handshake);

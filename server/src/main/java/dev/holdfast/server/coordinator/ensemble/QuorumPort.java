@@ -1,7 +1,6 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketAddress;
@@ -29,17 +28,10 @@ final class QuorumPort extends ServerSocket {
     this.listener = listener;
   }
 
-  /** Puts one in front of each listener of a new leader, which offers no way but reflection. */
+  /** Puts one in front of each listener of a new leader. */
   @SuppressWarnings("unchecked")
   static void installIn(Leader leader) throws IOException {
-    List<ServerSocket> listeners;
-    try {
-      Field field = Leader.class.getDeclaredField("serverSockets");
-      field.setAccessible(true);
-      listeners = (List<ServerSocket>) field.get(leader);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("this version of ZooKeeper keeps its listeners elsewhere", e);
-    }
+    var listeners = (List<ServerSocket>) Internals.read(leader, "serverSockets");
     for (int i = 0; i < listeners.size(); i++) {
       var port = new QuorumPort(listeners.get(i));
       listeners.set(i, port);

@@ -1,14 +1,7 @@
 package dev.holdfast.server.coordinator.ensemble;
 
-import static java.net.HttpURLConnection.HTTP_CONFLICT;
-import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import dev.holdfast.server.coordinator.ensemble.Activity.State;
 import dev.holdfast.server.coordinator.ensemble.Ensemble.Port;
 import dev.holdfast.server.security.Security;
@@ -17,15 +10,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
-import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.Optional;
 import javax.net.SocketFactory;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How members that have no quorum see each other's disks, over HTTP: {@code /state} names a {@link
@@ -41,23 +33,23 @@ final class RecoveryPort implements AutoCloseable {
   /** The JDK keeps a connection alive only for the very factory that made it. */
   private final SocketFactory sockets;
 
-  private final HttpServer server;
+  private final MemberData own;
+  private final Activity activity;
+  private final MemberServer server;
 
   RecoveryPort(MemberConfig config, MemberData own, Activity activity) throws IOException {
     ensemble = config.ensemble();
     security = config.security();
     sockets = security.sockets();
+    this.own = own;
+    this.activity = activity;
     try {
-      server = listen(ensemble.resolve(config.id(), Port.RECOVERY), security);
+      server =
+          new MemberServer(ensemble.resolve(config.id(), Port.RECOVERY), security, this::answer);
     } catch (BindException e) {
       String address = ensemble.authority(config.id(), Port.RECOVERY);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    server.createContext(
-        "/state", call -> reply(call, HTTP_OK, activity.now().state().name().getBytes(UTF_8)));
-    server.createContext("/copy", call -> serveCopy(call, own, activity));
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
   }
 
   /** Empty if the member does not answer. */
@@ -76,30 +68,8 @@ final class RecoveryPort implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    server.stop(0);
-  }
-
-  private static HttpServer listen(InetSocketAddress address, Security security)
-      throws IOException {
-    // The JDK's server takes its limits only as properties, and has none by default.
-    System.setProperty("jdk.httpserver.maxConnections", "256");
-    System.setProperty("sun.net.httpserver.maxReqTime", "15");
-    if (!(security instanceof Security.On on)) {
-      return HttpServer.create(address, 0);
-    }
-    var server = HttpsServer.create(address, 0);
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(on.member()) {
-          @Override
-          public void configure(HttpsParameters parameters) {
-            SSLParameters mutual = on.member().getDefaultSSLParameters();
-            mutual.setProtocols(new String[] {Security.On.PROTOCOL});
-            mutual.setNeedClientAuth(true);
-            parameters.setSSLParameters(mutual);
-          }
-        });
-    return server;
+  public void close() throws IOException {
+    server.close();
   }
 
   private byte[] get(int member, String path, int timeoutMillis) throws IOException {
@@ -121,21 +91,21 @@ final class RecoveryPort implements AutoCloseable {
     }
   }
 
-  private static void serveCopy(HttpExchange call, MemberData own, Activity activity)
-      throws IOException {
-    Activity.Spell before = activity.now();
-    var zip = new ByteArrayOutputStream();
-    if (before.state() == State.IDLE) {
-      own.pack(zip);
-    }
-    boolean steady = before.state() == State.IDLE && before.equals(activity.now());
-    reply(call, steady ? HTTP_OK : HTTP_CONFLICT, steady ? zip.toByteArray() : new byte[0]);
+  private byte @Nullable [] answer(String path) throws IOException {
+    return switch (path) {
+      case "/state" -> activity.now().state().name().getBytes(UTF_8);
+      case "/copy" -> copyIfIdle();
+      default -> null;
+    };
   }
 
-  private static void reply(HttpExchange call, int status, byte[] body) throws IOException {
-    try (call) {
-      call.sendResponseHeaders(status, body.length);
-      call.getResponseBody().write(body);
+  private byte @Nullable [] copyIfIdle() throws IOException {
+    Activity.Spell before = activity.now();
+    if (before.state() != State.IDLE) {
+      return null;
     }
+    var zip = new ByteArrayOutputStream();
+    own.pack(zip);
+    return before.equals(activity.now()) ? zip.toByteArray() : null;
   }
 }

@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Strangers who begin a handshake with members that have TLS, and never finish it. */
 @Timeout(180)
@@ -28,6 +31,7 @@ class StrangersTest {
 
   @TempDir Path folder;
   private final Set<Socket> strangers = ConcurrentHashMap.newKeySet();
+  private Security security;
   private TestEnsemble ensemble;
   private Thread dripping;
 
@@ -35,7 +39,8 @@ class StrangersTest {
   void start() throws IOException {
     Path tls = folder.resolve("tls");
     assertThat(Commands.commandLine().execute("certs", "--dir", "" + tls, "127.0.0.1")).isZero();
-    ensemble = new TestEnsemble(folder, 3, Security.load(tls.resolve("127.0.0.1")));
+    security = Security.load(tls.resolve("127.0.0.1"));
+    ensemble = new TestEnsemble(folder, 3, security);
     dripping = Thread.ofPlatform().daemon().start(this::drip);
   }
 
@@ -82,6 +87,19 @@ class StrangersTest {
     ensemble.awaitServing();
 
     await().atMost(Duration.ofSeconds(60)).until(strangers::isEmpty);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLIENT", "RECOVERY"})
+  void aMemberGetsThroughAPortThatStrangersHaveFilled(Port port) throws Exception {
+    int most = port == Port.CLIENT ? ClientPort.UNDER_WAY_MAX : Handshakes.UNDER_WAY_MAX;
+    crowd(1, port, most + 50);
+    await().atMost(Duration.ofSeconds(60)).until(() -> strangers.size() <= most);
+
+    try (var member =
+        (SSLSocket) security.sockets().createSocket("127.0.0.1", ensemble.port(1, port))) {
+      member.startHandshake();
+    }
   }
 
   private void crowd(int id, Port port, int count) throws IOException {
