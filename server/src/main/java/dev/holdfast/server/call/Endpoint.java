@@ -1,7 +1,6 @@
 package dev.holdfast.server.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.holdfast.replication.wire.Wtf8;
 import java.net.URI;
 import java.util.HexFormat;
 
@@ -58,8 +57,9 @@ record Endpoint(Scheme scheme, String host, int port, String authority, String b
     if (plain == text.length()) {
       return text;
     }
+    // The JDK would write half a surrogate pair as a question mark, which ends a path.
     var escaped = new StringBuilder();
-    for (byte next : text.getBytes(UTF_8)) {
+    for (byte next : Wtf8.encode(text)) {
       if (isPlain(next, also)) {
         escaped.append((char) next);
       } else {
