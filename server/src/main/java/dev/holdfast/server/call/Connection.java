@@ -11,6 +11,9 @@ interface Connection {
 
   boolean hasRoom();
 
+  /** Once it is closed: whether it ended with no word from the server, and not for being idle. */
+  boolean wasRejected();
+
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
   void send(Call call);
 

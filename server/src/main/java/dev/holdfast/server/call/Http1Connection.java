@@ -29,6 +29,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final Consumer<Connection> onRoom;
   private @Nullable Call call;
   private boolean reusable = true;
+  private boolean heard;
+  private boolean retired;
 
   Http1Connection(Channel channel, Endpoint endpoint, Consumer<Connection> onRoom) {
     this.channel = channel;
@@ -50,6 +52,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   @Override
   public boolean hasRoom() {
     return call == null && reusable && channel.isActive();
+  }
+
+  @Override
+  public boolean wasRejected() {
+    return !heard && !retired;
   }
 
   @Override
@@ -89,6 +96,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public void retire() {
+    retired = true;
     reusable = false;
     if (call == null) {
       close();
@@ -163,6 +171,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
+      heard = true;
       if (call == null || call.wasAnswered()) {
         in.skipBytes(in.readableBytes());
         close();

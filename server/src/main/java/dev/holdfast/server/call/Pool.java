@@ -27,8 +27,6 @@ final class Pool {
   /** Shorter than the minute after which most load balancers drop a connection. */
   private static final long IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private static final long DIAL_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
 
@@ -37,6 +35,7 @@ final class Pool {
 
   private final EventLoop thread;
   private final Dialer dialer;
+  private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final SocketBudget sockets;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
@@ -53,7 +52,7 @@ final class Pool {
   private int open;
   private int dialing;
   private int expectedCapacity;
-  private boolean dialsPaused;
+  private int wanted;
   private boolean settling;
   private boolean timerSet;
 
@@ -110,6 +109,7 @@ final class Pool {
     }
     send();
     dial();
+    reportWanted();
     setTimer();
   }
 
@@ -127,15 +127,25 @@ final class Pool {
   }
 
   private void dial() {
-    while (!dialsPaused
-        && (long) dialing * expectedCapacity < unsent.size()
+    while ((long) dialing * expectedCapacity < unsent.size()
         && dialing < DIALS_MAX
         && open + dialing < connectionsMax
-        && (open + dialing < CONNECTIONS_ASSURED || !sockets.isSpent())) {
+        && (open + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall())
+        && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
       Future<Connection> opening = dialer.dial(this::onRoom);
       opening.addListener(_ -> onDialed(opening));
+    }
+  }
+
+  /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
+  private void reportWanted() {
+    int needed = Math.ceilDiv(unsent.size(), Math.max(1, expectedCapacity));
+    int lacking = Math.max(0, Math.min(needed, connectionsMax - open) - dialing);
+    if (lacking != wanted) {
+      sockets.addWantedByCalls(lacking - wanted);
+      wanted = lacking;
     }
   }
 
@@ -159,22 +169,30 @@ final class Pool {
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
       }
-    } else if (!dialsPaused) {
+    } else {
       // Out of descriptors, perhaps, or at the server's limit. The open connections carry on.
-      dialsPaused = true;
-      thread.schedule(this::resumeDials, DIAL_PAUSE_NANOS, NANOSECONDS);
+      dialLimit.onRejected();
     }
   }
 
-  private void resumeDials() {
-    dialsPaused = false;
-    settleSoon();
+  private void afterDialInterval(Runnable task) {
+    Runnable resume =
+        () -> {
+          task.run();
+          settleSoon();
+        };
+    if (!thread.isShuttingDown()) {
+      thread.schedule(resume, DialLimit.INTERVAL_NANOS, NANOSECONDS);
+    }
   }
 
   private void onClosed(Connection connection) {
     open--;
     sockets.giveBack();
     withRoom.remove(connection);
+    if (connection.wasRejected()) {
+      dialLimit.onRejected();
+    }
     settleSoon();
   }
 

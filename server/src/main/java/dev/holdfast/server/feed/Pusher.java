@@ -38,6 +38,9 @@ final class Pusher implements AutoCloseable {
   /** While others wait for room, each so many bytes that a watcher takes earn it one more stall. */
   private static final long BYTES_PER_STALL = 1 << 20;
 
+  /** For this long after a newcomer was refused, watchers must show that they are still there. */
+  private static final long CROWDED_NANOS = 10_000_000_000L;
+
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
@@ -51,6 +54,7 @@ final class Pusher implements AutoCloseable {
   private final Allowance forWholeViews = new Allowance();
   private boolean running;
   private long lastSliceNanos;
+  private volatile long crowdedUntilNanos = System.nanoTime();
 
   /** It releases one of {@code places} for each channel that it has adopted and is done with. */
   Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, Semaphore places) {
@@ -76,6 +80,11 @@ final class Pusher implements AutoCloseable {
           }
         };
     loop.eventLoop().register(channel).addListener(_ -> relay.accept(joiner));
+  }
+
+  /** Notes that a newcomer found no place. Any thread may call it. */
+  void onCrowded() {
+    crowdedUntilNanos = System.nanoTime() + CROWDED_NANOS;
   }
 
   @Override
@@ -134,6 +143,9 @@ final class Pusher implements AutoCloseable {
       return;
     }
     watcher.answerPing(now);
+    if (isCrowded(now)) {
+      watcher.demandPong(now);
+    }
     if (watcher.isBlocked()) {
       counters.skips().increment();
       watcher.isOutOfStep = true;
@@ -192,7 +204,8 @@ final class Pusher implements AutoCloseable {
   private boolean dismisses(Watcher watcher, long now) {
     if (watcher.watch.hasEnded()) {
       watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
-    } else if (watcher.isBlocked() && hasStalled(watcher, now)) {
+    } else if ((watcher.isBlocked() && hasStalled(watcher, now))
+        || (isCrowded(now) && watcher.isPongOverdue(now))) {
       counters.evictions().increment();
       watcher.close(WebSocketCloseStatus.TRY_AGAIN_LATER);
     } else if (watcher.isOpen()) {
@@ -214,6 +227,10 @@ final class Pusher implements AutoCloseable {
     return frames.pinnedBytesBesidesLargest() > 2 * limits.pinnedBytesMax()
         || watcher.nanosSinceProgress(now) > stallNanos
         || (othersWait && watcher.nanosSinceLastWrite(now) > earnedNanos);
+  }
+
+  private boolean isCrowded(long now) {
+    return now - crowdedUntilNanos < 0;
   }
 
   private boolean isUnderPressure() {

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket. At most one frame is ever waiting to be written to it. */
@@ -31,6 +32,14 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Clients count on this: they leave a node from which they have heard nothing for 7 seconds. */
   private static final long HEARTBEAT_NANOS = 2_500_000_000L;
+
+  /** How long a watcher has to answer a ping, once it has had time to read what came before. */
+  private static final long PONG_NANOS = 3_000_000_000L;
+
+  /** A ping waits behind the messages, so even a reader of 100 bytes a second is given time. */
+  private static final long NANOS_TO_READ_BYTE = 10_000_000;
+
+  private static final long NANOS_TO_READ_MAX = Duration.ofDays(1).toNanos();
 
   /** A watcher has nothing to say, beyond ping, pong and close. */
   private static final WebSocketDecoderConfig INPUT =
@@ -52,6 +61,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private long lastWriteNanos;
   private long takenBytes; // of the last frame, if it is large
   private long progressNanos;
+  private long allReadByNanos;
+  private long pongDueNanos;
+  private boolean owesPong;
   private byte @Nullable [] unansweredPing;
 
   Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
@@ -63,6 +75,8 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     lastWrite = accepted;
     lastWriteNanos = nowNanos;
     progressNanos = nowNanos;
+    allReadByNanos = nowNanos;
+    pongDueNanos = nowNanos;
   }
 
   void open() {
@@ -96,6 +110,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Sends a frame that others share. */
   void send(ByteBuf frame, Spool spool, long nowNanos) {
+    long unreadNanos =
+        Math.max(0, allReadByNanos - nowNanos) + frame.readableBytes() * NANOS_TO_READ_BYTE;
+    allReadByNanos = nowNanos + Math.min(unreadNanos, NANOS_TO_READ_MAX);
     // Only this thread closes the channel, so while it is open, the descriptor is no one else's.
     int sent = isOpen() && !isBlocked() ? spool.send(frame, socket) : 0;
     lastWriteNanos = nowNanos;
@@ -143,7 +160,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /**
    * Keeps proxies from closing a quiet connection, and makes TCP notice a peer that is gone. No
-   * pong is demanded: a reader that has merely paused may come back.
+   * pong is demanded for it: a reader that has merely paused may come back.
    *
    * <p>A script in a browser cannot see pings, so a watcher may ask for heartbeats in their place.
    * A heartbeat is an empty text message, which no feed sends.
@@ -153,6 +170,19 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     if (nanosSinceLastWrite(nowNanos) > dueNanos) {
       write(Frames.frame(wantsHeartbeats ? Frames.TEXT : Frames.PING, new byte[0]), nowNanos);
     }
+  }
+
+  /** Pings the watcher, unless that was done lately. Every WebSocket client answers by itself. */
+  void demandPong(long nowNanos) {
+    if (!owesPong && nowNanos - pongDueNanos > 0 && !isBlocked()) {
+      owesPong = true;
+      pongDueNanos = nowNanos + Math.max(0, allReadByNanos - nowNanos) + PONG_NANOS;
+      write(Frames.frame(Frames.PING, new byte[0]), nowNanos);
+    }
+  }
+
+  boolean isPongOverdue(long nowNanos) {
+    return owesPong && nowNanos - pongDueNanos > 0;
   }
 
   /** Answers only the latest ping, as RFC 6455 allows, so that pings cannot pile up pongs. */
@@ -174,6 +204,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    owesPong = false;
     if (frame instanceof PingWebSocketFrame) {
       unansweredPing = ByteBufUtil.getBytes(frame.content());
     } else if (frame instanceof CloseWebSocketFrame) {

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,14 +42,20 @@ public final class Watchers implements AutoCloseable {
   private final Semaphore places;
 
   private final int watchersMax;
+  private final SocketBudget clients;
   private final AtomicInteger dealt = new AtomicInteger();
   private final BiConsumer<Routed.ToFeed, Joiner> relay;
   private final List<Pusher> pushers;
 
-  /** {@code relay} takes a joiner from any thread. */
-  public Watchers(FeedLimits limits, BiConsumer<Routed.ToFeed, Joiner> relay) {
+  /**
+   * {@code clients} counts their sockets among others, and {@code relay} takes a joiner from any
+   * thread.
+   */
+  public Watchers(
+      FeedLimits limits, SocketBudget clients, BiConsumer<Routed.ToFeed, Joiner> relay) {
     watchersMax = limits.watchersMax();
     places = new Semaphore(watchersMax);
+    this.clients = clients;
     this.relay = relay;
     pushers =
         Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, places))
@@ -90,7 +97,8 @@ public final class Watchers implements AutoCloseable {
 
   private void take(Channel channel, Handshake handshake, Routed.ToFeed feed) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
-    if (!places.tryAcquire()) {
+    if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
+      pushers.forEach(Pusher::onCrowded);
       Handshake.refuse(channel, Problems.OVERLOADED);
       return;
     }

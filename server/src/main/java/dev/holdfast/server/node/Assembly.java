@@ -189,6 +189,7 @@ final class Assembly {
         keep(
             new Watchers(
                 FeedLimits.within(clients.max(), heap),
+                clients,
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
         thread -> {

@@ -15,12 +15,19 @@ public final class SocketBudget {
   /** For the log, the store, links, operators, and the few calls that go ahead regardless. */
   private static final int DESCRIPTORS_RESERVED = 2000;
 
+  /**
+   * Calls leave this part of the budget, and watchers twice as much. Once it is spent, each client
+   * that connects has another's connection closed, and that one connects again.
+   */
+  private static final int MARGIN_PART = 64;
+
   private static final int SOCKETS_MAX = 200_000;
   private static final int PRIVATE_PORT_SOCKETS_MAX = 256;
 
   private final int max;
   private final @Nullable SocketBudget whole;
   private final AtomicInteger taken = new AtomicInteger();
+  private final AtomicInteger wantedByCalls = new AtomicInteger();
 
   public SocketBudget(int max) {
     this(max, null);
@@ -59,8 +66,32 @@ public final class SocketBudget {
     return max;
   }
 
-  public boolean isSpent() {
-    return excess() >= 0;
+  /** Returns whether another connection to a service would leave room for new clients. */
+  public boolean hasRoomForCall() {
+    return -excess() > max / MARGIN_PART;
+  }
+
+  /**
+   * Returns whether another watcher would leave room for calls and new clients. A watcher can go to
+   * another node, and an owner's calls cannot.
+   *
+   * @param requestSockets how many connections for requests are open. If they have a quarter of the
+   *     budget, the idle ones among them make way instead, so a stranger cannot keep watchers out.
+   */
+  public boolean hasRoomForWatcher(int requestSockets) {
+    SocketBudget all = whole == null ? this : whole;
+    int spare = -all.excess() - all.wantedByCalls.get();
+    return spare > 2 * all.max / MARGIN_PART || requestSockets > all.max / 4;
+  }
+
+  /** Counts the connections that calls are waiting for, and that watchers must leave room for. */
+  public void addWantedByCalls(int change) {
+    wantedByCalls.addAndGet(change);
+  }
+
+  /** Returns how many sockets are open. */
+  public int taken() {
+    return taken.get();
   }
 
   /** Returns how many sockets too many there are: 0 or less if none. */

@@ -109,7 +109,7 @@ class HttpCallsTest {
   void callsKeepToTheSocketsThatClientsHaveLeftButAlwaysGetAFew() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {
-      while (!caller.sockets.isSpent()) {
+      while (caller.sockets.hasRoomForCall()) {
         caller.sockets.take();
       }
       int few = Pool.CONNECTIONS_ASSURED;
@@ -137,6 +137,37 @@ class HttpCallsTest {
 
       assertEachEchoes(calls);
       assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @Test
+  void aServerThatAcceptsAndClosesIsNotDialledAgainAtOnce() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      provider.full = true;
+      Destination destination = provider.destination().withTimeout(Duration.ofMillis(500));
+      long start = System.nanoTime();
+
+      var calls = startHeld(caller, destination, 200);
+
+      assertThat(calls).allSatisfy(call -> assertThat(call.join()).startsWith("failed"));
+      // A slow machine may take long to close each, but can then only dial less often.
+      long pauses = (System.nanoTime() - start) / DialLimit.INTERVAL_NANOS;
+      assertThat(provider.accepted.longValue()).isBetween(1L, pauses + 2);
+    }
+  }
+
+  @Test
+  void watchersLeaveRoomForTheConnectionsThatCallsAreWaitingFor() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      IntStream.range(0, caller.sockets.max() - 1000).forEach(_ -> caller.sockets.take());
+      provider.full = true;
+      assertThat(caller.sockets.hasRoomForWatcher(0)).isTrue();
+
+      startHeld(caller, provider.destination().withConcurrency(5000).withTimeout(PATIENCE), 5000);
+
+      await().until(() -> caller.sockets.excess() < -900 && !caller.sockets.hasRoomForWatcher(0));
     }
   }
 

@@ -53,6 +53,10 @@ final class Provider implements AutoCloseable {
 
   final AtomicInteger accepted = new AtomicInteger();
   final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+
+  /** As a load balancer at its limit does, it closes each new connection at once. */
+  volatile boolean full;
+
   private final EventLoopGroup group = Transport.group("provider", 1);
   private final ChannelGroup connections = new DefaultChannelGroup(group.next());
   private final Wire wire;
@@ -134,6 +138,10 @@ final class Provider implements AutoCloseable {
 
   private void accept(Channel channel) {
     accepted.incrementAndGet();
+    if (full) {
+      channel.close();
+      return;
+    }
     connections.add(channel);
     if (wire.scheme.equals("https")) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));

@@ -63,6 +63,8 @@ class WatchersTest {
   private final Loop loop = new Loop("node");
   private ObjectFeed<String, String> sign;
   private String shown = "";
+  private final SocketBudget allSockets = new SocketBudget(2000);
+  private final SocketBudget sockets = allSockets.part(2000);
   private Watchers watchers;
   private HttpServer server;
 
@@ -165,6 +167,55 @@ class WatchersTest {
   }
 
   @Test
+  void aWatcherIsRefusedWhileCallsHaveNearlyAllSocketsButNotWhileIdleClientsHave()
+      throws Exception {
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    while (allSockets.hasRoomForCall()) {
+      allSockets.take();
+    }
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+
+    for (int i = 0; i < allSockets.max() / 2; i++) {
+      allSockets.giveBack();
+      sockets.take();
+    }
+    watching();
+  }
+
+  @Test
+  void aWatcherThatAnswersNoPingLosesItsPlaceOnceOthersAreRefused() throws Exception {
+    start(new FeedLimits(2, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    Client silent = watching();
+    Client alive = watching();
+
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+    alive.read(Frames.PING);
+    alive.send(0x80 | Frames.PONG, 0x80, 0, 0, 0, 0);
+    silent.read(Frames.PING);
+    silent.read(Frames.CLOSE);
+
+    alive.read(Frames.PING); // It is asked again, where the other was closed.
+    await().until(() -> watchers.connected() < 2);
+    watching();
+  }
+
+  @Test
+  void aSlowWatcherWhosePingWaitsBehindItsMessagesKeepsItsPlace() throws Exception {
+    shown = "a".repeat(30_000);
+    start(new FeedLimits(2, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    var slow = new Client(UPGRADE);
+    await().until(() -> slow.in.available() > 30_000);
+    write("");
+    await().until(() -> watchers.counters().messages().sum() == 2);
+    var silent = new Client(UPGRADE);
+
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+    silent.in.readAllBytes();
+
+    assertThat(evictions()).isOne();
+  }
+
+  @Test
   void aQuietConnectionIsPinged() throws Exception {
     start(new FeedLimits(9, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, Duration.ofMillis(1)));
     assertThat(watching().read(Frames.PING)).isEmpty();
@@ -245,7 +296,9 @@ class WatchersTest {
     loop.every(Settings.TICK_NANOS, feeds::tick);
     watchers =
         new Watchers(
-            limits, (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
+            limits,
+            sockets,
+            (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
     opened.push(watchers);
     server =
         new HttpServer(
@@ -253,7 +306,7 @@ class WatchersTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Tls.OFF,
             1,
-            HttpLimits.forClients(SocketBudget.ofThisProcess(), 256 << 20),
+            HttpLimits.forClients(sockets, 256 << 20),
             _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
     opened.push(server);
   }

@@ -28,7 +28,7 @@ class UnderstudyTest {
     var sockets = new SocketBudget(1);
     try (var understudy = new Understudy(SILENT, new Password(), sockets);
         var _ = connect(understudy, "payments")) {
-      await().until(sockets::isSpent);
+      await().until(() -> sockets.excess() >= 0);
       try (var second = connect(understudy, "mail")) {
         assertThat(second.getInputStream().read()).isEqualTo(-1);
       }
