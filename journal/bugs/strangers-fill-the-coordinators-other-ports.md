@@ -2,10 +2,10 @@
 
 **Fixed.** On the port that nodes use, and on the recovery port, the oldest unfinished handshake now makes way for a newcomer.
 
-**How it showed.** We looked for siblings of [076](076-stranger-stops-elections.md). With 512 unfinished handshakes on the first port, or 256 on the second, a member's own handshake was refused.
-The first would keep every node from its coordinator after an election, and the second a member from recovering its disk.
+**How it showed.** We looked for siblings of [076](076-stranger-stops-elections.md). With 256 unfinished handshakes on the recovery port, a member's own handshake was refused, which would keep it from recovering its disk.
+We expected the same at 512 on the port that nodes use, and found that it had no bound at all, beyond ten seconds for each handshake.
 
-**Cause.** Both bounds, ZooKeeper's and that of the JDK's HTTP server, refuse the newest connection.
+**Cause.** The JDK's HTTP server refuses the newest connection. So would ZooKeeper, but it reads its setting before it knows that the port has TLS, and then ignores it.
 
 **Fix.** `ClientPort` replaces ZooKeeper's bound. The JDK's server has no such hook, so `MemberServer` answers the recovery port's two GETs itself, behind `Handshakes`. The requests and answers are HTTP as before.
 

@@ -12,7 +12,7 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 
 /**
  * Bounds the handshakes under way on the port that nodes use, by closing the oldest. ZooKeeper's
- * own bound refuses the newest, so strangers who fill it would keep every node out.
+ * own bound is never switched on for a port like this, and would refuse the newest.
  */
 @ChannelHandler.Sharable
 final class ClientPort extends ChannelInboundHandlerAdapter {

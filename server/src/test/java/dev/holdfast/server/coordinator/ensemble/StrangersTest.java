@@ -94,7 +94,8 @@ class StrangersTest {
   void aMemberGetsThroughAPortThatStrangersHaveFilled(Port port) throws Exception {
     int most = port == Port.CLIENT ? ClientPort.UNDER_WAY_MAX : Handshakes.UNDER_WAY_MAX;
     crowd(1, port, most + 50);
-    await().atMost(Duration.ofSeconds(60)).until(() -> strangers.size() <= most);
+    // Sooner than their handshakes would time out.
+    await().atMost(Duration.ofSeconds(6)).until(() -> strangers.size() <= most);
 
     try (var member =
         (SSLSocket) security.sockets().createSocket("127.0.0.1", ensemble.port(1, port))) {
