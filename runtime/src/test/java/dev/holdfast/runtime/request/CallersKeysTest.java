@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,25 @@ class CallersKeysTest {
     assertThat(as("user:bob", bobs).body).contains("key_reused");
     assertThat(rig.a.send(bobs).body).contains("key_reused");
     assertThat(as("ann", anns).body).as("the first use has expired").isEqualTo("3");
+  }
+
+  /** Four attempts, each at either of two requests, by nobody or by any of three callers. */
+  @Test
+  void noRequestRunsTwiceWhateverItsCallerIsCalledAtEachAttempt() {
+    for (int history = 0; history < 8 * 8 * 8 * 8; history++) {
+      int[] runs = new int[2];
+      List<ObjectRequest> requests = List.of(counted(runs, 0), counted(runs, 1));
+      for (int attempt = 0; attempt < 4; attempt++) {
+        int choice = (history >> (3 * attempt)) & 7;
+        ObjectRequest request = requests.get(choice % 2).withKey("k" + history, true);
+        var _ = choice < 2 ? rig.a.send(request) : as("caller" + choice / 2, request);
+      }
+      assertThat(Math.max(runs[0], runs[1])).as("history %o", history).isEqualTo(1);
+    }
+  }
+
+  private ObjectRequest counted(int[] runs, int which) {
+    return rig.post("x", thing -> thing.count.next() + runs[which]++);
   }
 
   /** Each is a different request, and all have the same key. */
