@@ -17,3 +17,6 @@ If timers are among the parked events, requests wait for the replay too, or a re
 Requests wait as well, or are refused, while any timer of the object is overdue.
 
 **Not chosen.** Putting the replay at the head of the mailbox would have shut requests out even when no timer is due.
+
+**Review.** After a rollback, a parked message that needed another jar [stopped the replay for good](a-retry-waited-for-another-jar.md), and with it all timers and requests. That is mended.
+No timer passes a parked answer that needs another jar, through two takeovers.

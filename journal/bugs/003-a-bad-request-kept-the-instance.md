@@ -11,3 +11,5 @@
 **Tests.** `TurnTest.aHandlerThatFindsItsRequestMalformedLosesItsInstanceToo`. `aMalformedBodyThatNoHandlerSeesRebuildsNothing` guards the exception.
 
 **Cost.** A malformed query, or a body that the handler reads itself, now costs a run of the constructor. In Larkfield, a listing of holds with a bad `limit` reloads the show's seats. That was not measured.
+
+**Review.** The case holds on real processes, and the test fails without the fix. Reading found no other way out of a handler that undoes a turn and keeps its instance.

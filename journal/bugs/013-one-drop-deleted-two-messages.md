@@ -11,3 +11,5 @@
 **Test.** `ParkingTest.aDropThatIsRepeatedDeletesOneMessage`.
 
 **Cost.** An operator must copy each name from `holdfast parked`. A notice that an earlier build wrote keeps its old name until that message has left.
+
+**Review.** The case holds, and the test fails without the fix. A drop of a timer could [delete its namesake](a-drop-deleted-a-timers-namesake.md), which is mended.

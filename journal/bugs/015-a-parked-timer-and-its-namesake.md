@@ -11,3 +11,6 @@
 **Test.** `ParkingTest.timersWhoseNamesDifferInHalfASurrogatePairAreParkedApart`.
 
 **Cost.** None. Keys of well-formed names are unchanged.
+
+**Review.** Six timers whose names differed in a last space, a line feed or half a pair stayed six. But an operator could not tell them apart, and [a drop deleted the wrong one](a-drop-deleted-a-timers-namesake.md).
+Their listed names are now escaped, which also keeps their keys apart.

@@ -15,3 +15,5 @@ A pair that may not send counts as stuck at once, so the window gets past it soo
 So the first sixteen stuck pairs now overflow whole, and each reads back one message when its back-off ends. All seven pass.
 
 **Cost.** While rows keep getting stuck, the shard reads its backlog again once in each such round.
+
+**Review.** The case and the seven seeds pass, and the second test fails without the rewind. `MessageStormTest` found no pair that stayed behind once its faults had ended.

@@ -11,3 +11,5 @@
 **Test.** `ReplayTest.aQueueDrainsThoughItsSenderKeepsSending`.
 
 **Cost.** The waiting messages stay in their sender's backlog, and resume up to four seconds after the queue has drained.
+
+**Review.** On real processes nothing was left waiting ten seconds after the resume, and the test fails without the fix. `MessageStormTest` resumes and suspends receivers under a stream and through takeovers, and the order held.

@@ -11,3 +11,5 @@
 **Test.** `MessagesTest.aQuestionAndAnAnswerThatEachFitAreHandled`.
 
 **Cost.** An answer's envelope may have 2 MiB, which is half of its turn's log entry.
+
+**Review.** Five questions of the largest size, and then their answers, were parked, and handled in order after a takeover (`MessagesTest.theLargestQuestionsAndAnswersCanBeParkedAndRetried`).

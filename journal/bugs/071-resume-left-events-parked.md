@@ -11,3 +11,5 @@
 **Tests.** `ReplayTest.aRetryThatTheBulkheadTurnsAwayIsMadeLater` and `aMessageThatIsParkedDuringTheResumeIsTriedToo`.
 
 **Cost.** The object's timers [wait](001-parked-events-keep-their-place.md) for as long as the bulkhead keeps the retry out.
+
+**Review.** The case holds, and the first test fails without the fix. Waiting for a postponed event was wrong [when it needed another jar](a-retry-waited-for-another-jar.md).

@@ -11,3 +11,5 @@
 **Test.** `TurnTest.idleObjectsAreChargedForTheMessagesThatTheyLastSent`.
 
 **Cost.** Objects weigh a little more, so a full node evicts a little sooner.
+
+**Review.** The case holds on real processes, and the test fails without the fix.

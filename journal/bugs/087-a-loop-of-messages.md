@@ -14,3 +14,5 @@ A new owner charges inherited messages to their senders as it reads them.
 **Cost.** An honest fan-out waits too, but only while the backlog of a million is full. The loop's backlog still grows by about a thousand a second for each object, until an operator suspends one.
 
 **Not chosen.** Suspending the objects would also hit an honest fan-out. Refusing all their messages would deadlock two objects that each wait for the other to drain.
+
+**Review.** The case holds on real processes, and the first test fails without the rest. By reading, a loop that keeps spreading to new objects is not slowed, since no sender in it is ever heavy.

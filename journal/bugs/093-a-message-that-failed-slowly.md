@@ -13,3 +13,5 @@
 **Cost.** Each failure writes an entry. The row gains two optional fields, and old rows still read. A delivery loses its `lastChance` flag, which is part of link version 4.
 
 **Not chosen.** Counting every unknown outcome at the sender would park innocent messages during an outage.
+
+**Review.** The case holds on real processes. In `MessageStormTest` handlers throw while workers are up to 15 s late and owners change, and no message was lost or handled twice.

@@ -11,3 +11,5 @@
 **Test.** `NeighboursTest.largeMessagesToBlockedObjectsLeaveRoomForSmallRequests`.
 
 **Cost.** One shard's large errands get three eighths of the room, where they had half.
+
+**Review.** The test fails without the fix.

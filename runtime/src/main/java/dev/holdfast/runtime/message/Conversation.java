@@ -24,8 +24,14 @@ final class Conversation {
   /** Beside those in flight, a pair that overflows keeps this part of the window. */
   private static final int WINDOW_SHARE = 64;
 
+  /** However many pairs overflow, their shares together are no more than this part of it. */
+  private static final int ALL_SHARES = 8;
+
   /** Each pair that overflows reads past the rows of all others. More are set aside together. */
   private static final int STUCK_OVERFLOWS_MAX = 16;
+
+  /** The reading costs a slow pair little beside its turns, so more of those may overflow. */
+  private static final int SLOW_OVERFLOWS_MAX = 256;
 
   private final MessageOutbox outbox;
   private final ObjectHost host;
@@ -82,9 +88,13 @@ final class Conversation {
     }
   }
 
-  /** Leaves on disk all of a pair that is stuck, and what any other has beyond its share. */
+  /**
+   * Leaves on disk all of a pair that is stuck or slow, and what any other has beyond its share.
+   */
   void makeWay() {
-    if (isStuck() && (!overflow.isEmpty() || index.overflowCount() < STUCK_OVERFLOWS_MAX)) {
+    if (isStuck()
+        ? mayOverflow(STUCK_OVERFLOWS_MAX)
+        : isSlow() && mayOverflow(SLOW_OVERFLOWS_MAX)) {
       inFlight.values().forEach(message -> index.spill(message, overflow));
       unsent.values().forEach(message -> index.spill(message, overflow));
       unsent.clear();
@@ -102,6 +112,19 @@ final class Conversation {
     return inFlight.isEmpty() && unsent.isEmpty() && overflow.isEmpty();
   }
 
+  /** Whether much is queued at a receiver that is working, and has been for long. */
+  private boolean isSlow() {
+    if (inFlight.isEmpty() || inFlightBytes <= index.bytesMax() / 2 / SLOW_OVERFLOWS_MAX) {
+      return false;
+    }
+    Outgoing first = inFlight.firstEntry().getValue();
+    return !first.isGone() && nanos() - first.sentAtNanos() > host.limits().burstNanos();
+  }
+
+  private boolean mayOverflow(int overflowsMax) {
+    return !overflow.isEmpty() || index.overflowCount() < overflowsMax;
+  }
+
   /** No earlier message of the pair is unsent or on disk, so any that is open is in flight. */
   private void attempt(Outgoing message) {
     Invariant.check(isAheadOfOverflow(message), "a message would pass one that is on disk");
@@ -109,6 +132,7 @@ final class Conversation {
         Objects.requireNonNullElse(inFlight.lowerKey(message.number()), MessageNumber.NONE);
     inFlight.put(message.number(), message);
     inFlightBytes += message.weightBytes();
+    message.sentAt(nanos());
     outbox.carry(new Errand.Delivery(message.envelope(), predecessor), end -> finish(message, end));
   }
 
@@ -134,6 +158,7 @@ final class Conversation {
   private boolean mayReadBack() {
     return !overflow.isEmpty()
         && (setbacks == 0 || maySend())
+        && inFlightBytes <= equalPartBytes()
         && (inFlight.isEmpty() || isAheadOfOverflow(inFlight.lastEntry().getValue()))
         && index.hasReached(overflow.from().successor())
         && !outbox.mayHaveSetAside(pair);
@@ -169,7 +194,11 @@ final class Conversation {
   }
 
   private long shareBytes() {
-    return index.bytesMax() / WINDOW_SHARE;
+    return Math.min(index.bytesMax() / WINDOW_SHARE, equalPartBytes());
+  }
+
+  private long equalPartBytes() {
+    return index.bytesMax() / ALL_SHARES / Math.max(1, index.overflowCount());
   }
 
   private long nanos() {

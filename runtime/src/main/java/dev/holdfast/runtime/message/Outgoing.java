@@ -10,6 +10,7 @@ final class Outgoing extends Row {
   private final MessageOutbox outbox;
   private final Envelope envelope;
   private final Pair pair;
+  private long sentAtNanos;
 
   Outgoing(MessageOutbox outbox, Key key, byte[] value) {
     super(key, value);
@@ -28,6 +29,14 @@ final class Outgoing extends Row {
 
   Pair pair() {
     return pair;
+  }
+
+  void sentAt(long nowNanos) {
+    sentAtNanos = nowNanos;
+  }
+
+  long sentAtNanos() {
+    return sentAtNanos;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -72,6 +73,30 @@ class BusyPairsTest {
     rig.log.syncs = true;
     rig.passMillis(100);
     assertAllInOrder();
+  }
+
+  /** Each has less than a share of the window, or has it in flight, and none ever stands still. */
+  @Test
+  void aCrowdOfSlowReceiversDoesNotHoldUpANeighbour() {
+    start(4 << 20);
+    rig.tenant().messages().hold();
+    for (int i = 0; i < 40; i++) {
+      rig.turn("x", x -> IntStream.range(0, 1000).forEach(n -> x.notes.send("slow" + n % 20, "")));
+    }
+    send(0, 1);
+    var workers = new ArrayList<Runnable>();
+    rig.delaysWork = workers::add;
+    rig.onLine = rig.onLine.andThen(_ -> rig.standStill(Duration.ofMillis(2)));
+    rig.tenant().messages().resume();
+
+    for (long end = rig.nanos() + Duration.ofSeconds(10).toNanos(); rig.nanos() < end; ) {
+      List<Runnable> round = List.copyOf(workers);
+      workers.clear();
+      round.forEach(Runnable::run);
+      rig.passMillis(10);
+    }
+
+    assertThat(handled.indexOf("0:0")).isNotNegative();
   }
 
   @ParameterizedTest
