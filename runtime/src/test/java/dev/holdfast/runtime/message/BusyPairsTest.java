@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,25 +79,14 @@ class BusyPairsTest {
   /** Each has less than a share of the window, or has it in flight, and none ever stands still. */
   @Test
   void aCrowdOfSlowReceiversDoesNotHoldUpANeighbour() {
-    start(4 << 20);
-    rig.tenant().messages().hold();
-    for (int i = 0; i < 40; i++) {
-      rig.turn("x", x -> IntStream.range(0, 1000).forEach(n -> x.notes.send("slow" + n % 20, "")));
-    }
-    send(0, 1);
-    var workers = new ArrayList<Runnable>();
-    rig.delaysWork = workers::add;
-    rig.onLine = rig.onLine.andThen(_ -> rig.standStill(Duration.ofMillis(2)));
-    rig.tenant().messages().resume();
+    assertThat(isServedBesideSlow(20)).isTrue();
+  }
 
-    for (long end = rig.nanos() + Duration.ofSeconds(10).toNanos(); rig.nanos() < end; ) {
-      List<Runnable> round = List.copyOf(workers);
-      workers.clear();
-      round.forEach(Runnable::run);
-      rig.passMillis(10);
-    }
-
-    assertThat(handled.indexOf("0:0")).isNotNegative();
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void hundredsOfSlowReceiversDoNotHoldUpANeighbour() {
+    assertThat(isServedBesideSlow(350)).as("the known bug is gone").isFalse();
+    Assumptions.abort("known bug: journal/bugs/hundreds-of-slow-receivers.md");
   }
 
   @ParameterizedTest
@@ -128,6 +118,31 @@ class BusyPairsTest {
   private void start(int windowBytes) {
     rig = new Rig(Rig.limits(windowBytes, Limits.DEFAULTS.nodeCacheBytes()), Rig.SERVICE);
     rig.onLine = handled::add;
+  }
+
+  /** Each receiver gets a turn in each round, and a neighbour's message has ten seconds. */
+  private boolean isServedBesideSlow(int receivers) {
+    start(4 << 20);
+    rig.tenant().messages().hold();
+    for (int i = 0; i < 40; i++) {
+      rig.turn(
+          "x",
+          x -> IntStream.range(0, 1000).forEach(n -> x.notes.send("slow" + n % receivers, "")));
+    }
+    send(0, 1);
+    var workers = new ArrayList<Runnable>();
+    rig.delaysWork = workers::add;
+    rig.onLine = rig.onLine.andThen(_ -> rig.standStill(Duration.ofMillis(2)));
+    rig.tenant().messages().resume();
+
+    for (long end = rig.nanos() + Duration.ofSeconds(10).toNanos(); rig.nanos() < end; ) {
+      List<Runnable> round = List.copyOf(workers);
+      workers.clear();
+      round.forEach(Runnable::run);
+      rig.passMillis(10);
+    }
+
+    return handled.contains("0:0");
   }
 
   private Runnable block(String id) {
