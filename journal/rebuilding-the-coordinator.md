@@ -56,8 +56,8 @@ would use those again. Each generation has a range of its own, which also covers
 - **The model** (`spec/rebuild.pml`) breaks without each of eleven rules: see [its bounds](../spec/README.md#the-rebuild). Its first form had not finished after 16 million states and seven
   minutes. A stopped node is only a node that takes no steps, and leaving that state out was one of the cuts that made it finish.
 - **Seed 21 found a limit that we kept.** A new disk was given its seat, and the coordinator was lost 0.45 ms later, before any node had heard. With two more of the
-  five disks lost, the shard stayed shut. No disk could tell that from a seat that was never given, so shut is right. The simulator's allowance of lost disks now
-  counts such a disk as lost again when the coordinator goes.
+  five disks lost, the shard stayed shut. No disk could tell that from a seat that was never given, so shut is right. The simulator's allowance of lost disks
+  counted such a disk as lost again when the coordinator went. [It no longer does](bugs/024-replaced-disks-in-a-rebuild.md): the operator accepts the loss, and every write must be there.
 - **Seed 2113 showed that a drain must not be carried over.** We first took a node's own disk's word that it was draining. The drain had been undone 37 ms before the loss,
   so the rebuild brought it back, and a shard stayed short of a copy for want of a spare node. A forgotten drain only costs the operator a command.
 - **Seeds 871 and 3080 found code that subtracts epochs.** `CrashLoop` counts the owners that died young that way, and took a rebuild for a billion deaths. It then

@@ -12,3 +12,5 @@ A write that is cut short because the member is being stopped is exempt.
 **Test.** `EnsembleMemberTest.aMemberHaltsAtTheFirstWriteThatFails`.
 
 **Cost.** Something must start the member again, as for a node.
+
+**Review.** The case was run again, and held. We read the other ways in which the member writes, which are snapshots, the files of epochs and cutting the log back, and found none that appends behind a torn record.

@@ -23,3 +23,6 @@ knows better starts. A second history that overtakes the true one in both number
 **Tests.** Three stories in `RebuildStoriesTest` that roll the coordinator back; `EnsembleMemberTest` for disks that went back; `JoiningTest`, `RecoveryTest`, `ShardMapTest` and `RebuildTest`.
 
 **Cost.** The notice stops healthy owners too. A node reads its shards' records once more when it starts, and after each break in its connection.
+
+**Review.** The case was run again, and held. A false alarm would stop the whole cluster, so we looked for one. With real processes and writes under way, we emptied all three members under running nodes,
+and started a node under a new name on a barred node's folder. Neither stopped a serving node.

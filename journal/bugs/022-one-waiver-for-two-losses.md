@@ -12,3 +12,5 @@
 
 **Cost.** A record under a waiver has a new form, on the wire, in the log and in the coordinator. The old form is still read. If the named log ended in entries that were
 not yet synced, and its node crashes at once, the loss must be accepted a second time.
+
+**Review.** The case was run again, and held. We read `Takeover` against `ShardHealth` for a state in which no owner can pass and `accept-loss` does nothing, and found none.

@@ -11,3 +11,5 @@
 **Test.** `ClusterHealthTest.aMajorityIsNotLostWhileALearnerIsSilent`.
 
 **Cost.** A dead learner must be declared lost first, like a dead voter.
+
+**Review.** The case was run again, and held. By reading, the nodes that `Survivors` may use and that are known to hold a copy are all waited for, under a provisional record too.

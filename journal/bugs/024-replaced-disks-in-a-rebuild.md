@@ -18,3 +18,6 @@ The storm may now lose the coordinator while a change of seats is unsaved, which
 That command takes all shut shards at once, so those shards also wait while the operator looks for the volumes of others.
 
 **What we did not do.** Making a new disk's seat wait for a majority of the old ones would leave a shard shut whenever its owner is the only old disk left, and would not cover an accepted loss.
+
+**Review.** The case was run again, and held. The story that replaced the one which asserted the loss demands that the shard stays shut, and then that the hold is there. The runbook's rebuild was followed
+with real processes and writes under way, once with every node and once without one, and lost nothing. So a newly seated disk, followed at once by the loss of the coordinator, costs an `accept-loss` and no write.

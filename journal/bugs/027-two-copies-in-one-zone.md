@@ -11,3 +11,6 @@
 **Test.** `BalancingTest.shardsThatDoubledUpWhileAZoneWasAwaySpreadOutAgain`.
 
 **Cost.** One more copy of each such shard, within the usual bound on copies that arrive at a node.
+
+**Review.** The case was run again, and held. But `status` still exited with 0 for as long as the balancer held back, as it does for a node on probation or after a rebuild.
+It now calls such a shard `crowded_in_a_zone`, and exits with 3, if a node that is up could take one of the copies (`ClusterHealthTest.aShardIsNotWholeWhileItHasTwoCopiesInAZoneAndNoneInAnother`).

@@ -11,3 +11,5 @@
 **Test.** `ClusterHealthTest.aLossCanBeAcceptedAgainIfANewVoterDiesBeforeItHasItsCopy`.
 
 **Cost.** None.
+
+**Review.** The case was run again, and held. We read the diagnosis for the death of the holder of the best log, and of a node that is only silent, and found nothing.

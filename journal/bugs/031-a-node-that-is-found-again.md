@@ -12,3 +12,5 @@ a disk with a seat stops the rebuild, and the message names the flag.
 **Tests.** `RebuildStoriesTest.aNodeThatWasDeclaredLostIsTakenBackOnTheOperatorsWord`, and `RebuildTest.aBarIsLiftedOnlyForANodeThatIsNamedAndReports`.
 
 **Cost.** A new flag, and one more reason for a refusal.
+
+**Review.** With real processes, the second rebuild was refused without `--found`, and named the flag. With it, and the `accept-loss` that R7 demands for another node's lost disk, all ten writes were there.

@@ -12,3 +12,5 @@ answer points to `status`. A node also counts a shard as accepted if another ord
 **Test.** `AcceptLossCommandTest.aLossIsReportedThoughTheReplyToItsOrderWasLost`.
 
 **Cost.** A new route on the admin port, and two more censuses for each run.
+
+**Review.** The case was run again, and held. We looked for an order that loses its race with a claim and so reports too little. No voter claims a shard that awaits an accepted loss, so its record stands still.

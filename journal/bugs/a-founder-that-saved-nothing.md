@@ -12,3 +12,7 @@ After a rebuild no node that any disk knows of has the note. `Losses` no longer 
 **Tests.** `FoundingStoriesTest`, and `JoiningTest.aNodeIsNewUntilItsLatestRunHasConfirmedItsStart`.
 
 **Cost.** One more fresh read at each start, and one more write at a node's first, which waits for the coordinator. Registrations made by earlier builds count as started.
+
+**Review.** The fix had a bug. The note lay beneath the node's registration, where the publisher takes every change for a node's. It failed on each new node's note, logged an error,
+and published nothing for two seconds. The note now lies elsewhere (`JoiningTest.aNewNodePutsNothingButItsRegistrationAmongTheNodes`).
+The seeds still keep the coordinator until every founder has saved something, so `RebuildStoriesTest.aFounderThatHasSavedNothingCostsNoWriteInARebuild` tells that story.

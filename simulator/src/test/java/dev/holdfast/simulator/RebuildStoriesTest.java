@@ -294,6 +294,26 @@ class RebuildStoriesTest extends Stories {
     itEndsWell();
   }
 
+  /** The seeds keep the coordinator until every founder has saved its first copies. */
+  @Test
+  void aFounderThatHasSavedNothingCostsNoWriteInARebuild() {
+    givenMachines(3, 3, 0);
+    c.drive().stall();
+    machines().forEach(Machine::start);
+    pass(seconds(1));
+    c.cutPower();
+    c.drive().carryOn();
+    givenTheShow();
+    String hold = hold(a, 14);
+    coordinator().lose();
+
+    rebuildWithout();
+    reopenWith(a, b, c);
+
+    assertThat(holder(c, 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
   @Test
   void repairGivesNothingToANodeThatMayBeRunningWithoutItsVolume() {
     shards = 4;
