@@ -18,3 +18,7 @@ Nor did we trace why an overloaded show once stayed a replica short until its cr
 **Review.** Seed 5102259 of `simulate --losses` still failed, and its followers were no slower than the others. The shard wrote all that one window let through, and a member that was catching up had the same window,
 so it could keep its distance but never gain. A member that has yet to be sent durable entries now gets a snapshot's pipeline on top of its window, 12 MB in place of 4 MB, and still only while its link has room (`Shipper.hasWindow`).
 Twice the window was not enough: two seeds still failed with it. The test is `SeedingStoriesTest.aFollowerCatchesUpWithAShardThatWritesAllThatItsWindowLetsThrough`, and the 2,000 seeds from 5100900 pass, where five had failed.
+
+A second review ran the 3,000 seeds from 5100001, and 5100968 failed from a sibling. That shard wrote all that its folds made room for, and the follower that was behind took only as much,
+since it too folded once a period. A follower that turns entries away for want of room now folds at once (`Follower`). The test is
+`SeedingStoriesTest.aFollowerCatchesUpWithAShardThatWritesAllThatItsFoldsMakeRoomFor`. We also tried keeping the pin for as long as a receiver gains, and left that out, since the wider window made it needless.

@@ -96,6 +96,21 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  void aFollowerCatchesUpWithAShardThatWritesAllThatItsFoldsMakeRoomFor() {
+    settings = Tuning.with(settings.withMemory(8 << 10, 1 << 20), "foldNanos", millis(200));
+    settings = Tuning.with(settings, "windowBytes", 512L);
+    givenReplicas(3);
+    c.pause();
+    overload(seconds(4));
+    c.resume();
+
+    overload(seconds(8));
+
+    assertThat(status(b).end().position() - status(c).end().position()).isLessThan(20);
+    itEndsWell();
+  }
+
+  @Test
   void aNodeHoldsOnlyAFewPartsHoweverManyShardsItSends() {
     shards = 48;
     settings = Tuning.with(settings, "batchBytes", 16);
@@ -119,6 +134,13 @@ class SeedingStoriesTest extends Stories {
     while (!until.getAsBoolean()) {
       busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
       pass(micros(400));
+    }
+  }
+
+  private void overload(long nanos) {
+    for (long passed = 0; passed < nanos; passed += millis(15)) {
+      ask(a, seats++);
+      pass(millis(15));
     }
   }
 

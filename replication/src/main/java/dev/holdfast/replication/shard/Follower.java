@@ -87,6 +87,8 @@ final class Follower implements Role {
       return;
     }
     if (host.copies.isStoreBehind(copy)) {
+      // At one fold a period, like its owner, it would never gain on a shard that is always full.
+      host.copies.foldSoon();
       return; // The owner will offer these again.
     }
     replica.onOwnerProven();
