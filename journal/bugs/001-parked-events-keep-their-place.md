@@ -20,3 +20,5 @@ Requests wait as well, or are refused, while any timer of the object is overdue.
 
 **Review.** After a rollback, a parked message that needed another jar [stopped the replay for good](a-retry-waited-for-another-jar.md), and with it all timers and requests. That is mended.
 No timer passes a parked answer that needs another jar, through two takeovers.
+
+**Review.** The outside case passed. Reading the replay beside a takeover and a second suspension found nothing. No new test was tried against it.

@@ -13,3 +13,5 @@ If the window is full, an object that has no timers at all is let through. Messa
 **The tests.** `ManyTimersTest`. The simulator's `Reckoning` now times an expiry without first waiting for all other holds to end.
 
 **The cost.** An object that is behind with its timers answers late, or with 503 and then 429, where it used to answer from before them.
+
+**Review.** The outside case of 150,000 holds passed. Reading the waiting room with a clock that jumps either way found nothing. The mend had blinded the simulator's check of late expiries, since a read now waits for the timer; see [001](001-approved-hold-expires.md).

@@ -9,3 +9,5 @@
 **The fix.** `TurnRunner` leaves when something is owed and there is no room, and refuses the arrivals as before. `Resident` sends it back at the next release or tick that finds room.
 
 **The test.** `ManyTimersTest.dueTimersWaitForRoomInTheLog`. **The cost:** none while there is room.
+
+**Review.** Both outside cases passed. The code was read for a turn that is owed and runs without room, and none was found. No new test was tried against it.

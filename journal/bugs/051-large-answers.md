@@ -14,3 +14,5 @@ object's timers wait for it as for any call in doubt. No object may hold more th
 **The cost.** A thirty-second of the heap, and repeated requests to a service whose answers come faster than they are handled.
 
 **Rejected.** Reserving a megabyte for every attempt would allow a small node eight calls at once. Ceasing to read the socket lets half-read answers fill the budget, so that none finishes.
+
+**Review.** The outside case of a full heap passed. A timer passed a dropped answer that waited over 800 ms for its room. The call now stays in doubt, for ten seconds at most, and is retried within 400 ms (`AnswerSizesTest.norOneThatWaitsSecondsForItsRoom`).

@@ -9,3 +9,5 @@
 **The fix.** `Dispatcher` has a third queue for them. While the service seems down it takes the newest first, because the oldest are likely to be what is rejected, and a charge in doubt must get through.
 
 **The tests.** The last two of `TimeOutsTest`. **The cost:** where attempts are scarce, an inherited backlog gets half of them or fewer.
+
+**Review.** The outside case passed. The third queue was shared by all shards, so one shard's backlog kept another's inherited call waiting until its hold expired. Shards now take turns (`SharedServiceTest`).

@@ -8,3 +8,5 @@
 
 **Left as it is.** A body of over 1 MiB cannot be read, so its call is sent again, and `Calls` now says so. Parking it would break the promise that an unreadable answer is no answer:
 one large error page would end a charge.
+
+**Review.** The outside case passed, and the code was read. An empty body is also no answer for a number or an enum, which is right. No new test was tried against it.

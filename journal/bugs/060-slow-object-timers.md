@@ -14,3 +14,5 @@ give up all their rows. The index's floor stays below every overflow.
 **The cost.** The timers of a long lane are read from the store twice. Thousands of slow objects in one shard can still fill its window, since only 256 make way at once.
 
 **Rejected.** Setting the tail aside, as stuck rows are, brings it back only after three seconds, and all at once. The lane would stand idle, and then fill the window again.
+
+**Review.** The outside case passed. The overflow was read for rows that a takeover or a clock set back could lose, and none was found. No new test was tried against it.

@@ -9,3 +9,5 @@
 **The fix** is in `Mailbox.takeInOrder`. A request still never passes a timer that was late when it came ([002](002-overdue-holds.md)), but those are finitely many.
 
 **The test.** `MailboxTest.timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment`. **The cost:** a long run of timers beside a crowd gets half of the turns.
+
+**Review.** The outside case passed, and the code was read. An object that is always over ten seconds behind with its timers runs a request only after its caller has had 503, which is the cost of [002](002-overdue-holds.md). No new test was tried against it.

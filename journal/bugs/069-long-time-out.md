@@ -5,3 +5,5 @@
 **The cause.** `Duration.toNanos` overflowed on the loop, at the first call to that destination.
 
 **The test.** `CallsTest.aTimeOutTooLongToKeepIsRefusedWhereItIsDeclared`. It cost nothing.
+
+**Review.** The outside case passed. The transport's other uses of the time-out and of the concurrency were read, and none overflows at the largest value allowed.

@@ -11,9 +11,9 @@ import java.time.Duration;
  * operator retries or drops it, or the object sets or cancels it.
  *
  * <p>A timer may be the time-out of a {@linkplain Calls call}. It does not pass an answer that has
- * come. After a change of owner or a stall it also waits, for most of a second from the attempt,
- * for the object's open calls to be answered again. A request never passes a timer that was over
- * half a second late when the request came.
+ * come. After a change of owner or a stall it also waits for the object's open calls to be answered
+ * again: for most of a second, or for up to ten behind a backlog of calls. A request never passes a
+ * timer that was over half a second late when the request came.
  */
 public interface Timers {
   /**
