@@ -26,7 +26,8 @@ final class JsonParsers {
   private static JsonFactory newFactory() {
     return JsonFactory.builder()
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-        .recyclerPool(JsonRecyclerPools.sharedBoundedPool())
+        // It is bounded and has no lock, which a handler's overflowing stack could leave held.
+        .recyclerPool(JsonRecyclerPools.sharedStripedArrayPool())
         .build();
   }
 }

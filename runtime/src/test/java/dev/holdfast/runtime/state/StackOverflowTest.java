@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
@@ -15,13 +16,15 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * A handler's stack may overflow at any call that the runtime makes for it, and the handler may
  * catch that. Where it strikes depends on what has been compiled, so each test has many rounds.
  */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StackOverflowTest {
-  private static final int ROUNDS = 4;
+  private static final int ROUNDS = 10;
   private static final int ITEMS = 60;
   private static final int STACK_BYTES = 256 << 10;
   private static final Duration SECOND = Duration.ofSeconds(1);
@@ -95,6 +98,15 @@ class StackOverflowTest {
     }
   }
 
+  /** Each turn has a thread of its own, so a lock that one left held would stop the next. */
+  @Test
+  void anOverflowWhileJsonIsReadLeavesOtherThreadsAbleToReadIt() {
+    byte[] json = Json.write("text");
+    inEachRound((_, _) -> Json.read(json, String.class));
+
+    assertThat(rig.turn("x", _ -> Json.read(json, String.class)).status).isEqualTo(200);
+  }
+
   @Test
   void aHandlerMayCatchAnOverflowOfItsOwnOrARefusalAndCarryOn() {
     Rig.Answer answer =
@@ -123,7 +135,7 @@ class StackOverflowTest {
   private void overflowInTurn(String id, BiConsumer<Thing, Long> action) {
     Consumer<Thing> script =
         it -> LongStream.range(0, 20).forEach(_ -> atEveryDepth(n -> action.accept(it, n)));
-    Executor onSmallStack = task -> Thread.ofPlatform().stackSize(STACK_BYTES).start(task);
+    Executor onSmallStack = task -> Thread.ofPlatform().daemon().stackSize(STACK_BYTES).start(task);
     CompletableFuture.runAsync(() -> rig.turn(id, script), onSmallStack).join();
   }
 
