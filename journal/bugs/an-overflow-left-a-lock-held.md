@@ -1,12 +1,19 @@
 # A handler whose stack overflowed left a lock of the node's held
 
-**Fixed for JSON.** Parsers now take their buffers from a pool that has no lock.
+**Fixed for the two locks that handlers often take:** that of the parsers' buffers, and that of the log's queue.
 
-**How it showed.** `StackOverflowTest` hung, or failed with a `NoClassDefFoundError` for a class of the JDK's locks, in four runs of four. That had been taken for slowness, and its rounds had been cut from ten to four. It has ten again.
+**How it showed.** `StackOverflowTest` hung, or failed with a `NoClassDefFoundError` for a class of the JDK's locks, in four runs of four. That had been taken for slowness, and its rounds had been cut from ten to four.
+It has ten again, and passed fourteen runs of fourteen on a busy machine.
 
 **Cause.** All parsers shared a pool behind a `ReentrantLock`. When the stack overflows inside `lock()`, the JVM lets it take the lock and throws as it returns, which is before the caller's `try`.
-So nobody unlocks it, and each other thread that makes a parser waits for ever. The handler need not catch the overflow: any runaway recursion that reads or writes a value at each level can do this.
+So nobody unlocks it, and each other thread that makes a parser waits for ever. The log's queue has such a lock too, and the loops take it whenever they log.
 
-**Test.** `StackOverflowTest.anOverflowWhileJsonIsReadLeavesOtherThreadsAbleToReadIt` fails without the fix.
+**Fix.** The pool is now one that has no lock. The queue is logback's own, so `QueuedAppender` first descends a thousand frames, and a stack that is nearly full overflows there.
 
-**Cost.** The pool keeps 16 sets of buffers where it kept 100. We did not measure that.
+**Tests.** `StackOverflowTest.anOverflowWhileJsonIsReadLeavesOtherThreadsAbleToReadIt`, and `LogsTest.aThreadWhoseStackOverflowsAsItLogsHoldsUpNoOther`. Both fail without their fixes when they run alone.
+The second passed once without its fix, after other tests had had the same code compiled.
+
+**What is left,** by reading alone. The store's read lock can be left held, which delays its closing by ten seconds. Jackson takes a lock when it first meets a type.
+And any class that is first initialized on a nearly full stack stays unusable until the node restarts, which no Java program can prevent.
+
+**Cost.** The pool keeps 16 sets of buffers where it kept 100, and each message that is logged makes a thousand more calls. We measured neither.

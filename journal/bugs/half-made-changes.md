@@ -10,3 +10,5 @@
 So the tables that a read fills now publish a slot, or a larger table, only when it is whole, and a cell forgets its value before it writes. We could not make those two fail, and changed them on reading alone.
 
 **The test.** `StackOverflowTest`. `aHandlerMayCatchAnOverflowOfItsOwnOrARefusalAndCarryOn` is the correct use.
+
+**Review.** The tests of timers and of calls fail if `commit` ignores a torn change. That of messages passed in that run. The test also hung, which was [a bug of its own](an-overflow-left-a-lock-held.md).

@@ -10,7 +10,7 @@
   </appender>
 
   <!-- A full pipe or a stalled disk behind stderr must cost messages, and never hold up a loop. -->
-  <appender name="queued" class="ch.qos.logback.classic.AsyncAppender">
+  <appender name="queued" class="dev.holdfast.server.process.QueuedAppender">
     <queueSize>4096</queueSize>
     <neverBlock>true</neverBlock>
     <appender-ref ref="stderr"/>

@@ -3,6 +3,7 @@ package dev.holdfast.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
@@ -68,6 +69,36 @@ class LogsTest {
         .extracting(ILoggingEvent::getFormattedMessage)
         .contains("Failed on GET 0", "Closed 0", "Something else")
         .contains("For up to a minute, no more messages like this are logged: Closed {}");
+  }
+
+  /** An overflow inside {@code ReentrantLock.lock} leaves the lock held for good. */
+  @Test
+  void aThreadWhoseStackOverflowsAsItLogsHoldsUpNoOther() throws Exception {
+    LoggerContext shipped = shipped();
+    Logger log = shipped.getLogger(Logs.class);
+    log.setLevel(Level.INFO);
+    PrintStream real = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    try {
+      log.info("A class whose initializer overflowed could not be used by any later test");
+      for (int round = 0; round < 10; round++) {
+        Thread thread =
+            Thread.ofPlatform().daemon().stackSize(256 << 10).start(() -> logAtEveryDepth(log));
+        assertThat(thread.join(Duration.ofSeconds(20))).as("round %d has ended", round).isTrue();
+      }
+      shipped.stop();
+    } finally {
+      System.setErr(real);
+    }
+  }
+
+  /** Fills the stack, and then tries to log with one more frame free, until that returns. */
+  private static void logAtEveryDepth(Logger log) {
+    try {
+      logAtEveryDepth(log);
+    } catch (StackOverflowError _) {
+      log.info("It has gone too deep");
+    }
   }
 
   private static LoggerContext shipped() throws JoranException {
