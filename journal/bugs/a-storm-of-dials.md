@@ -9,4 +9,7 @@ But a service at its limit still answers on its open connections, and so never c
 
 **Test.** `HttpCallsTest.aServerThatAcceptsAndClosesIsNotDialledAgainAtOnce`, and `DialLimitTest`.
 
-**Cost.** A pool takes about 0.6 s after the last rejection to dial freely again. A call that times out on a new connection counts as a rejection. A connection that we close for being idle does not.
+**Cost.** A pool takes about 0.6 s after the last rejection to dial freely again.
+
+**Review.** Any connection that ended without an answer counted as a rejection, also one whose call timed out, or that the server closed for being idle. So a service that had hung would be dialled slowly for a whole time-out after it had recovered.
+Now only an end within a second of opening counts (`ResponseDecodingTest.onlyAConnectionThatEndsUnansweredSoonAfterItOpenedWasRejected`).

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,13 @@ import org.jspecify.annotations.Nullable;
  * doubt the connection closes: one buyer's approval must never be taken for another's.
  */
 final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
+  /** One that ends later had a call time out, or was found idle, which says nothing of a limit. */
+  private static final long REJECTION_NANOS_MAX = Duration.ofSeconds(1).toNanos();
+
   private final Channel channel;
   private final Endpoint endpoint;
   private final Consumer<Connection> onRoom;
+  private final long openedAtNanos;
   private @Nullable Call call;
   private boolean reusable = true;
   private boolean heard;
@@ -36,6 +41,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     this.channel = channel;
     this.endpoint = endpoint;
     this.onRoom = onRoom;
+    openedAtNanos = nanos();
     channel.pipeline().addLast(new Decoder(), this);
   }
 
@@ -56,7 +62,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public boolean wasRejected() {
-    return !heard && !retired;
+    return !heard && !retired && nanos() - openedAtNanos < REJECTION_NANOS_MAX;
   }
 
   @Override
@@ -78,6 +84,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
     request.writeCharSequence(head, US_ASCII);
     channel.write(request.writeBytes(attempt.body()), channel.voidPromise());
+  }
+
+  private long nanos() {
+    return channel.eventLoop().ticker().nanoTime();
   }
 
   private static String traceHeaders(@Nullable Trace trace) {

@@ -12,7 +12,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Promise;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -139,6 +141,23 @@ class ResponseDecodingTest {
 
       assertThat(hangUp()).hasSize(3);
     }
+  }
+
+  @Test
+  void onlyAConnectionThatEndsUnansweredSoonAfterItOpenedWasRejected() {
+    assertThat(isRejectedIfClosedAfter(Duration.ofMillis(50))).isTrue();
+    assertThat(isRejectedIfClosedAfter(Duration.ofSeconds(5)))
+        .as("its call timed out, or the server found it idle")
+        .isFalse();
+  }
+
+  private boolean isRejectedIfClosedAfter(Duration time) {
+    channel = new EmbeddedChannel();
+    channel.freezeTime();
+    connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+    channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
+    hangUp();
+    return connection.wasRejected();
   }
 
   private void openHttp1() {
