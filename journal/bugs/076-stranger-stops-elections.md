@@ -16,3 +16,5 @@ The other two ports had [a like flaw](strangers-fill-the-coordinators-other-port
 
 **Cost.** None that we could see. A stranger who opens 256 connections in the time of one handshake can still push a member's out, for as long as they keep that pace up.
 Without `--tls` nothing changes, since a stranger there can simply vote.
+
+**Review.** A stranger who [cancelled the handshake](a-cancelled-handshake-passed.md) was handed to ZooKeeper, which is fixed. The [flood](a-flood-pushes-out-a-handshake.md) is open.

@@ -38,6 +38,8 @@ final class Handshakes {
           var tls =
               accepted instanceof UnifiedSocket lazy ? lazy.getSslSocket() : (SSLSocket) accepted;
           tls.startHandshake();
+          // That also returns if the other side cancels, and then this throws.
+          tls.getSession().getPeerCertificates();
           return null;
         });
     enter(handshake);

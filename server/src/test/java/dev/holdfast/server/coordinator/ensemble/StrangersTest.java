@@ -1,6 +1,7 @@
 package dev.holdfast.server.coordinator.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.server.cli.Commands;
@@ -13,9 +14,12 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(180)
 class StrangersTest {
   private static final byte[] HEAD_OF_A_LONG_RECORD = {0x16, 3, 1, 0x3f, 0};
+  private static final byte[] CANCEL_AND_CLOSE = {0x15, 3, 3, 0, 2, 1, 90, 0x15, 3, 3, 0, 2, 1, 0};
   private static final Duration DRIP = Duration.ofMillis(100);
 
   @TempDir Path folder;
@@ -99,8 +104,43 @@ class StrangersTest {
 
     try (var member =
         (SSLSocket) security.sockets().createSocket("127.0.0.1", ensemble.port(1, port))) {
-      member.startHandshake();
+      shakeHands(member);
     }
+  }
+
+  @Test
+  void aStrangerWhoCancelsTheHandshakeIsNotTakenForAMember() throws Exception {
+    var factory = ((Security.On) security).member().getServerSocketFactory();
+    try (var listener = (SSLServerSocket) factory.createServerSocket(0);
+        var stranger = new Socket(InetAddress.getLoopbackAddress(), listener.getLocalPort())) {
+      listener.setNeedClientAuth(true);
+      var admitted = new CompletableFuture<Socket>();
+      new Handshakes().begin(listener.accept(), admitted::complete);
+      stranger.getOutputStream().write(CANCEL_AND_CLOSE);
+      stranger.getInputStream().readAllBytes();
+
+      assertThat(admitted).failsWithin(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aFloodOfStrangersDoesNotPushOutAMembersHandshake() throws Exception {
+    try (var member =
+        (SSLSocket) security.sockets().createSocket("127.0.0.1", ensemble.port(1, Port.RECOVERY))) {
+      // They all come while the member's first bytes are on their way.
+      crowd(1, Port.RECOVERY, Handshakes.UNDER_WAY_MAX + 1);
+      await().atMost(Duration.ofMinutes(1)).until(() -> strangers.size() <= Handshakes.UNDER_WAY_MAX);
+
+      assertThatIOException().as("the known bug is gone").isThrownBy(() -> shakeHands(member));
+    }
+    Assumptions.abort("known bug: journal/bugs/a-flood-pushes-out-a-handshake.md");
+  }
+
+  /** A handshake that the other side cancels returns as if it had succeeded. */
+  private static void shakeHands(SSLSocket member) throws IOException {
+    member.startHandshake();
+    assertThat(member.getSession().getPeerCertificates()).isNotEmpty();
   }
 
   private void crowd(int id, Port port, int count) throws IOException {
