@@ -19,6 +19,8 @@ abstract class CheckedThread extends Thread {
   static final int STRIDE_MAX = 2048;
   static final long LITTLE_BYTES = 1 << 10;
 
+  static final String INITIALIZER = "<clinit>";
+
   static final ThreadMXBean METER = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -43,7 +45,7 @@ abstract class CheckedThread extends Thread {
 
   /** A class whose initializer throws could never be used again. */
   static boolean initializesClass(StackFrame frame) {
-    return frame.getMethodName().equals("<clinit>");
+    return frame.getMethodName().equals(INITIALIZER);
   }
 
   /** An {@code Error}, so that code which catches exceptions lets it pass. */

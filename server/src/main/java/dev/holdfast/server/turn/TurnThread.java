@@ -1,6 +1,7 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.runtime.port.TurnTask;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,10 @@ final class TurnThread extends CheckedThread {
     stopped = true;
     // Only a hint, for a loop that waits each time round and would take long to count down.
     untilReading = 0;
-    interrupt();
+    // A class whose initializer was interrupted could fail every other object from then on.
+    if (Arrays.stream(getStackTrace()).noneMatch(it -> it.getMethodName().equals(INITIALIZER))) {
+      interrupt();
+    }
   }
 
   @Override

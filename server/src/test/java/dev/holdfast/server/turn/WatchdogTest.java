@@ -10,6 +10,7 @@ import dev.holdfast.server.process.Halt;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -19,8 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of turns that are stuck, given up or greedy. They call their own checkpoints. */
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WatchdogTest {
+  private static final CompletableFuture<TurnThread> INITIALIZER = new CompletableFuture<>();
+  private static final CountDownLatch MAY_INITIALIZE = new CountDownLatch(1);
+
   private final Workers workers =
       new Workers(32, 64, getClass().getClassLoader(), Runnable::run, new Pace(200_000));
   private final CompletableFuture<Void> testIsOver = new CompletableFuture<>();
@@ -50,6 +54,21 @@ class WatchdogTest {
     inspect(1001);
 
     assertThat(turns.thrown.join().orElseThrow()).hasMessageContaining("given up");
+  }
+
+  @Test
+  void aTurnThatIsStoppedWhileItInitializesAClassLeavesThatClassUsable() throws Exception {
+    Turns turns =
+        start(() -> {
+          SlowToInitialize.use();
+          loop(false);
+        });
+    TurnThread thread = INITIALIZER.join();
+    thread.stopTask();
+    MAY_INITIALIZE.countDown();
+
+    assertThat(turns.thrown.join().orElseThrow()).hasMessageContaining("given up");
+    SlowToInitialize.use();
   }
 
   @Test
@@ -148,6 +167,20 @@ class WatchdogTest {
     workers.flush();
     turns.began.join();
     return turns;
+  }
+
+  private static final class SlowToInitialize {
+    static {
+      INITIALIZER.complete((TurnThread) Thread.currentThread());
+      try {
+        MAY_INITIALIZE.await();
+        Thread.sleep(1);
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    static void use() {}
   }
 
   private static final class Turns implements TurnTask {
