@@ -11,3 +11,5 @@
 **The tests.** `WorkersTest.tasksThatWaitForSocketsAreOutgrownLongBeforeTheyAreRunaways`. `slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor` shows that computing turns are still held back.
 
 **The cost.** Reads that wait for a slow disk now get more threads, as sleeping handlers do.
+
+**Review.** Its test fails once `isComputing` ignores waits in the kernel: 2 of 20 tasks had begun.

@@ -15,3 +15,6 @@ Holding the instances themselves softly fails because the heap usually runs out 
 **The tests.** `FullHeapIT`, for one object and for many idle ones, and `HeapShortageTest`. `turnsThatMakeFarMoreGarbageThanTheHeapHoldsAreLeftAlone` shows that garbage does not trip it.
 
 **The cost.** The collector has that much less room in ordinary work, and an idle node uses that much more memory. A leaking node pauses for a full collection each time that its heap fills. We measured neither.
+
+**Review.** Garbage can trip the reserve after all. In a program with ZGC, a heap of 256 MB and two threads that did nothing but allocate, it was spent once in eight seconds with 110 MB live, and never with 40 MB.
+Such a node builds its objects afresh and warns of a leak, and loses nothing. `UncontainedTest.anObjectThatLeaksIntoAStaticFieldCostsOnlyAFewOwners` is expected to fail. It imitates the heap with a counter.

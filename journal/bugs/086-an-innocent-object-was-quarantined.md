@@ -20,3 +20,5 @@ A trial that runs beside it, and is not greedy itself, is recorded as not alone 
 `aTrialThatSeemsSlowBeforeItHasBegunKeepsItsDeaths`. `MistakesIT` demands exactly two deaths. `aGreedyTurnWaitsForAMajorityButNotForEverAndLeavesNoSuspicion` and `FullHeapIT` show that correct greedy turns go on.
 
 **The cost.** A greedy turn waits for one round trip and up to one tick. Each turn of a loop in a handler counts down a field, and each run of turns reads its thread's meter. We did not measure that.
+
+**Review.** `WatchdogTest` fails if a greedy turn does not pause. For what is left, `UncontainedTest.aSlowTurnIsNotQuarantinedForHeapsThatAStaticFieldExhaustsBesideIt` is expected to fail.

@@ -16,3 +16,7 @@ The node halts once turns that were given up ten seconds ago include 16 that spi
 **The tests.** `WatchdogTest`, and `OverdueTurnsTest.requestsThatSpinAreGivenUpUntilTheirRouteIsOpen`. `aTurnThatCountsIsNeverStoppedHoweverLongItTakes` is the correct use.
 
 **The cost.** Regular expressions in handlers now read their text through a wrapper, as in authenticators.
+
+**Review.** The checkpoints spared a class's initializer, but the interrupt did not. One that was waiting failed, and its class was then unusable for every object of the node.
+Such a turn is no longer interrupted (`WatchdogTest.aTurnThatIsStoppedWhileItInitializesAClassLeavesThatClassUsable`). A wait under a lock still is, since nothing else could end it.
+The tests of a fenced turn and of the halt fail without `stopIfOver`. For what is left, `UncontainedTest.timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` is expected to fail.

@@ -14,3 +14,5 @@ That gives their turns up, and [stops their threads](088-spinning-turns-shut-a-r
 **The tests.** `OverdueTurnsTest`. `manySlowTurnsThatHoldLittleAreLeftToFinish` and `turnsThatFillTheRoomAndEndInTimeAreLeftToFinish` are the correct uses.
 
 **The cost.** An object whose turn is given up answers 503 for ten seconds.
+
+**Review.** For what is left, `UncontainedTest.aStreamOfRequestsThatBlockLeavesRoomForOthers` is expected to fail.

@@ -11,3 +11,5 @@ That would have let any stranger have the honest slow readers closed, because a 
 
 **Cost.** A reader that has paused may lose its place while the node is full. A stranger who answers pings, or who drains a busy feed, looks like any other watcher, and can keep every place:
 a limit for each address is the job of whatever stands in front.
+
+The stranger who answers has [a file and a test](a-stranger-keeps-the-watchers-places.md).

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out that the heap has all but run out, while there is still room to act. It holds some of
  * the heap softly, which the collector must give up before it may declare the heap exhausted. So no
- * amount of garbage counts as a shortage, and no collection is ever forced.
+ * collection is ever forced, and garbage counts only if it keeps the heap nearly full for seconds.
  */
 public final class HeapReserve {
   private static final Logger log = LoggerFactory.getLogger(HeapReserve.class);

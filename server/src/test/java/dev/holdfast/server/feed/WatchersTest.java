@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,26 @@ class WatchersTest {
     alive.read(Frames.PING); // It is asked again, where the other was closed.
     await().until(() -> watchers.connected() < 2);
     watching();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void oneStrangerWhoAnswersPingsCannotKeepEveryPlace() throws Exception {
+    start(new FeedLimits(2, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
+    List<Client> strangers = List.of(watching(), watching());
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+    for (Client stranger : strangers) {
+      stranger.read(Frames.PING);
+      stranger.send(0x80 | Frames.PONG, 0x80, 0, 0, 0, 0);
+    }
+    // By the second ping, those who had not answered the first would have been closed.
+    for (Client stranger : strangers) {
+      stranger.read(Frames.PING);
+      stranger.send(0x80 | Frames.PONG, 0x80, 0, 0, 0, 0);
+    }
+
+    assertThat(new Client(UPGRADE).head).as("the known bug is gone").contains(" 429 ");
+    Assumptions.abort("known bug: journal/bugs/a-stranger-keeps-the-watchers-places.md");
   }
 
   @Test
