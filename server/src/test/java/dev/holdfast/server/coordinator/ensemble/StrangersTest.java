@@ -130,7 +130,9 @@ class StrangersTest {
         (SSLSocket) security.sockets().createSocket("127.0.0.1", ensemble.port(1, Port.RECOVERY))) {
       // They all come while the member's first bytes are on their way.
       crowd(1, Port.RECOVERY, Handshakes.UNDER_WAY_MAX + 1);
-      await().atMost(Duration.ofMinutes(1)).until(() -> strangers.size() <= Handshakes.UNDER_WAY_MAX);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> strangers.size() <= Handshakes.UNDER_WAY_MAX);
 
       assertThatIOException().as("the known bug is gone").isThrownBy(() -> shakeHands(member));
     }
