@@ -6,7 +6,9 @@
 
 **The test.** `AnswerSizesTest.anEmptyBodyIsAnAnswerWhereNothingIsNeededOfIt`. It cost nothing.
 
-**Left as it is.** A body of over 1 MiB cannot be read, so its call is sent again, and `Calls` now says so. Parking it would break the promise that an unreadable answer is no answer:
-one large error page would end a charge.
+**A sibling.** A call whose answer had over 1 MiB was also sent for ever, and counted towards its service being down, which slowed every other call to it. The transport now reports the status of such a response.
+If that status is an answer, a handler for `Void` runs. For any other type the answer is unreadable and the call is sent again, but the tenth such answer parks it, some ten seconds later. So a large error page that passes
+does not end a charge. `parked --retry` sends the call again with the same key. The tests are `AnswerSizesTest.aCallWhoseAnswersAreTooLargeIsParkedAndARetrySendsItAgain` and the one after it.
+The cost is that a service which gives such answers for longer, and then recovers, needs an operator. The count starts again at a new owner.
 
 **Review.** The outside case passed, and the code was read. An empty body is also no answer for a number or an enum, which is right. No new test was tried against it.

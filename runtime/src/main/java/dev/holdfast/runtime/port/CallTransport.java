@@ -49,6 +49,9 @@ public interface CallTransport {
   /** The service sent a whole response, of any status. */
   record Answered(int status, byte[] body) implements Outcome {}
 
+  /** The body grew beyond {@link #ANSWER_BYTES_MAX}, and was thrown away. */
+  record Oversized(int status) implements Outcome {}
+
   /** No whole response came. The service may or may not have acted. */
   record Failed(String reason) implements Outcome {}
 }

@@ -57,6 +57,47 @@ class AnswerSizesTest {
   }
 
   @Test
+  void aCallWhoseAnswersAreTooLargeIsParkedAndARetrySendsItAgain() {
+    var keys = new ArrayList<String>();
+    declare(String.class);
+    rig.service =
+        call -> {
+          keys.add(call.attempt().idempotencyKey());
+          call.done().accept(new CallTransport.Oversized(200));
+        };
+    call("x", 1);
+    rig.passMillis(60_000);
+    assertThat(keys).hasSize(10);
+    assertThat(handled).isEmpty();
+    assertThat(rig.parked()).singleElement().asString().contains("larger than 1 MiB");
+
+    rig.service = rig.calls::add;
+    rig.takeOver(rig.b);
+    rig.retry("x");
+    assertThat(keys).containsOnly(rig.calls.getFirst().attempt().idempotencyKey());
+    rig.calls.removeFirst().answer(200, "small");
+    rig.settle();
+
+    assertThat(handled).containsExactly("x0");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aBodyOfAnySizeWillDoForVoidButNotUnderAStatusThatIsNoAnswer() {
+    declare(Void.class);
+    rig.service = call -> call.done().accept(new CallTransport.Oversized(503));
+    call("x", 1);
+    rig.passMillis(60_000);
+    assertThat(handled).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+
+    rig.service = call -> call.done().accept(new CallTransport.Oversized(200));
+    rig.passMillis(5000);
+
+    assertThat(handled).containsExactly("x0");
+  }
+
+  @Test
   void aFencedShardGivesItsRoomBack() {
     declare(String.class);
     holdLargeAnswers("x", 4);

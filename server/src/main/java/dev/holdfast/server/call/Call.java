@@ -5,6 +5,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
+import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Objects;
@@ -70,7 +71,7 @@ final class Call {
     }
     int length = part.readableBytes();
     if (length > CallTransport.ANSWER_BYTES_MAX - bodyBytes) {
-      fail("the response is larger than " + CallTransport.ANSWER_BYTES_MAX + " bytes");
+      giveUp(new Oversized(status));
       return;
     }
     if (body.length - bodyBytes < length) {
@@ -96,9 +97,7 @@ final class Call {
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
   void fail(String reason) {
-    if (end(new Failed(reason)) && abort != null) {
-      abort.run();
-    }
+    giveUp(new Failed(reason));
   }
 
   void fail(Throwable cause) {
@@ -112,6 +111,12 @@ final class Call {
   /** Runs on the loop, once the call has ended. */
   void report() {
     done.accept(Objects.requireNonNull(outcome));
+  }
+
+  private void giveUp(Outcome how) {
+    if (end(how) && abort != null) {
+      abort.run();
+    }
   }
 
   private boolean end(Outcome how) {

@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
+import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,7 @@ final class Caller implements AutoCloseable {
   private static String tell(Outcome outcome) {
     return switch (outcome) {
       case Answered(int status, byte[] body) -> status + " " + new String(body, UTF_8);
+      case Oversized(int status) -> "oversized " + status;
       case Failed(String reason) -> "failed: " + reason;
     };
   }

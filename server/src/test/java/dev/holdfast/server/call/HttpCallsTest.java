@@ -216,7 +216,7 @@ class HttpCallsTest {
 
       assertThat(caller.call(destination, "/drop")).startsWith("failed");
       assertThat(caller.start(destination, "/size", "key", "" + (largest + 1)).join())
-          .startsWith("failed: the response is larger");
+          .isEqualTo("oversized 200");
       assertThat(caller.start(destination, "/size", "key", "" + largest).join())
           .hasSize("200 ".length() + largest);
 
