@@ -20,11 +20,15 @@ the hold's deadline, whichever is later. The hold expires, and the buyer is refu
 No fix is possible. Take two runs that differ only in whether the provider said 200 to the dead owner. Every node that is left sees the same in both, until the provider answers again.
 In one the contract has the hold expire within a second, and in the other never. Saving the answer sooner only narrows the gap, since the owner can die while the answer is on the wire.
 
-The same happens if the new owner needs over ten seconds to reach the call in its backlog, or to find room for a large answer. That bound is a choice: without it an object would be shut
-for as long as a backlog lasts, and the expiries of its unanswered holds would be as late.
+The same happens if the new owner needs over ten seconds to reach the call, or to find room for a large answer. The calls of objects whose timers are due go first, so it takes a backlog of such objects' own,
+or one that leaves the call on disk (some 50,000 calls in a shard). `InheritedCallsTest` shows it as a known bug.
+
+Removing that bound was tried. No timer then passed an answer behind any backlog, but the show refused every request for as long as the backlog lasted, and seed 17 of the simulator broke `SERVICE_GOES_ON`.
+Letting requests in meanwhile would show them late holds. So an owner that cannot ask about all its calls in time must give up one of three promises, and the bound decides which. Saving how far the attempts have gone
+would [narrow this](expiry-behind-a-backlog.md), and has not been tried.
 
 **The cost.** After a takeover or a stall of 300 ms, an object with an open call has its timers up to 800 ms late. Behind a backlog that is draining they may be ten seconds
-late, for every object of the shard while inherited calls are still on disk. No answer shows that, since requests wait, but a watcher may notice. `Errand.Answer` is new on the wire.
+late, for the objects that have calls in it. No answer shows that, since requests wait, but a watcher may notice. `Errand.Answer` is new on the wire.
 
 **Review.** A review found ten more ways past an answer. Each has a test that failed first.
 
@@ -50,5 +54,17 @@ An outbox remembers 16,384 such answers, and any others are only in doubt.
 
 The review also found that the simulator could no longer see a late expiry: its read waited for the timer, and was then told "expired". `Reckoning` now also times a second expiry by its answer. Behind an inherited backlog that fails, which is [open](expiry-behind-a-backlog.md).
 `PAYMENTS` no longer takes a node's fault that was over before the call as an excuse.
+
+**A second review** wrote `TimeOutStormTest`, which checks A1 to A3 through random deaths, hand-overs, stalls, outages, suspensions, evictions, slow workers and backlogs. That and reading found four more ways past an answer.
+
+| what happened | the mend |
+|---|---|
+| An inherited call failed in an outage, and was backing off for up to four seconds when the provider recovered and the hold expired | `LastChances` sends it when a timer is due, at most once in 800 ms for an object |
+| The window was full of calls whose answers waited for the log, so the queue seemed to stand still | A wait for this node counts as progress |
+| So did a queue that waited for a low rate | The same |
+| An answer's handler threw once, and the timer fired before the repeat | The call is in doubt. A timer that is already in the mailbox still passes it |
+
+The cost is that an object's timers may be 800 ms late for as long as it has a call in doubt that keeps failing slowly, and such a call may be sent four times as often. A call that has been set aside on disk gets no last chance.
+The review also found `Reckoning` and `PAYMENTS` at least as strict as before the first fix: each keeps all its old conditions, and adds one.
 
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

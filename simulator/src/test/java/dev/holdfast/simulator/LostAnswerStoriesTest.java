@@ -52,7 +52,6 @@ class LostAnswerStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("expiry-behind-a-backlog")
   void theSearchForSuchApprovalsMakesNoOtherHoldExpireLate() {
     limits = withSmallWindows(limits);
     givenReplicas(3);

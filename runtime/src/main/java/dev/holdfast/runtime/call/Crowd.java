@@ -10,9 +10,11 @@ final class Crowd {
 
   private int size;
   private long movingUntilNanos;
+  private long queueMovingUntilNanos;
 
   Crowd(long nowNanos) {
     movingUntilNanos = nowNanos;
+    queueMovingUntilNanos = nowNanos;
   }
 
   void grow(int change) {
@@ -24,6 +26,15 @@ final class Crowd {
     if (size >= SIZE_MIN) {
       movingUntilNanos = untilNanos;
     }
+  }
+
+  /** An inherited call has had its first attempt, so the others' turn is coming. */
+  void onFirstAttempt(long untilNanos) {
+    queueMovingUntilNanos = untilNanos;
+  }
+
+  boolean isQueueMoving(long nowNanos) {
+    return nowNanos - queueMovingUntilNanos < 0;
   }
 
   boolean isMoving(long nowNanos) {

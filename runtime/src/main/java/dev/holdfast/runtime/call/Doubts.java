@@ -4,6 +4,8 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -21,9 +23,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Doubts {
   /** Enough for a slow service, or a few quick failures, and leaves a timer under a second late. */
-  private static final long PATIENCE_MILLIS = 800;
+  static final long PATIENCE_MILLIS = 800;
 
-  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
+  static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
 
   private final Crowd crowd;
   private final long longestNanos;
@@ -40,13 +42,17 @@ final class Doubts {
   private int sentAtLastTick;
 
   private static final class Caller {
-    final Set<Key> unsent = new HashSet<>();
+    final Set<Key> unsent = new LinkedHashSet<>();
     final Set<Key> sent = new HashSet<>();
 
     /** Those of {@link #sent} whose attempt has neither failed nor been answered. */
     final Set<Key> underWay = new HashSet<>();
 
     long sinceNanos;
+
+    /** A timer is waiting, so the calls in {@link #unsent} do not queue behind their shard's. */
+    boolean hastened;
+
     long patientUntilNanos;
 
     Caller(long sinceNanos) {
@@ -80,8 +86,8 @@ final class Doubts {
     }
   }
 
-  /** Inherited calls are being read from the store, which is as good as a queue that moves. */
-  void onReading(long nowNanos) {
+  /** Inherited calls wait for this node and not for the service, which is as good as moving. */
+  void onOwnDelay(long nowNanos) {
     movedAtNanos = nowNanos;
   }
 
@@ -89,7 +95,10 @@ final class Doubts {
   void onAttempt(PendingCall call, boolean serviceIsDown, long nowNanos) {
     Caller caller = callers.get(call.caller());
     if (caller != null && caller.unsent.remove(call.key())) {
-      movedAtNanos = serviceIsDown ? movedAtNanos : nowNanos;
+      if (!serviceIsDown) {
+        movedAtNanos = nowNanos;
+        crowd.onFirstAttempt(nowNanos + PATIENCE_NANOS);
+      }
       caller.await(call, movedAtNanos + PATIENCE_NANOS);
     }
   }
@@ -137,10 +146,27 @@ final class Doubts {
     return caller != null && caller.unsent.contains(call.key());
   }
 
+  /** A timer of the object is due. Returns the calls that should now be sent first. */
+  List<Key> hasten(ObjectAddress object) {
+    Caller caller = callers.get(object);
+    if (caller == null || caller.hastened) {
+      return List.of();
+    }
+    caller.hastened = true;
+    return List.copyOf(caller.unsent);
+  }
+
+  boolean isHastened(PendingCall call) {
+    Caller caller = callers.get(call.caller());
+    return caller != null && caller.hastened && caller.unsent.contains(call.key());
+  }
+
   /** Returns whether inherited calls that have had no attempt yet are still worth waiting for. */
   boolean awaitsUnsent() {
     return isInheriting()
-        && (tickedAtNanos - movedAtNanos < PATIENCE_NANOS || crowd.isMoving(tickedAtNanos));
+        && (tickedAtNanos - movedAtNanos < PATIENCE_NANOS
+            || crowd.isQueueMoving(tickedAtNanos)
+            || crowd.isMoving(tickedAtNanos));
   }
 
   /** Returns whether a timer that is so late must wait for one of the calls that are known here. */

@@ -42,6 +42,9 @@ public abstract class Row {
   /** Called when the row leaves memory because it is stuck, so that later rows come in first. */
   protected void setAside() {}
 
+  /** Called when the row has left memory, for whatever reason. */
+  protected void left() {}
+
   /** Returns whether it is too early to work on this row, and so on any behind it. */
   protected boolean isEarly() {
     return false;
@@ -49,6 +52,7 @@ public abstract class Row {
 
   final void leave() {
     gone = true;
+    left();
   }
 
   static int weigh(Key key, byte[] value) {

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One object's due timers. Only the first few hundred are in memory, and the rest overflow to disk,
@@ -24,6 +25,8 @@ final class Lane {
   /** What a slow lane has in its mailbox is charged to no window, so only this many make way. */
   private static final int SLOW_LANES_MAX = 256;
 
+  private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final ObjectHost host;
   private final PagedIndex<Timer> index;
   private final ObjectAddress object;
@@ -35,11 +38,14 @@ final class Lane {
   /** No timer of the lane was due earlier. It is exact just after a tick. */
   private long firstDueMillis = Long.MAX_VALUE;
 
+  private long restsUntilNanos;
+
   Lane(ObjectHost host, PagedIndex<Timer> index, ObjectAddress object, ShardTimers timers) {
     this.host = host;
     this.index = index;
     this.object = object;
     this.timers = timers;
+    restsUntilNanos = host.ports().clock().nanos();
     overflow = new Overflow((key, _) -> TimerId.ofRow(key).object().equals(object));
   }
 
@@ -59,6 +65,11 @@ final class Lane {
   /** Takes out a timer whose turn has passed the gate. */
   void remove(Timer timer) {
     firing.remove(timer);
+  }
+
+  /** A timer found no thread to spare, so none is tried for a moment. */
+  void rest() {
+    restsUntilNanos = host.ports().clock().nanos() + REST_NANOS;
   }
 
   void tick(long nowNanos) {
@@ -107,7 +118,8 @@ final class Lane {
 
   private boolean mustWait() {
     long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
-    return timers.mustWait(object, nextDueMillis);
+    return host.ports().clock().nanos() - restsUntilNanos < 0
+        || timers.mustWait(object, nextDueMillis);
   }
 
   private boolean isSlow(long nowNanos) {

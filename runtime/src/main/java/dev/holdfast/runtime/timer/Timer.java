@@ -89,8 +89,18 @@ final class Timer extends Row implements Event {
     withFamily(turn, (family, name) -> family.park(name, dueMillis, reason));
   }
 
+  /** A3: the row stays as it is, so requests go on waiting for it. */
   @Override
   public void postpone(Turn turn) {
+    turn.emit(() -> {
+      Objects.requireNonNull(lane).rest();
+      finished();
+    });
+  }
+
+  /** The jar may never come, so the timer is moved, and requests do not wait for it. */
+  @Override
+  public void awaitAnotherJar(Turn turn, ApplicationException failure) {
     withFamily(turn, (family, name) -> family.postpone(name, dueMillis));
   }
 

@@ -292,6 +292,21 @@ class TimeOutsTest {
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }
 
+  @Test
+  void anAnswerWhoseHandlerThrowsOnceStillGoesFirst() {
+    charge();
+    rig.passMillis(990);
+    rig.poison.add("charge=approved");
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.settle();
+    rig.poison.clear();
+    rig.passMillis(200);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
   private void charge() {
     rig.turn(
         "x",

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,22 @@ class ReplayTest {
     quarantine().resume(X);
 
     assertThat(rig.diary("x")).hasSize(MANY);
+  }
+
+  @Test
+  void norDoesOneThatIsInTheMailboxAtTheResume() {
+    rig.turn("x", x -> x.timers.set("expiry", Duration.ofSeconds(1)));
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+    var seen = new ArrayList<List<String>>();
+    rig.owner().submit(rig.get("x", x -> seen.add(x.diary())));
+    Runnable worker = rig.stallWorker();
+
+    quarantine().resume(X);
+    worker.run();
+    rig.passMillis(100);
+
+    assertThat(seen).doesNotContain(List.of());
   }
 
   @Test

@@ -6,6 +6,9 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.StoppedObject.Cause;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,35 @@ class OverdueTurnsTest {
     whileBlocked(7, 240_000, () -> rig.passMillis(9000));
 
     assertThat(IntStream.rangeClosed(1, 7)).allMatch(n -> countOf("blocked" + n).equals("1"));
+  }
+
+  @Test
+  void aTimerThatFindsNoThreadIsStillWaitedForByRequests() {
+    var roomy = new Rig();
+    var seen = new ArrayList<List<String>>();
+    roomy.turn("x", x -> x.timers.set("expiry", Duration.ofSeconds(5)));
+    var meanwhile =
+        new FutureTask<>(
+            () -> {
+              roomy.workersSpin = true;
+              roomy.passMillis(6500);
+              roomy.owner().send(roomy.get("x", x -> seen.add(x.diary())));
+            },
+            true);
+    var blockers = new ArrayDeque<>(IntStream.range(0, 40).mapToObj(n -> "b" + n).toList());
+    blockers.forEach(id -> roomy.turn(id, it -> it.count.add(1)));
+    Runnable next =
+        () -> {
+          roomy.turn(blockers.remove(), it -> it.timers.set("blocks", Duration.ZERO));
+          roomy.passMillis(20);
+        };
+    roomy.onLine = _ -> (blockers.isEmpty() ? meanwhile : next).run();
+
+    next.run();
+    assertThat(meanwhile).succeedsWithin(Duration.ZERO);
+    roomy.passMillis(3000);
+
+    assertThat(seen).containsExactly(List.of("expiry"));
   }
 
   /** What is asserted within a turn would only fail that turn, so it is carried out of them all. */

@@ -1,0 +1,201 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which timers wait for the calls that a new owner inherits, and for how long. */
+class InheritedCallsTest {
+  private final List<String> lines = new ArrayList<>();
+  private Rig rig;
+
+  @Test
+  void aTimerWaitsForItsCallHoweverLongItsOwnObjectsBacklog() {
+    start(Limits.DEFAULTS);
+    backlog("x", 3000);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.passMillis(40_000);
+
+    assertThat(lines).as("the bug still shows").containsSubsequence("expiry", "charge=approved");
+    abort("known bug: journal/bugs/001-approved-hold-expires.md");
+  }
+
+  @Test
+  void anObjectsOwnBacklogMakesNoTimerASecondLate() {
+    start(Limits.DEFAULTS);
+    backlog("x", 300);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.passMillis(1000);
+
+    assertThat(lines).as("the bug still shows").doesNotContain("expiry");
+    abort("known bug: journal/bugs/expiry-behind-a-backlog.md");
+  }
+
+  @Test
+  void aTimerWaitsWhileOnlyTheRateHoldsItsCallBack() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1));
+    backlog("x", 3);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.passMillis(6000);
+
+    assertThat(rig.diary("x")).endsWith("charge=approved", "expiry");
+  }
+
+  @Test
+  void andWhileTheAnswersAheadOfItWaitForTheLog() {
+    start(Rig.TINY_WINDOWS);
+    backlog("other", 100);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.log.syncs = false;
+    rig.passMillis(3000);
+    rig.log.syncs = true;
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void theCallsOfAnObjectWhoseTimerIsDueGoFirst() {
+    start(Limits.DEFAULTS);
+    backlog("other", 3000);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.passMillis(100);
+
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
+  void anObjectWithNoInheritedCallDoesNotWaitForThoseOnDisk() {
+    start(Rig.TINY_WINDOWS);
+    backlog("other", 3000);
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    takeOverAfterAnOutage();
+    rig.passMillis(100);
+
+    assertThat(lines).contains("expiry");
+  }
+
+  @Test
+  void norDoesOneWhoseOwnHaveBeenReached() {
+    start(Rig.TINY_WINDOWS);
+    backlog("other", 200);
+    charge(Duration.ofSeconds(1));
+    backlog("other", 3000);
+    takeOverAfterAnOutage();
+    rig.passMillis(2500);
+
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsThatAreAllRefusedHoldUpNoTimerForEver(boolean onDisk) {
+    start(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
+    backlog("x", 500);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.service = call -> call.answer(call.request().equals("new") ? 200 : 500, "");
+    // New calls keep the service from counting as down.
+    for (int i = 0; i < 600; i++) {
+      rig.turn("other", thing -> thing.calls.post("/", "new"));
+      rig.passMillis(100);
+    }
+
+    assertThat(lines).contains("expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 9, 20, 21, 22, 23})
+  void aCallThatIsBackingOffIsSentOnceMoreBeforeATimerFires(int outageSeconds) {
+    start(Limits.DEFAULTS);
+    charge(Duration.ofSeconds(outageSeconds));
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(outageSeconds * 1000L - 100);
+    rig.service = rig.calls::add;
+    rig.calls.clear();
+    rig.passMillis(500);
+    rig.calls.forEach(call -> call.answer(200, "approved"));
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void alsoIfAStallHasMadeTheTimerLate() {
+    start(Limits.DEFAULTS);
+    charge(Duration.ofSeconds(10));
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(5000);
+    rig.service = call -> call.answer(200, "approved");
+    rig.leap(Duration.ofSeconds(10));
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void whichNeitherFloodsTheServiceNorMakesTimersASecondLate() {
+    start(Limits.DEFAULTS);
+    rig.turn("x", thing -> thing.calls.post("/", "refused"));
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(20_000);
+    int[] attempts = {0};
+    rig.service =
+        call -> {
+          attempts[0]++;
+          call.answer(503, "down");
+        };
+    for (int i = 0; i < 200; i++) {
+      rig.turn("x", thing -> thing.timers.set("tick", Duration.ofMillis(10)));
+      rig.passMillis(50);
+    }
+    assertThat(lines).hasSize(200);
+    assertThat(attempts[0]).isLessThan(20);
+
+    rig.service = rig.calls::add;
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.passMillis(1900);
+    assertThat(lines).endsWith("expiry");
+  }
+
+  private void start(Limits limits) {
+    rig = new Rig(limits, Rig.SERVICE.withRatePerSecond(100));
+    rig.onLine = lines::add;
+  }
+
+  private void charge(Duration time) {
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", time);
+        });
+  }
+
+  private void backlog(String id, int count) {
+    rig.turn(id, it -> IntStream.range(0, count).forEach(i -> it.calls.post("/", "" + i)));
+  }
+
+  private void takeOverAfterAnOutage() {
+    rig.service = call -> call.answer(200, "approved");
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.b);
+  }
+}
