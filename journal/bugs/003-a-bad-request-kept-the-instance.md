@@ -13,3 +13,5 @@
 **Cost.** A malformed query, or a body that the handler reads itself, now costs a run of the constructor. In Larkfield, a listing of holds with a bad `limit` reloads the show's seats. That was not measured.
 
 **Review.** The case holds on real processes, and the test fails without the fix. Reading found no other way out of a handler that undoes a turn and keeps its instance.
+
+**A second review** had a timer, a message and an answer each change a field and throw. The instance was rebuilt each time.

@@ -11,3 +11,5 @@
 **The test.** `ManyTimersTest.dueTimersWaitForRoomInTheLog`. **The cost:** none while there is room.
 
 **Review.** Both outside cases passed. The code was read for a turn that is owed and runs without room, and none was found. No new test was tried against it.
+
+**A second review** gave 500 answers to an object whose log had no room. None ran until there was room, and then all did.

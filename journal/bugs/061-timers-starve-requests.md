@@ -11,3 +11,5 @@
 **The test.** `MailboxTest.timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment`. **The cost:** a long run of timers beside a crowd gets half of the turns.
 
 **Review.** The outside case passed, and the code was read. An object that is always over ten seconds behind with its timers runs a request only after its caller has had 503, which is the cost of [002](002-overdue-holds.md). No new test was tried against it.
+
+**A second review** put a request behind 1,000 answers of 10 ms each. It ran within the first hundred.

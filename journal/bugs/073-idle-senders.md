@@ -13,3 +13,5 @@
 **Cost.** Objects weigh a little more, so a full node evicts a little sooner.
 
 **Review.** The case holds on real processes, and the test fails without the fix.
+
+**A second review** found that idle objects are also charged for the large calls that they last made.
