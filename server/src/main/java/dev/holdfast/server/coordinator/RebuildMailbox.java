@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ record RebuildMailbox(Znodes znodes) {
   private static final String REPORTS = BASE + "/reports";
   private static final String PARTS = BASE + "/parts";
   private static final int PART_BYTES_MAX = 512 * 1024;
+
+  /** Raise it with any change to a {@link NodeReport}: the command may be of another build. */
+  private static final int REPORT_FORMAT = 2;
 
   /**
    * @param id tells this request's answers from those to any other
@@ -105,7 +109,13 @@ record RebuildMailbox(Znodes znodes) {
   }
 
   void answer(Request request, NodeReport report) throws KeeperException, InterruptedException {
-    byte[] bytes = Znodes.encode(report::write);
+    var encoded = new Encoder().tag(REPORT_FORMAT);
+    report.write(encoded);
+    answer(request, report.node(), encoded.toBytes());
+  }
+
+  void answer(Request request, NodeId node, byte[] bytes)
+      throws KeeperException, InterruptedException {
     var envelope =
         new Envelope(request.id(), randomId(), Math.ceilDiv(bytes.length, PART_BYTES_MAX));
     for (int part = 0; part < envelope.parts(); part++) {
@@ -113,10 +123,14 @@ record RebuildMailbox(Znodes znodes) {
       byte[] slice = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PART_BYTES_MAX));
       znodes.commit(List.of(Znodes.create(envelope.part(part), out -> out.bytes(slice))));
     }
-    znodes.put(REPORTS + "/" + report.node(), envelope::write);
+    znodes.put(REPORTS + "/" + node, envelope::write);
   }
 
-  /** Adds the answers to {@code request} that {@code reports} does not have yet. */
+  /**
+   * Adds the answers to {@code request} that {@code reports} does not have yet.
+   *
+   * @throws MalformedException if one is from a build that reports in another format
+   */
   void collect(Request request, Map<NodeId, NodeReport> reports)
       throws KeeperException, InterruptedException {
     for (String name : znodes.children(REPORTS, null)) {
@@ -125,7 +139,7 @@ record RebuildMailbox(Znodes znodes) {
       }
       Optional<Envelope> envelope = znodes.find(REPORTS + "/" + name, Envelope::read);
       if (envelope.isPresent() && envelope.get().request() == request.id()) {
-        reports.put(new NodeId(name), open(envelope.get()));
+        reports.put(new NodeId(name), open(name, envelope.get()));
       }
     }
   }
@@ -148,11 +162,19 @@ record RebuildMailbox(Znodes znodes) {
     }
   }
 
-  private NodeReport open(Envelope envelope) throws KeeperException, InterruptedException {
+  private NodeReport open(String node, Envelope envelope)
+      throws KeeperException, InterruptedException {
     var bytes = new ByteArrayOutputStream();
     for (int part = 0; part < envelope.parts(); part++) {
       bytes.writeBytes(znodes.read(envelope.part(part), Decoder::bytes));
     }
-    return Znodes.decode(bytes.toByteArray(), NodeReport::read);
+    var in = new Decoder(bytes.toByteArray());
+    int format = in.tag();
+    if (format != REPORT_FORMAT) {
+      throw new MalformedException(
+          "node %s reports in format %d, but this command reads %d. Run the command and every node from one build"
+              .formatted(node, format, REPORT_FORMAT));
+    }
+    return NodeReport.read(in);
   }
 }

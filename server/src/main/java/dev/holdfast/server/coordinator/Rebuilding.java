@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.rebuild.Rebuild;
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.RebuildMailbox.Request;
 import dev.holdfast.server.security.Security;
@@ -78,6 +79,8 @@ public final class Rebuilding {
     Founding.makeChroot(servers, security);
     try (var connection = new Connection(servers, security)) {
       return new Rebuilding(connection, declaredLost, found, patience).run(everyNode);
+    } catch (MalformedException e) {
+      throw new IOException("nothing was rebuilt: " + e.getMessage(), e);
     }
   }
 

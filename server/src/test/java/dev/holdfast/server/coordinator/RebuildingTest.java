@@ -126,6 +126,29 @@ class RebuildingTest extends CoordinatorFixture {
   }
 
   @Test
+  void aReportFromAnotherBuildIsRefusedByNameBeforeAnyPromise() throws Exception {
+    Stream.of("n0", "n1").forEach(name -> awaitRebuild(name, old));
+    var rebuild = meanwhile(() -> rebuild(PATIENT));
+
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+      // The mailbox holds a request of nobody's for a moment, so the command's may be the second.
+      eventually()
+          .until(() ->
+              connection.retry(znodes -> {
+                var mailbox = new RebuildMailbox(znodes);
+                var request = mailbox.awaitRequest(0, new Watch()).orElseThrow();
+                mailbox.answer(request, new NodeId("n2"), Znodes.encode(_ -> {}));
+                return rebuild.isDone();
+              }));
+    }
+
+    assertThatThrownBy(rebuild::get)
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("nothing was rebuilt: node n2 reports in format 1");
+    assertThat(promises).isEmpty();
+  }
+
+  @Test
   void ofTwoRebuildsAtOnceOnlyTheLaterCanFinish() throws Exception {
     slowToPromise = true;
     NAMES.forEach(name -> awaitRebuild(name, old));
