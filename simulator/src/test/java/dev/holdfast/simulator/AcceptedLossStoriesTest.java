@@ -1,17 +1,20 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted loss (D4) rewrites history, and some forgotten disk may still hold the old one. */
 class AcceptedLossStoriesTest extends Stories {
@@ -111,6 +114,53 @@ class AcceptedLossStoriesTest extends Stories {
     a.start();
     assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
+  }
+
+  @ParameterizedTest(name = "{0} ms later")
+  @ValueSource(ints = {1, 2, 4, 8, 16, 32, 64, 128, 256, 512})
+  void theCopyThatWasLeftMayVanishAtAnyMomentOfTheReopening(int millisLater) {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    pass(seconds(1));
+    machines().forEach(Machine::kill);
+    List.of(b, c).forEach(Machine::wipeDisk);
+    machines().forEach(Machine::start);
+    pass(seconds(2));
+    acceptLoss(a, b, c);
+    pass(millis(millisLater));
+
+    a.cutPower();
+    DataFolder volume = a.folder().image();
+    a.wipeDisk();
+    a.start();
+    Errand read = read(b, 14);
+    pass(seconds(5));
+
+    if (read.outcome().isEmpty()) {
+      a.restoreDisk(volume);
+      a.start();
+    }
+    assertThat(answer(read).json().required("hold").stringValue(null)).isEqualTo(hold);
+  }
+
+  @ParameterizedTest(name = "{0} ms later")
+  @ValueSource(ints = {0, 2, 4, 8, 16, 64, 256})
+  void aNewVoterMayLoseItsDiskAtAnyMomentOfTheReopening(int millisLater) {
+    givenReplicasAndSpares(3, 1);
+    String hold = hold(a, 14);
+    pass(seconds(1));
+    for (Machine lost : List.of(b, c)) {
+      lost.destroy();
+      world.cluster.coordinator().setState(lost.id(), Member.State.BARRED);
+    }
+    acceptLoss(a, d, c);
+    pass(millis(millisLater));
+
+    d.wipeDisk();
+    d.start();
+
+    assertThat(holder(a, 14)).isEqualTo(hold);
+    hold(a, 15);
   }
 
   /** They go to a show that nobody asks about again. */

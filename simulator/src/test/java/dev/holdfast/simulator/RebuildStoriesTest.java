@@ -294,6 +294,34 @@ class RebuildStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @Test
+  void aNodeThatIsFoundAfterItsShardWentOnUndoesNothingAndStaysUnbarred() {
+    omniscient = false;
+    givenReplicas(3);
+    String before = hold(a, 14);
+    pass(seconds(1));
+    coordinator().lose();
+    a.kill();
+    rebuildWithout(a);
+    reopenWith(a, b, c);
+    String since = hold(b, 15);
+
+    coordinator().lose();
+    machines().forEach(this::restartToWait);
+    var rebuild = new Rebuilder(world.cluster, _ -> false);
+    rebuild.vouchFor(a);
+    step(rebuild);
+    step(rebuild);
+    await(() -> a.node().isPresent());
+    assertThat(List.of(holder(a, 14), holder(a, 15))).containsExactly(before, since);
+
+    coordinator().lose();
+    rebuildWithout();
+    assertThat(coordinator().roster().isBarred(a.id())).isFalse();
+    assertThat(List.of(holder(a, 14), holder(a, 15))).containsExactly(before, since);
+    itEndsWell();
+  }
+
   /** The seeds keep the coordinator until every founder has saved its first copies. */
   @Test
   void aFounderThatHasSavedNothingCostsNoWriteInARebuild() {

@@ -61,6 +61,17 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aShardIsNotCalledCrowdedIfNoMoveCouldSpreadIt() {
+    members.put("c", new Member(seats("c").getFirst(), "east", Member.State.ACTIVE));
+    members.put("d", new Member(seats("d").getFirst(), "west", Member.State.DRAINING));
+    members.put("e", new Member(seats("e").getFirst(), "north", Member.State.ACTIVE));
+    reports("d");
+    silence("e");
+
+    assertThat(health(1).troubles()).isEmpty();
+  }
+
+  @Test
   void aShardThatNobodyMentionsIsNotWhole() {
     assertThat(health(3).underReplicatedShards()).isEqualTo(2);
     assertThat(health(3).unservedShards()).isEqualTo(2);
@@ -217,6 +228,21 @@ class ClusterHealthTest {
 
     bar("d");
     assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+  }
+
+  @Test
+  void aSilentNewcomerIsWaitedForInAJointChangeToo() {
+    ShardRecord joint = RECORD.planning(seats("a", "b", "d")).joint();
+    Stream.of("a", "b", "c").forEach(name -> holds(name, joint, LOST, LogPoint.ORIGIN));
+    join("d");
+    silence("d");
+    assertThat(trouble()).isEqualTo("waiting_for_nodes [d]");
+
+    var best = new LogPoint(1, 9);
+    holds("d", joint, UNPROVEN, best);
+
+    assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
+    assertThat(survey(1).shards().getFirst().bestLogOf(survivors().orElseThrow())).isEqualTo(best);
   }
 
   @Test

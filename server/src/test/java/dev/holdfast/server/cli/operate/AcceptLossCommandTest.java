@@ -2,6 +2,7 @@ package dev.holdfast.server.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.parallel.Resources;
 @ResourceLock(Resources.SYSTEM_OUT)
 class AcceptLossCommandTest {
   private final AtomicBoolean accepted = new AtomicBoolean();
+  private volatile String earlierLosses = "";
+  private volatile boolean neverReplies;
   private HttpServer port;
 
   @BeforeEach
@@ -40,6 +43,20 @@ class AcceptLossCommandTest {
   void aLossIsReportedThoughTheReplyToItsOrderWasLost() throws Exception {
     assertThat(run()).contains("The loss is accepted for 2 shards", "Those start empty");
     assertThat(run()).contains("accepted earlier for 2 shards");
+  }
+
+  @Test
+  void aShardsSecondLossIsNotTakenForItsFirst() throws Exception {
+    earlierLosses = "{'shard':0,'epoch':2},{'shard':1,'epoch':3}";
+
+    assertThat(run()).contains("The loss is accepted for shard 0").doesNotContain("start empty");
+  }
+
+  @Test
+  void anOrderThatGetsNoReplyAtAllIsNotSaidToHaveDoneNothing() {
+    neverReplies = true;
+
+    assertThatThrownBy(this::run).hasMessageContaining("any loss that was accepted all the same");
   }
 
   private String run() throws Exception {
@@ -62,7 +79,7 @@ class AcceptLossCommandTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
-      if (!path.equals("/accept-loss") || accepted.getAndSet(true)) {
+      if (!path.equals("/accept-loss") || (accepted.getAndSet(true) && !neverReplies)) {
         byte[] body = bodyOf(path).replace('\'', '"').getBytes(UTF_8);
         exchange.sendResponseHeaders(200, body.length);
         exchange.getResponseBody().write(body);
@@ -76,7 +93,7 @@ class AcceptLossCommandTest {
       case "/losses" ->
           accepted.get()
               ? "{'accepted':[{'shard':0,'epoch':4},{'shard':1,'epoch':3}],'withoutCopy':[]}"
-              : "{'accepted':[],'withoutCopy':[1]}";
+              : "{'accepted':[" + earlierLosses + "],'withoutCopy':[1]}";
       case "/restore" ->
           "{'cluster':'c','backup':'','sealed':[],'open':[],'emptied':[],'emptiedByLastLoss':[]}";
       default ->
