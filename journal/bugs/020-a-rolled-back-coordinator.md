@@ -18,7 +18,15 @@ The replaced voters reopened the shard with five writes of ten, and the others d
 - Nodes do not write their newer records back. That would not mend run numbers, barred names, or epochs that only absent nodes know.
 
 **The limit.** By R2 every majority of the old voters holds a witness. If those witnesses are gone too, through old disks or an accepted loss, old data can be served until a node that
-knows better starts. A second history that overtakes the true one in both numbers passes for its continuation. The argument is not in the model, and no seed rolls the coordinator back.
+knows better starts. No fix is possible for that. The machines that run are then exactly as a power cut at the time of their copies would have left them, and after one they must reopen (D4).
+To tell the two apart, every shard would have to wait for every node that ever joined, and even that misses a node which joined later.
+`LostWitnessStoriesTest.aShardDoesNotServeOldDataWhileEveryNodeThatKnowsBetterIsDown` shows it, and is expected to fail. The argument is not in the model, and no seed rolls the coordinator back.
+
+**A second history that overtakes the true one** in both numbers passed for its continuation, so the nodes that knew better deleted their copies and said nothing. That is fixed for a node that starts.
+Only the node itself writes its notes of progress (D9), so other nodes cannot make up for lost ones. It keeps their count in the file `receipt`. If the coordinator has fewer, and any record
+differs from the one that the node remembers, it leaves the notice and keeps its copies. We chose not to stop on lost notes alone, which would have made a harmless rollback cost a rebuild.
+The tests are `LostWitnessStoriesTest` and `JoiningTest`. It costs a small synced file every five seconds on a node that writes, off the loop.
+It does not cover a node that noted nothing after the coordinator's copy was made, nor one that was cut off and never restarted. A rebuild cannot see such a fork either, so the notice says to copy the folder first.
 
 **Tests.** Three stories in `RebuildStoriesTest` that roll the coordinator back; `EnsembleMemberTest` for disks that went back; `JoiningTest`, `RecoveryTest`, `ShardMapTest` and `RebuildTest`.
 

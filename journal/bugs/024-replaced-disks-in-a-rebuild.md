@@ -9,7 +9,9 @@
 **Fix.** Under a provisional record T3 allows no lost voter, and `status` has a condition of its own for that. `Conflicts` compares each roster with the reports. It heeds only rosters of the record's own generation,
 since later ones name the folders that stood in for missing volumes. Disks have no order, so a stale roster can raise a false alarm, which `--found` overrules.
 
-**The limit.** If every voter reports an old disk and no roster knows better, nothing can tell.
+**The limit.** If every voter reports an old disk and no roster knows better, the shard reopens with the older data, and no fix is possible. All that the rebuild can see is exactly what it would see
+had the coordinator been lost, and the power cut, when those disks were copied, and then it must reopen the shard. To demand `accept-loss` after every rebuild would bring back no write, and would only teach operators to give it.
+`LostWitnessStoriesTest.aRebuildFromOldDisksAloneDoesNotServeOldData` shows it, and is expected to fail.
 
 **Tests.** `RebuildStoriesTest.aReplacedDiskThatIsPutBackDoesNotPassForCurrent`, which replaces a story that asserted the loss; `RebuildTest`, `TakeoverTest`, `ClusterHealthTest` and `RebuildIT`.
 The storm may now lose the coordinator while a change of seats is unsaved, which `Losses` had forbidden. Its operator then accepts the loss, and no check forgives anything for it.

@@ -41,6 +41,33 @@ public record Rollback(String evidence) {
     return Optional.empty();
   }
 
+  /**
+   * Finds a second history that has overtaken what a node has seen, and so passes {@link #find}.
+   * Only the node itself adds to the notes of its progress, so others cannot make up for lost ones.
+   * If the coordinator still has the very records that the node has seen, lost notes do no harm.
+   *
+   * @param hasLostNotes the coordinator holds fewer of those notes than it once confirmed
+   */
+  public static Optional<Rollback> findOvertaken(
+      NodeId witness,
+      Collection<ShardRecord> seen,
+      IntFunction<ShardRecord> fresh,
+      boolean hasLostNotes) {
+    return seen.stream()
+        .filter(known -> hasLostNotes && !fresh.apply(known.shard()).equals(known))
+        .findFirst()
+        .map(known ->
+            new Rollback(
+                ("it has forgotten what node %s last told it, and has shard %d at %s, where that"
+                        + " node has seen %s. These may be two histories, of which a rebuild would"
+                        + " keep the coordinator's, so first copy that node's data folder")
+                    .formatted(
+                        witness,
+                        known.shard(),
+                        describe(fresh.apply(known.shard())),
+                        describe(known))));
+  }
+
   /** What happened, and what the operator must do. */
   public String explanation() {
     return "the coordinator's data is out of date: "

@@ -4,6 +4,9 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each node's latest {@link Progress} (D9), with at most one write under way. */
@@ -12,10 +15,23 @@ final class ProgressNotes {
   private final Layout layout;
   private final AtomicBoolean writing = new AtomicBoolean();
   private volatile @Nullable Progress written;
+  private volatile LongConsumer keepReceipt = _ -> {};
 
   ProgressNotes(Connection connection, Layout layout) {
     this.connection = connection;
     this.layout = layout;
+  }
+
+  /** How often a node's progress has been written in this generation. It never falls (D7). */
+  static long count(Znodes znodes, Layout layout, NodeId node)
+      throws KeeperException, InterruptedException {
+    Stat stat = znodes.zooKeeper().exists(layout.progress(node), false);
+    return stat == null ? 0 : stat.getVersion() + 1L;
+  }
+
+  /** Gives {@code keep} the {@link #count} after each write. */
+  void onWritten(LongConsumer keep) {
+    keepReceipt = keep;
   }
 
   Optional<Progress> read(NodeId node) throws InterruptedException {
@@ -33,7 +49,9 @@ final class ProgressNotes {
     var _ =
         connection
             .ask(znodes -> {
-              znodes.put(layout.progress(progress.run().node()), progress::write);
+              NodeId node = progress.run().node();
+              znodes.put(layout.progress(node), progress::write);
+              keepReceipt.accept(count(znodes, layout, node));
               written = progress;
               return progress;
             })

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.apache.zookeeper.KeeperException;
 
 /**
@@ -38,13 +39,17 @@ final class RollbackGuard {
     }
   }
 
-  /** Returns a rollback that some node has reported, or that this one now finds and reports. */
-  Optional<Rollback> check(Znodes znodes, NodeId self)
+  /**
+   * Returns a rollback that some node has reported, or that this one now finds and reports.
+   *
+   * @param receipt how many notes of this node's progress the coordinator must have, or 0
+   */
+  Optional<Rollback> check(Znodes znodes, NodeId self, long receipt)
       throws KeeperException, InterruptedException {
     // Copied before the barrier, so that a sound coordinator's answers are at least as new.
     List<ShardRecord> known = List.copyOf(seen.values());
     znodes.barrier(layout);
-    Optional<Rollback> found = compare(znodes, self, known);
+    Optional<Rollback> found = compare(znodes, self, known, receipt);
     if (found.isPresent()) {
       report(znodes, found.get());
       return found;
@@ -60,7 +65,7 @@ final class RollbackGuard {
       throws KeeperException, InterruptedException {
     while (true) {
       znodes.exists(layout.rollback(), watch);
-      Optional<Rollback> found = check(znodes, self);
+      Optional<Rollback> found = check(znodes, self, 0);
       if (found.isPresent()) {
         return found.get();
       }
@@ -73,7 +78,8 @@ final class RollbackGuard {
     znodes.commit(List.of(Znodes.create(layout.rollback(), out -> out.text(rollback.evidence()))));
   }
 
-  private Optional<Rollback> compare(Znodes znodes, NodeId self, List<ShardRecord> known)
+  private Optional<Rollback> compare(
+      Znodes znodes, NodeId self, List<ShardRecord> known, long receipt)
       throws KeeperException, InterruptedException {
     var fresh = new HashMap<Integer, ShardRecord>();
     try {
@@ -83,6 +89,9 @@ final class RollbackGuard {
     } catch (KeeperException.NoNodeException _) {
       return Optional.of(new Rollback("it lacks a shard that node %s has seen".formatted(self)));
     }
-    return Rollback.find(self, known, shard -> Objects.requireNonNull(fresh.get(shard)));
+    IntFunction<ShardRecord> held = shard -> Objects.requireNonNull(fresh.get(shard));
+    boolean hasLostNotes = receipt > 0 && ProgressNotes.count(znodes, layout, self) < receipt;
+    return Rollback.find(self, known, held)
+        .or(() -> Rollback.findOvertaken(self, known, held, hasLostNotes));
   }
 }

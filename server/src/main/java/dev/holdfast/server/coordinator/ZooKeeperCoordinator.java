@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   private volatile @Nullable Peer joined;
   private volatile boolean holdsCluster = true;
+  private volatile long receiptAtStart;
 
   /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
   public interface Reporter {
@@ -186,10 +188,20 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     progressNotes.offer(progress);
   }
 
+  /**
+   * D7: has {@link #join} compare the coordinator's count of this node's notes of progress with the
+   * {@code last} that was kept, and gives each later count to {@code keep}, off the loop.
+   */
+  public void keepReceipts(long last, LongConsumer keep) {
+    receiptAtStart = last;
+    progressNotes.onWritten(keep);
+  }
+
   @Override
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
-    Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));
+    Optional<Rollback> found =
+        connection.retry(znodes -> guard.check(znodes, applicant.node(), receiptAtStart));
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }

@@ -8,12 +8,14 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.server.security.Security;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,12 +242,67 @@ class JoiningTest extends CoordinatorFixture {
     ensemble.backUp(1);
     running.claim(running.firstRecord()).get();
 
+    rollBack();
+
+    assertThat(stopped.get().evidence()).contains("has seen epoch 1, version 1");
+  }
+
+  @Test
+  void aStartingNodeNoticesASecondHistoryThatHasOvertakenItsOwn() throws Exception {
+    List<TestNode> founders = form(1, 3);
+    ShardRecord first = founders.getFirst().firstRecord();
+    String servers = ensemble.connectString();
+    var receipt = new AtomicLong();
+    ShardRecord seen;
+    try (var witness = new TestNode(servers, TestNode.applicant("n0", 1, Set.of()), receipt)) {
+      ensemble.backUp(1);
+      seen = witness.claim(first).get();
+      noteProgress(witness, receipt);
+    }
+
+    rollBack();
+    TestNode other = founders.getLast();
+    other.claim(other.claim(first).get()).get();
+
+    Applicant again = TestNode.applicant("n0", 2, Set.of(0), seen);
+    assertThatThrownBy(() -> new TestNode(servers, again, receipt))
+        .hasMessageContaining("may be two histories");
+    assertThatThrownBy(() -> join("n1")).hasMessageContaining("may be two histories");
+  }
+
+  @Test
+  void aRollbackThatHasLostOnlyNotesOfProgressStopsNobody() throws Exception {
+    ShardRecord first = form(1, 3).getFirst().firstRecord();
+    String servers = ensemble.connectString();
+    var receipt = new AtomicLong();
+    try (var node = new TestNode(servers, TestNode.applicant("n0", 1, Set.of()), receipt)) {
+      ensemble.backUp(1);
+      noteProgress(node, receipt);
+    }
+    rollBack();
+
+    try (var node = new TestNode(servers, TestNode.applicant("n0", 2, Set.of(), first), receipt)) {
+      node.claim(first).get();
+      noteProgress(node, receipt);
+    }
+
+    new TestNode(servers, TestNode.applicant("n0", 3, Set.of(), first), receipt).close();
+  }
+
+  private static void noteProgress(TestNode node, AtomicLong receipt) {
+    receipt.set(0);
+    eventually()
+        .until(() -> {
+          node.coordinator.noteProgress(new Progress(node.registration.self(), 1));
+          return receipt.get() > 0;
+        });
+  }
+
+  private void rollBack() throws Exception {
     ensemble.stop(1);
     ensemble.restore(1);
     ensemble.reboot(1);
     ensemble.start(1);
-
-    assertThat(stopped.get().evidence()).contains("has seen epoch 1, version 1");
   }
 
   @Test

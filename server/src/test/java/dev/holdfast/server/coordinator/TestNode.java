@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One run of a node, as far as the coordinator sees it, with all the hints that it has had. */
 final class TestNode implements AutoCloseable {
@@ -20,7 +21,14 @@ final class TestNode implements AutoCloseable {
   volatile Roster roster;
 
   TestNode(String servers, Applicant applicant) throws JoinRefusedException, InterruptedException {
+    this(servers, applicant, new AtomicLong());
+  }
+
+  /** {@code receipt} stands for the file in which a node keeps it. */
+  TestNode(String servers, Applicant applicant, AtomicLong receipt)
+      throws JoinRefusedException, InterruptedException {
     coordinator = ZooKeeperCoordinator.connect(servers, Security.OFF, Runnable::run);
+    coordinator.keepReceipts(receipt.get(), receipt::set);
     try {
       registration = coordinator.join(applicant);
     } catch (JoinRefusedException e) {

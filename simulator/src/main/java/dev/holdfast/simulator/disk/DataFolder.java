@@ -20,6 +20,8 @@ public final class DataFolder {
   private StoreContents flushed = new StoreContents();
   private long flushedWrites;
   private long notedRun;
+  private long receipt;
+  private Generation receiptFrom = Generation.FIRST;
   private boolean unlucky;
   private Generation promised = Generation.FIRST;
   private @Nullable Survivors survivors;
@@ -46,6 +48,16 @@ public final class DataFolder {
 
   public void noteRun(long run) {
     notedRun = run;
+  }
+
+  /** D7: how many notes of the node's progress this generation is known to have taken. */
+  public long receipt(Generation generation) {
+    return generation.equals(receiptFrom) ? receipt : 0;
+  }
+
+  public void keepReceipt(Generation generation, long notes) {
+    receiptFrom = generation;
+    receipt = notes;
   }
 
   /** What a starting node finds. Like the real reader, this first syncs what is there (D5). */
@@ -116,6 +128,7 @@ public final class DataFolder {
     var image = new DataFolder(id);
     image.promised = promised;
     image.notedRun = notedRun;
+    image.keepReceipt(receiptFrom, receipt);
     image.flushed = flushed.copy();
     image.unflushed.addAll(unflushed);
     logsByRun.forEach((run, log) -> image.logsByRun.put(run, log.copy()));

@@ -124,7 +124,8 @@ public final class Machine {
     if (!coordinator.generation().mayFollow(folder().promised())) {
       tell("refuses a coordinator that has been replaced");
       kill();
-    } else if (coordinator.isFoundRolledBack(id, Remembered.on(found).records())) {
+    } else if (coordinator.isFoundRolledBack(
+        id, Remembered.on(found).records(), folder().receipt(coordinator.generation()))) {
       tell("refuses a coordinator that has been rolled back");
       kill();
       cluster.machines().stream().filter(Machine::hasJoined).forEach(Machine::kill);

@@ -272,6 +272,11 @@ public final class NodeProcess {
     }
 
     @Override
+    public void keepReceipt(Generation generation, long notes) {
+      machine.folder().keepReceipt(generation, notes);
+    }
+
+    @Override
     public void learn(Roster roster) {
       replicator().onRoster(roster);
     }
