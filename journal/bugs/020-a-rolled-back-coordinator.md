@@ -34,3 +34,4 @@ It does not cover a node that noted nothing after the coordinator's copy was mad
 
 **Review.** The case was run again, and held. A false alarm would stop the whole cluster, so we looked for one. With real processes and writes under way, we emptied all three members under running nodes,
 and started a node under a new name on a barred node's folder. Neither stopped a serving node.
+A second review took the members' refusal and the nodes' check out in turn, and saw their tests fail.

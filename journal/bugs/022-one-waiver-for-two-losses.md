@@ -14,3 +14,4 @@
 not yet synced, and its node crashes at once, the loss must be accepted a second time.
 
 **Review.** The case was run again, and held. We read `Takeover` against `ShardHealth` for a state in which no owner can pass and `accept-loss` does nothing, and found none.
+A second review took the holder's volume away at ten moments of the reopening, and the hold was always there or the shard shut (`theCopyThatWasLeftMayVanishAtAnyMomentOfTheReopening`). With the fix taken out, its tests fail.

@@ -13,3 +13,4 @@
 **Cost.** A dead learner must be declared lost first, like a dead voter.
 
 **Review.** The case was run again, and held. By reading, the nodes that `Survivors` may use and that are known to hold a copy are all waited for, under a provisional record too.
+A second review tried a silent newcomer in a joint change, which is waited for too, and whose log the waiver names (`aSilentNewcomerIsWaitedForInAJointChangeToo`). With the fix taken out, its test fails.

@@ -23,3 +23,4 @@ That command takes all shut shards at once, so those shards also wait while the 
 
 **Review.** The case was run again, and held. The story that replaced the one which asserted the loss demands that the shard stays shut, and then that the hold is there. The runbook's rebuild was followed
 with real processes and writes under way, once with every node and once without one, and lost nothing. So a newly seated disk, followed at once by the loss of the coordinator, costs an `accept-loss` and no write.
+A second review took both halves of the fix out, and saw the tests of each fail.

@@ -14,3 +14,4 @@
 
 **Review.** The case was run again, and held. But `status` still exited with 0 for as long as the balancer held back, as it does for a node on probation or after a rebuild.
 It now calls such a shard `crowded_in_a_zone`, and exits with 3, if a node that is up could take one of the copies (`ClusterHealthTest.aShardIsNotWholeWhileItHasTwoCopiesInAZoneAndNoneInAnother`).
+A second review found that a spare which is down or draining raises no false alarm, and saw both tests fail without their fixes.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Review.** The case was run again, and held. We read the diagnosis for the death of the holder of the best log, and of a node that is only silent, and found nothing.
+A second review wiped the new voter's disk at seven moments of the reopening, and the shard reopened each time with its hold (`aNewVoterMayLoseItsDiskAtAnyMomentOfTheReopening`). With the fix taken out, its test fails.

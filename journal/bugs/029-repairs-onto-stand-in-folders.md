@@ -15,3 +15,4 @@
 **Review.** The fix was broken. It passed over only the nodes that a provisional record names, but the records that name a missing volume may all be on missing volumes, and repair then filled its stand-in.
 Now a disk that has no seat is given none while any shard is shut for a missing disk (`RebuildStoriesTest.repairGivesNothingToAnEmptyNodeThatNoRecordNames`).
 The first case no longer fits, since by R7 none of its shards reopens. A copy of it with two stand-ins in place of three held.
+A second review saw both tests fail without the fix.

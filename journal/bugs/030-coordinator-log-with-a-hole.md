@@ -15,3 +15,4 @@ while a snapshot is being caught up with, so it uses both. Nothing reads the log
 
 **Review.** The case was run again, and held. A false alarm would keep a lone member from starting, so we looked for one: 158 copies of a member's folder, taken at random moments
 under transactions of several steps and closing sessions, with a snapshot every few hundred, all passed for sound.
+A second review saw the test fail without the fix.

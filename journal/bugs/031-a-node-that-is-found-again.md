@@ -14,3 +14,4 @@ a disk with a seat stops the rebuild, and the message names the flag.
 **Cost.** A new flag, and one more reason for a refusal.
 
 **Review.** With real processes, the second rebuild was refused without `--found`, and named the flag. With it, and the `accept-loss` that R7 demands for another node's lost disk, all ten writes were there.
+A second review took a node back after its shard had gone on without it, and then rebuilt once more. Nothing was undone, and the bar stayed lifted (`aNodeThatIsFoundAfterItsShardWentOnUndoesNothingAndStaysUnbarred`). With the fix taken out, its tests fail.

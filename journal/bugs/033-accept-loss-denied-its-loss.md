@@ -14,3 +14,4 @@ answer points to `status`. A node also counts a shard as accepted if another ord
 **Cost.** A new route on the admin port, and two more censuses for each run.
 
 **Review.** The case was run again, and held. We looked for an order that loses its race with a claim and so reports too little. No voter claims a shard that awaits an accepted loss, so its record stands still.
+A second review lost the reply to a shard's second loss, and then every reply. The command told the truth both times (`AcceptLossCommandTest`). With the fix taken out, its test fails.
