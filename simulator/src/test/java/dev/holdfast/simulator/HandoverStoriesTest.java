@@ -345,6 +345,20 @@ class HandoverStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @Test
+  void aLeavingNodeTakesNoShardThatItIsOffered() {
+    givenReplicas(3);
+    long epoch = record().epoch();
+    b.node().orElseThrow().post(node -> node.replicator().handOverAll());
+
+    handOverTo(b);
+    awaitNext(Moment.HANDOVER);
+    pass(seconds(1));
+
+    assertThat(record().epoch()).isEqualTo(epoch);
+    hold(b, 14);
+  }
+
   /** Returns the holds that b has missed, and that no voter has in memory any more. */
   private List<String> bClaimsLateAndFarBehind() {
     settings = Tuning.with(Tuning.with(settings, "retainedBytesMax", 0L), "batchBytes", 512);

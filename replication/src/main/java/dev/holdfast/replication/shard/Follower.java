@@ -49,7 +49,7 @@ final class Follower implements Role {
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
-      case Message.Invite _ -> watch.claim();
+      case Message.Invite _ when !host.isLeaving() -> watch.claim();
       default -> {}
     }
   }

@@ -1,0 +1,11 @@
+# A node that was stopping took shards back
+
+**Fixed.** A node that is leaving ignores an invitation to claim. It still claims a shard whose owner is gone, after the other voters have had their turn.
+
+**How it showed.** On an overloaded machine, a node got SIGTERM and handed its shards over. The others handed three of them back, five times in 2.5 s, and 23 requests in hand were closed unanswered when it stopped.
+
+**Cause.** To the balancer a node that has just given its shards away looks idle, and a follower accepted every invitation.
+
+**Test.** `HandoverStoriesTest.aLeavingNodeTakesNoShardThatItIsOffered`. The overloaded run was not repeated.
+
+**Cost.** An owner that invites such a node pauses for up to 70 ms in vain. Nodes that are all stopped at once each wait out the three seconds of their handover.
