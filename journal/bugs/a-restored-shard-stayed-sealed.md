@@ -12,6 +12,6 @@ awaited a restore, and nothing but the old backup could open it.
 **Test.** `LossAfterRestoreIT.aShardThatLosesEveryCopyAlongWithTheCoordinatorNeedsNoBackupToReopen`.
 
 **Cost.** A new file, `restored`, in the data folders of a restored cluster, and one read of the coordinator for each shard by a node that lacks it. A node's report has a new
-field, so `rebuild-coordinator` must be of the nodes' build.
+field, so `rebuild-coordinator` must be of the nodes' build. The report now has a format of its own, and the command names any node that uses another (`RebuildingTest`).
 
 **What is left.** If the coordinator is lost before the restore is complete, or every node's disk with it, such a shard still needs the backup.
