@@ -9,3 +9,5 @@
 **Test.** `HttpCallsTest.aConnectionThatAllowsNoMoreStreamsFinishesItsCallsAndMakesWay`.
 
 **Cost.** A server that meant only a short pause is dialled again. If it allows no stream there either, the calls fail and back off.
+
+**Review.** The case that first showed it was run again, and passed.

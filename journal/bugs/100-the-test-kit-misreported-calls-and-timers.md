@@ -11,3 +11,5 @@
 **Test.** `FaithfulnessTest`.
 
 **Cost.** `advance` takes time in proportion to the timers that fire. A year of a timer that fires every second is no longer quick, where it used to be wrong.
+
+**Review.** Eight hourly timers fired as often as they should through five days, with an owner crashed or the application upgraded before each day.
