@@ -28,8 +28,8 @@ a backup asked neither if the node was down. The restored cluster then admitted 
 Asking the coordinator is not enough, because a backup must work without it and a rebuild has none. So each node also watches the
 history and saves every change. A rebuild writes the union of the nodes' copies, so it had the same hole and has the same cure.
 
-One gap is left. A jar is forgotten if no other node hears of it, and then both its node and the coordinator are gone. Closing that
-would make every start wait for other nodes.
+That left one gap, [which was closed later](bugs/a-jar-was-forgotten.md): a jar was forgotten if no other node heard of it, and then both its node
+and the coordinator were gone.
 
 ## `accept-loss` promised a copy that was of no use
 

@@ -58,7 +58,7 @@ public final class SchemaHistory {
    */
   public SchemaHistory admit(JarSchema jar) {
     var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations());
-    if (jars.contains(jar.fingerprint())) {
+    if (has(jar.fingerprint())) {
       return merge(own);
     }
     List<String> conflicts = jar.conflictsFollowing(declarations);
@@ -68,6 +68,11 @@ public final class SchemaHistory {
               + String.join("\n  ", conflicts));
     }
     return merge(own).merge(new SchemaHistory(List.of(), jar.droppedFrom(declarations)));
+  }
+
+  /** Returns whether the jar with this fingerprint has been admitted. */
+  public boolean has(String fingerprint) {
+    return jars.contains(fingerprint);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.SchemaRecord;
 import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
@@ -16,18 +17,21 @@ import org.slf4j.LoggerFactory;
  * A node's part in remembering what the cluster's jars have declared.
  *
  * <p>The coordinator has the history, so that of two jars that start at once, one sees the other.
- * Every node follows it, and keeps a copy on its disk. So a jar is remembered even if the only node
- * that ran it is lost, and it gets into a backup or a rebuilt coordinator without the old one.
+ * Every node follows it, and keeps a copy on its disk, which must have a peer's jar before the two
+ * may speak. So a jar is remembered even if the only node that ran it is lost, and it gets into a
+ * backup or a rebuilt coordinator without the old one.
  *
  * <p>A cluster that is made for a backup begins with the backup's history, so it never admits a jar
  * that could not have followed it.
  */
 public final class Schemas {
   private static final Logger log = LoggerFactory.getLogger(Schemas.class);
+  private static final Duration SAVE_PAUSE = Duration.ofSeconds(1);
 
   private final SchemaRecord shared;
   private final SchemaFile own;
   private volatile SchemaHistory known;
+  private volatile SchemaHistory saved = SchemaHistory.EMPTY;
 
   /** The history as text, for the admin port and a backup's manifest. */
   public record Encoded(String base64) {
@@ -83,9 +87,15 @@ public final class Schemas {
     return known.hasChecked(state);
   }
 
+  /** Returns whether the node's own disk remembers a jar. Any thread may ask. */
+  public boolean hasSaved(String fingerprint) {
+    return saved.has(fingerprint);
+  }
+
   /** Writes the node's copy, and keeps it up to date. The node must hold its data folder. */
   public void follow() throws IOException {
     own.write(known);
+    saved = known;
     shared.follow(this::keep);
   }
 
@@ -104,17 +114,21 @@ public final class Schemas {
     return next;
   }
 
+  /** It keeps trying, since the node cannot speak to a peer with a new jar until it succeeds. */
   private synchronized void keep(SchemaHistory more) {
-    SchemaHistory merged = known.merge(more);
-    if (Arrays.equals(merged.encode(), known.encode())) {
-      return;
-    }
-    known = merged;
+    known = known.merge(more);
     try {
-      own.write(merged);
-    } catch (IOException e) {
-      // The other nodes have copies, and this one is written again at the next change or start.
-      log.warn("Could not save this node's copy of the schemas", e);
+      while (!Arrays.equals(known.encode(), saved.encode())) {
+        try {
+          own.write(known);
+          saved = known;
+        } catch (IOException e) {
+          log.warn("Could not save this node's copy of the schemas", e);
+          Thread.sleep(SAVE_PAUSE);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -189,7 +189,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       throw new MalformedException("a handshake of " + frames.size() + " frames");
     }
     Hello hello = Hello.decode(frames.getFirst());
-    link = links.admit(hello, link);
+    Link admitted = links.admit(hello, link);
+    if (!links.remembersJarOf(hello)) {
+      drop();
+      return;
+    }
+    link = admitted;
     peer = hello.from();
     links.onGreeted(this);
     if (link.lane() == Lane.LIVE) {

@@ -11,11 +11,13 @@ import dev.holdfast.replication.wire.Encoder;
  *
  * @param to whom the sender believes it has reached. Addresses are reused, and a frame that reached
  *     the wrong node could be counted as the right one's vote.
+ * @param jar the sender's; see {@link Jars}
  */
-record Hello(String cluster, Peer from, NodeId to, Lane lane) {
+record Hello(String cluster, Peer from, NodeId to, Lane lane, String jar) {
   static Hello decode(byte[] bytes) {
     var in = new Decoder(bytes);
-    var hello = new Hello(in.text(), Peer.read(in), NodeId.read(in), in.choice(Lane.values()));
+    var hello =
+        new Hello(in.text(), Peer.read(in), NodeId.read(in), in.choice(Lane.values()), in.text());
     in.expectEnd();
     return hello;
   }
@@ -24,6 +26,6 @@ record Hello(String cluster, Peer from, NodeId to, Lane lane) {
     var out = new Encoder().text(cluster);
     from.write(out);
     to.write(out);
-    return out.tag(lane.ordinal()).toBytes();
+    return out.tag(lane.ordinal()).text(jar).toBytes();
   }
 }

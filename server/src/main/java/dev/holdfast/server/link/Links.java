@@ -52,6 +52,7 @@ public final class Links implements Network {
   private final Loop loop;
   private final String cluster;
   private final Peer self;
+  private final Jars jars;
   private final Function<NodeId, @Nullable InetSocketAddress> directory;
   private final Receiver receiver;
   private final Security security;
@@ -77,6 +78,7 @@ public final class Links implements Network {
       Loop loop,
       String cluster,
       Peer self,
+      Jars jars,
       Function<NodeId, @Nullable InetSocketAddress> directory,
       Receiver receiver,
       LinkTimings timings,
@@ -87,6 +89,7 @@ public final class Links implements Network {
     this.security = security;
     this.cluster = cluster;
     this.self = self;
+    this.jars = jars;
     this.directory = directory;
     this.receiver = receiver;
     loop.every(timings.tick().toNanos(), () -> tick(timings));
@@ -145,7 +148,7 @@ public final class Links implements Network {
   }
 
   Hello helloTo(Link link) {
-    return new Hello(cluster, self, link.node(), link.lane());
+    return new Hello(cluster, self, link.node(), link.lane(), jars.own());
   }
 
   /** Checks a handshake, and returns the link that its connection serves. */
@@ -162,6 +165,16 @@ public final class Links implements Network {
       throw new MalformedException(from + " answered in place of " + dialledFor.node());
     }
     return link;
+  }
+
+  /** A new jar may come a moment before the news of it, so this is not counted as bad input. */
+  boolean remembersJarOf(Hello hello) {
+    boolean remembers = jars.isRemembered().test(hello.jar());
+    if (!remembers && !warnedThisTick) {
+      warnedThisTick = true;
+      log.warn("{} is kept waiting until the coordinator has told of its jar", hello.from().node());
+    }
+    return remembers;
   }
 
   void onGreeted(Connection connection) {

@@ -30,6 +30,7 @@ import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Origins;
 import dev.holdfast.server.http.Service;
+import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.loop.Pulse;
@@ -124,7 +125,7 @@ final class Assembly {
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
-  Engine join(Membership membership, Predicate<String> isStateChecked)
+  Engine join(Membership membership, Jars jars, Predicate<String> isStateChecked)
       throws IOException, InterruptedException {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
@@ -149,6 +150,7 @@ final class Assembly {
                 pulse,
                 membership,
                 registration,
+                jars,
                 config.security(),
                 peerStrangersMax,
                 metrics,

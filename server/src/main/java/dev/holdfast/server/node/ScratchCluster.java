@@ -3,6 +3,7 @@ package dev.holdfast.server.node;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.server.disk.Folders;
+import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.HeapBudget;
@@ -89,7 +90,7 @@ final class ScratchCluster {
 
   private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {
     try {
-      Engine engine = node.join(coordinator.membership(node.loop()), _ -> true);
+      Engine engine = node.join(coordinator.membership(node.loop()), Jars.ANY, _ -> true);
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
       InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();

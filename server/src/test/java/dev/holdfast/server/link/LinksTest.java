@@ -73,6 +73,27 @@ class LinksTest {
   }
 
   @Test
+  void aPeerIsNotHeardUntilItsJarIsRememberedWhicheverEndDials() throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    a.knows(b);
+    b.knows(a);
+    b.unknownJars.add("jar of a");
+
+    a.send("b", "too early");
+    assertThat(a.nextClosed()).isEqualTo("b");
+    b.send("a", "too early");
+    assertThat(b.nextClosed()).isEqualTo("a");
+    assertThat(a.nextClosed()).isEqualTo("b");
+
+    b.unknownJars.clear();
+    a.send("b", "known");
+    assertThat(b.nextText()).isEqualTo("known");
+    assertThat(a.heard).isEmpty();
+    assertThat(b.links.connectionsRejected()).isZero();
+  }
+
+  @Test
   void eachLaneHasAConnectionOfItsOwn() throws Exception {
     TestNode a = node("a", PATIENT);
     TestNode b = node("b", PATIENT);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class PacketFuzzTest {
   private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
   private static final Hello HELLO =
-      new Hello("cluster", new Peer(new NodeId("a"), -5, 3), new NodeId("b"), Lane.LIVE);
+      new Hello("cluster", new Peer(new NodeId("a"), -5, 3), new NodeId("b"), Lane.LIVE, "jar");
   private static final List<Packet> PACKETS =
       List.of(
           new Packet(Packet.Kind.HELLO, List.of(HELLO.encode())),

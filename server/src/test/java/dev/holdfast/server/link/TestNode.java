@@ -13,6 +13,7 @@ import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,6 +31,7 @@ final class TestNode implements Links.Receiver, AutoCloseable {
   final Links links;
   final InetSocketAddress address;
   final Map<NodeId, InetSocketAddress> directory = new ConcurrentHashMap<>();
+  final Set<String> unknownJars = ConcurrentHashMap.newKeySet();
   final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> closed = new LinkedBlockingQueue<>();
 
@@ -45,6 +47,7 @@ final class TestNode implements Links.Receiver, AutoCloseable {
             loop,
             cluster,
             self,
+            new Jars("jar of " + name, jar -> !unknownJars.contains(jar)),
             directory::get,
             this,
             timings,

@@ -149,6 +149,10 @@ final class TestCluster implements AutoCloseable {
     return send(basePort, method, path, "", headers);
   }
 
+  HttpResponse<String> callLast(String method, String path) {
+    return send(basePort + 3 * (NODES - 1), method, path, "");
+  }
+
   HttpResponse<String> admin(int node, String method, String path, String body) {
     return send(basePort + 3 * node + 1, method, path, body);
   }

@@ -109,6 +109,28 @@ class UpgradeIT {
   }
 
   @Test
+  void aNewJarDoesNothingUntilAnotherDiskRemembersIt() throws Exception {
+    try (var cluster = new TestCluster(folder, First.class, "--shards=4")) {
+      assertThat(cluster.call("POST", "/purses/p").statusCode()).isEqualTo(204);
+      var copies = List.of(folder.resolve("data0/schemas"), folder.resolve("data1/schemas"));
+      for (Path copy : copies) {
+        // A folder in its place keeps the copy from being saved.
+        Files.delete(copy);
+        Files.createDirectory(copy);
+      }
+
+      cluster.restartLast(Safe.class);
+      assertThat(cluster.callLast("GET", "/purses/p").statusCode()).isEqualTo(503);
+
+      for (Path copy : copies) {
+        Files.delete(copy);
+      }
+      TestCluster.await(() -> cluster.callLast("GET", "/purses/p").statusCode() == 200);
+      assertThat(copies).anyMatch(Files::isRegularFile);
+    }
+  }
+
+  @Test
   void anUnsafeJarIsRefusedWhateverHasBeenLostOrRestored() throws Exception {
     String backup = folder.resolve("backup").toString();
     try (var cluster = new TestCluster(folder.resolve("a"), First.class, "--shards=4")) {
