@@ -107,7 +107,8 @@ const KEY = /^[!-~]([ -~]{0,254}[!-~])?$/;
 const DECIMAL = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
 /** A double keeps every number that has fewer digits, and a shorter exponent. */
 const MAY_BE_ROUNDED = /[\d.]{16}|\d[eE][-+]?\d{3}/;
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** A pattern for a whole string would overflow the stack on millions of escapes. */
+const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
 /** Node closes a connection that has been idle for this long. */
 const IDLE_MILLIS = 4_000;
 const HANDSHAKE_GAP_MILLIS = 5;
@@ -439,7 +440,11 @@ function parse(text: string): unknown {
   const rounded = JSON.parse(text);
   if (!MAY_BE_ROUNDED.test(text)) return rounded;
   let mark: string | undefined;
-  const marked = text.replace(STRING_OR_NUMBER, (it) => (it[0] === '"' || fitsNumber(it) ? it : `"${(mark ??= newKey())}${it}"`));
+  let isInString = false;
+  const marked = text.replace(ESCAPE_QUOTE_OR_NUMBER, (it) => {
+    if (it === '"') isInString = !isInString;
+    return it === '"' || isInString || fitsNumber(it) ? it : `"${(mark ??= newKey())}${it}"`;
+  });
   if (mark === undefined) return rounded;
   return JSON.parse(marked, (_, value) => {
     if (typeof value !== "string" || !value.startsWith(mark!)) return value;

@@ -91,6 +91,13 @@ test("numbers are read and sent back with every digit", async () => {
   await assert.rejects(echoing.put("/a", { sum: NaN }), TypeError);
 });
 
+test("the largest answer keeps its digits, although it is all escapes", async () => {
+  const sent = ["\n".repeat(4_000_000), "\\", '"1234567890123456789'];
+  const fetch = async () => new Response(`[${JSON.stringify(sent)},1234567890123456789]`, { headers: SUCCESS });
+
+  assert.deepEqual(await clientOf({ url: "http://node" }, { fetch }).get("/a"), [sent, 1234567890123456789n]);
+});
+
 test("a call that has ended leaves no timer, and no listener on its signal", async (t) => {
   const [timeouts, set, cleared] = [t.mock.method(AbortSignal, "timeout"), t.mock.method(globalThis, "setTimeout"), t.mock.method(globalThis, "clearTimeout")];
   const { signal } = new AbortController();
