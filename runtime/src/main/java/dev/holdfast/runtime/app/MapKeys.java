@@ -2,6 +2,7 @@ package dev.holdfast.runtime.app;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SortedMap;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -88,10 +89,14 @@ final class MapKeys {
     @Override
     public Object deserialize(JsonParser in, DeserializationContext context) {
       Object enclosing = context.getAttribute(Seen.class);
-      context.setAttribute(Seen.class, new Seen(new HashSet<>()));
+      var seen = new Seen(new HashSet<>());
+      context.setAttribute(Seen.class, seen);
       Object map = super.deserialize(in, context);
       context.setAttribute(Seen.class, enclosing);
-      return map;
+      // Its order may take unequal keys for one, such as the decimals 1.0 and 1.00.
+      return map instanceof SortedMap<?, ?> sorted && sorted.size() < seen.keys.size()
+          ? context.reportInputMismatch(this, "two keys are the same in the map's order")
+          : map;
     }
   }
 
@@ -109,6 +114,7 @@ final class MapKeys {
       Object key = usual.deserializeKey(text, context);
       if (key == null
           || (key instanceof Number number && !BoundedNumbers.isInBounds(number))
+          || (key instanceof Byte wrapped && wrapped < 0 && !text.startsWith("-"))
           || (context.getAttribute(Seen.class) instanceof Seen seen && !seen.keys.add(key))) {
         throw context.weirdKeyException(
             type, text, "empty, out of bounds, or the same as an earlier key");

@@ -38,6 +38,8 @@ final class StrictScalars extends ValueDeserializerModifier {
     /** The name of a constant, or the number that its author has given it. */
     CONSTANT,
     TIME,
+    /** Jackson wraps seconds that no long can hold, so that 1e100 would be the year 1970. */
+    FORMATTED_TIME,
     ID,
     REAL,
     BYTE;
@@ -50,6 +52,8 @@ final class StrictScalars extends ValueDeserializerModifier {
         case CONSTANT -> !isText || isUnpadded(in.getString());
         case TIME ->
             isText && isUnpadded(in.getString()) && !NUMBER.matcher(in.getString()).matches();
+        case FORMATTED_TIME ->
+            !isNumber || in.getDecimalValue().toBigInteger().bitLength() < Long.SIZE;
         case ID -> isText && isUnpadded(in.getString()) && in.getStringLength() == UUID_LENGTH;
         case REAL -> isNumber;
         case BYTE -> isNumber && in.getIntValue() <= Byte.MAX_VALUE;
@@ -132,8 +136,15 @@ final class StrictScalars extends ValueDeserializerModifier {
         DeserializationContext context, @Nullable BeanProperty property) {
       ValueDeserializer<?> checked = super.createContextual(context, property);
       boolean hasFormat = property != null && property.getAnnotation(JsonFormat.class) != null;
-      // No format makes "NaN" a number, and text would get past the bounds on numbers.
-      return hasFormat && form != Form.REAL ? checked.getDelegatee() : checked;
+      if (!hasFormat) {
+        return checked;
+      }
+      return switch (form) {
+        // No format makes "NaN" a number, and text would get past the bounds on numbers.
+        case REAL -> checked;
+        case TIME, FORMATTED_TIME -> new Checked(checked.getDelegatee(), Form.FORMATTED_TIME);
+        default -> checked.getDelegatee();
+      };
     }
 
     @Override
@@ -157,6 +168,9 @@ final class StrictScalars extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser in, DeserializationContext context) {
+      if (in.hasToken(JsonToken.VALUE_STRING)) {
+        return context.reportInputMismatch(this, "not an array");
+      }
       Object array = super.deserialize(in, context);
       for (int i = 0; i < Array.getLength(array); i++) {
         if (!Double.isFinite(Array.getDouble(array, i))) {

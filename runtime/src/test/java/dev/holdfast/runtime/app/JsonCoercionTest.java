@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,7 @@ class JsonCoercionTest {
       Code code,
       Instant at,
       @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant epoch,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Duration seconds,
       Optional<Instant> maybe,
       Duration delay,
       LocalDate day,
@@ -85,6 +87,8 @@ class JsonCoercionTest {
       Map<Status, Long> byStatus,
       Map<Instant, Long> byTime,
       Map<BigDecimal, Long> byPrice,
+      TreeMap<BigDecimal, Long> sorted,
+      Map<Byte, Long> byByte,
       Map<Double, Long> byRate,
       OptionalDouble rate,
       Number number,
@@ -109,6 +113,9 @@ class JsonCoercionTest {
         "'at':1.5",
         "'at':'1700000000'",
         "'at':' '",
+        "'epoch':1e100",
+        "'seconds':1e30",
+        "'seconds':18446744073709551621.0",
         "'maybe':1",
         "'delay':5",
         "'delay':'5'",
@@ -131,6 +138,7 @@ class JsonCoercionTest {
         "'real':'1.5'",
         "'reals':['NaN']",
         "'reals':[1e999]",
+        "'reals':'AAAAAAAAAAA='",
         "'small':1e39",
         "'tiny':200",
         "'letter':65",
@@ -148,6 +156,8 @@ class JsonCoercionTest {
         "'price':1e-99999999999",
         "'tree':[1e-300000000]",
         "'byPrice':{'1e-300000000':1}",
+        "'sorted':{'1.0':1,'1.00':2}",
+        "'byByte':{'200':1}",
         "'byRate':{'NaN':1}",
         "'rate':'NaN'",
         "'rate':1e999",
@@ -198,6 +208,9 @@ class JsonCoercionTest {
         "'price':0.10",
         "'price':1E-1000",
         "'byPrice':{'0.10':1}",
+        "'sorted':{'1.0':1,'2':2}",
+        "'byByte':{'-128':1}",
+        "'seconds':1.5",
         "'rate':1.5",
         "'number':1.5",
         "'any':[1.5,2]",
