@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -166,6 +167,22 @@ class RollbackTest {
   }
 
   @Test
+  void oldCodeCannotMoveAComponentBetweenTheKeysAndValuesOfAMap() {
+    record NumberedBuyer(String name, long card) {}
+    record Gifts(Map<Buyer, Optional<Buyer>> all) {}
+    record SplitGifts(Map<Buyer, Optional<NumberedBuyer>> all) {}
+    var gifts =
+        new SplitGifts(Map.of(new Buyer("alice"), Optional.of(new NumberedBuyer("bob", 7))));
+    run(SplitGifts.class, shop -> shop.queue.put("a", gifts));
+
+    var swapped = new Gifts(Map.of(new Buyer("bob"), Optional.of(new Buyer("alice"))));
+    assertWaits(Gifts.class, shop -> shop.queue.put("a", swapped));
+    assertWaits(Gifts.class, shop -> shop.queue.after("", 1));
+
+    run(SplitGifts.class, shop -> assertThat(shop.queue.get("a")).contains(gifts));
+  }
+
+  @Test
   void oldCodeUsesEveryValueThatItKnowsAllOf() {
     run(
         CardBuyer.class,
@@ -240,6 +257,30 @@ class RollbackTest {
         shop -> List.of(ALICE, carol, BOB).forEach(it -> shop.messages.send("y", it)));
 
     assertWorkWaitsAndIsThenHandled(ALICE, carol, BOB);
+  }
+
+  @Test
+  void aMessageWaitsUnparkedForAConstructorThatCatchesTheRefusal() {
+    runHoldingMessages(shop -> {
+      shop.served.set(ALICE);
+      shop.messages.send("x", new CardBuyer("carol", null));
+    });
+
+    install(self -> {
+      var shop = new Shop<>(self, Buyer.class);
+      try {
+        return shop.served.get();
+      } catch (RuntimeException _) {
+        return shop;
+      }
+    });
+    rig.passMillis(120_000);
+    assertThat(rig.parked()).isEmpty();
+    handled.clear();
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(10_000);
+    assertThat(handled).containsExactly(new CardBuyer("carol", null));
   }
 
   @Test
@@ -405,6 +446,22 @@ class RollbackTest {
 
     assertThat(kept("served#retired")).containsExactly(ALICE);
     assertThat(kept("served#retired2")).containsExactly(BOB);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired() {
+    String name = "a".repeat(3 << 20);
+    run(CardBuyer.class, shop -> shop.served.set(new CardBuyer(name, "card")));
+
+    int status =
+        statusOf(
+            self -> new Shop<>(self, CashBuyer.class),
+            shop -> shop.served.set(new CashBuyer(name)));
+
+    assertThat(status).as("the known bug is gone").isEqualTo(500);
+    run(CardBuyer.class, shop -> assertThat(shop.served.get().orElseThrow().card).isNotNull());
+    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
   }
 
   private List<CardBuyer> kept(String name) {
