@@ -19,4 +19,6 @@ finite. A decimal is still rounded to the nearest `double` if that is the declar
 **What failed.** Demanding the spelling that a key's `toString()` gives would refuse JavaScript's `.000Z` and a UUID in capitals. Jackson shows its
 reader of `OptionalDouble` to no modifier, so that one is replaced.
 
-**Review.** Its script passed on real processes. No new case was tried.
+**Review.** Its script passed on real processes, and its test fails without `StrictScalars`. Of over a hundred more forms, four still became another value, and are now refused
+(`JsonCoercionTest`): seconds beyond a `long` under `@JsonFormat`, where `1e100` read as 1970; the `Byte` key `"200"`, which read as -56; `"1.0"` and `"1.00"` as keys of a sorted map; and Base64 for a `double[]`.
+A lone key may still be spelt loosely, such as `"+1"`, and a `StringBuilder` still takes a number.

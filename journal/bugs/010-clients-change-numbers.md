@@ -17,4 +17,5 @@ went out as null.
 10.5. An answer with a long run of digits is scanned again. We did not make it an error, because one such value would then end a watch or hide a
 refusal.
 
-**Review.** Its script passed on real processes. No new case was tried.
+**Review.** Its script passed on real processes. In TypeScript, 300,000 random numbers were read and written back with their values. But the pattern that skipped strings overflowed the stack
+on an answer of 8 MB of escapes, which could then never be read. It now matches quotes and escapes singly (`holdfast.test.js`). `AnswersTest` fails if Java reads an undeclared decimal as a double.

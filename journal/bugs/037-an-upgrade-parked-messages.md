@@ -18,3 +18,4 @@ so a waiting object's writes are refused once its shard's calls have half filled
 A waiting call relies on the service to remember its key for that long. A message for a handler that no jar has waits until that name is retired.
 
 **Review.** Its script passed on real processes. Events for a retired handler are still parked, which keeps them, and shows them to an operator.
+`RollbackTest` fails if a conflict counts as the handler's failure. A message also waits, unparked, if it is the constructor that meets the value and catches the refusal.

@@ -10,4 +10,4 @@
 
 **Test.** `SchemaChangeTest.aMapsKeyKeepsItsComponents`. **Cost.** Other keys need another map.
 
-**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
+**Review.** Its script passed on real processes, and its test fails without the fix. A reading of keys that are nested, retired, or changed by a later constructor found no way round it.

@@ -11,4 +11,4 @@ newer jar could then neither read nor set the cell.
 
 **Test.** `RollbackTest.oldCodeCannotMoveAComponentToWhereItHasAnotherType`. **Cost.** That of the rule.
 
-**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
+**Review.** Its script passed on real processes, and its test fails without the rule. A record that is moved between a map's keys and its optional values waits too (`RollbackTest`).

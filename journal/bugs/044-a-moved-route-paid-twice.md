@@ -14,4 +14,4 @@ that it had never run beside.
 **Cost.** A path that has taken changes to one type can never take them to another. Where an earlier build admitted such a move, both jars still start, and
 the next needs a new path.
 
-**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
+**Review.** Its script passed on real processes, and both tests fail if `retired` excuses a route. The one way round it that was found is [a jar that was forgotten](a-jar-was-forgotten.md).

@@ -10,3 +10,5 @@
 test the 503 of a request that needs another jar.
 
 **Test.** `UpgradingTest.aClassThatTheEarlierJarLacksIsNotTakenFromTheNewCode`. **Cost.** A test needs the earlier jar's libraries too.
+
+**Review.** The test that first showed the bug passes. It and the project's own test fail if a missing class comes from the class path again.

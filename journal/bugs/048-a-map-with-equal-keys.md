@@ -7,3 +7,5 @@
 **Fix.** [Each value is read back](047-a-constructor-changed-its-value-again.md) before it is accepted.
 
 **Test.** `CodecTest.aMapWithEqualKeysIsRefused`. **Cost.** That of reading back.
+
+**Review.** Its test fails without the fix, and such a map within a list is refused too.

@@ -13,4 +13,5 @@ applies it to keys.
 
 **Cost.** Such decimals cannot be sent as numbers. A handler that parses one from a string must bound it itself.
 
-**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
+**Review.** Its script passed on real processes, and its test fails without the bound. Huge exponents were also tried as a time or a duration under `@JsonFormat`, and as text.
+None hung, but some times [wrapped round](004-json-is-coerced.md).

@@ -10,4 +10,4 @@
 
 **Test.** `UpgradeTest.aValueThatACellKeepsDecodedCountsTowardsItsObjectsMemory`. **Cost.** One more walk of a value when a cell decodes it, which has not been timed.
 
-**Review.** Its script passed on real processes, and a reading of the fix found no way round it.
+**Review.** Its script passed on real processes, and its test fails without the charge. In a rough measurement of ten shapes of value, the heap that one took was at most 1.3 times its estimate.

@@ -6,3 +6,5 @@
 refused the jar that mended the key. **Fix.** The check asks `StoredMap`.
 
 **Test.** `SchemaHistoryTest.aMapWithATypeOfKeyThatNoMapCanHaveIsRefusedAtStart`. **Cost.** None.
+
+**Review.** Its test fails without the fix.
