@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +85,39 @@ class KeepingValuesTest {
 
     cluster.upgradeTo(countingIn(before));
     assertThat(run().body()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"page.revision, edition", "edition, page.revision", "page.recent, edition"})
+  void aRenamedCellDoesNotSeemEmptyAlthoughItIsNamedLikeAFeedsPart(String before, String after) {
+    cluster.upgradeTo(counting(true, before));
+    run();
+
+    cluster.upgradeTo(counting(true, after));
+
+    assertThat(run().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aFeedThatIsDroppedIsNotTakenForARenamedCell() {
+    cluster.upgradeTo(withFeed("balance"));
+    run();
+
+    cluster.upgradeTo(counting(true, "balance", "added"));
+
+    assertThat(run().body()).isEqualTo("2");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRenamedCellDoesNotSeemEmptyAlthoughItIsNamedLikeAFeedsPartBesideAFeed() {
+    cluster.upgradeTo(withFeed("page.revision"));
+    run();
+
+    cluster.upgradeTo(withFeed("edition"));
+
+    assertThat(run().body()).as("the known bug is gone").isEqualTo("1");
+    Assumptions.abort("known bug: journal/bugs/a-cell-that-is-named-like-a-feeds-part.md");
   }
 
   @Test
@@ -199,6 +233,17 @@ class KeepingValuesTest {
                 })
             .get("/boxes/{id}", (count, _) -> Reply.ok(count.get()))
             .post("/boxes/{id}", (count, _) -> Reply.ok(count.next()));
+  }
+
+  /** A box with a feed, whose constructor throws at the check at start. */
+  private static Application withFeed(String cell) {
+    return boxes(self -> {
+      if (!self.id().startsWith("a")) {
+        throw new IllegalArgumentException("not the id of a box");
+      }
+      self.publisher(ITEMS, Optional::empty);
+      return self.counter(cell)::next;
+    });
   }
 
   /** Only the box that the test uses has this name for its cell. */

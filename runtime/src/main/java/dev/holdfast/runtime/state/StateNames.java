@@ -15,14 +15,17 @@ import java.util.stream.Stream;
  * each object has stored.
  */
 public final class StateNames {
-  /** The runtime's own: a feed's versions, the last writer, kept values, and a feed's parts. */
-  private static final Pattern NOT_AN_AUTHORS = Pattern.compile("|.*#.*|.*\\.(revision|recent)");
+  /** The runtime's own: a feed's versions, the last writer, and kept values. */
+  private static final Pattern NOT_AN_AUTHORS = Pattern.compile("|.*#.*");
+
+  private static final Pattern LIKE_A_FEEDS = Pattern.compile(".*\\.(revision|recent)");
 
   private static final Pattern KEPT = Pattern.compile("(" + Slot.RETIRED + "\\d*)+$");
 
   private record Name(Part part, String name) {}
 
   private final List<Name> declared = new ArrayList<>();
+  private List<String> ofFeeds = List.of();
 
   /**
    * Notes a declaration.
@@ -32,6 +35,11 @@ public final class StateNames {
   public void add(Part part, String name) {
     ObjectAddress.requireName(name.contains("#") ? KEPT.matcher(name).replaceFirst("") : name);
     declared.add(new Name(part, name));
+  }
+
+  /** Notes that these declarations are a feed's, and not the author's. */
+  public void markAsAFeeds(String... names) {
+    ofFeeds = Stream.concat(ofFeeds.stream(), Stream.of(names)).toList();
   }
 
   /**
@@ -44,11 +52,17 @@ public final class StateNames {
   public void requireNoRename(
       ObjectState state, Life life, Predicate<String> isRetired, Predicate<String> isChecked) {
     List<Name> stored = storedIn(state, life);
-    List<String> lost = onlyIn(stored, declared).stream().filter(isRetired.negate()).toList();
+    // A feed may be dropped freely. Whatever has stored its parts has stored its last writer too.
+    boolean hadFeed = stored.stream().anyMatch(it -> it.name.startsWith("#"));
+    List<String> lost =
+        onlyIn(stored, declared)
+            .filter(it -> !(hadFeed && LIKE_A_FEEDS.matcher(it).matches()))
+            .filter(isRetired.negate())
+            .toList();
     if (lost.isEmpty()) {
       return;
     }
-    List<String> empty = onlyIn(declared, stored);
+    List<String> empty = onlyIn(declared, stored).filter(it -> !ofFeeds.contains(it)).toList();
     if (!empty.isEmpty() && !Stream.concat(lost.stream(), empty.stream()).allMatch(isChecked)) {
       throw new SchemaConflictException(
           "the object has stored %s, which this jar neither declares nor retires, and may have renamed to %s"
@@ -56,12 +70,11 @@ public final class StateNames {
     }
   }
 
-  private static List<String> onlyIn(List<Name> these, List<Name> others) {
+  private static Stream<String> onlyIn(List<Name> these, List<Name> others) {
     return these.stream()
         .filter(it -> !others.contains(it))
         .map(Name::name)
-        .filter(NOT_AN_AUTHORS.asMatchPredicate().negate())
-        .toList();
+        .filter(NOT_AN_AUTHORS.asMatchPredicate().negate());
   }
 
   private static List<Name> storedIn(ObjectState state, Life life) {
