@@ -68,7 +68,7 @@ public final class RunFolder {
   }
 
   /** What a mark in {@code file} is sealed with, so that it is void in a copy of the file. */
-  public static String identityOf(Path file) throws IOException {
+  static String identityOf(Path file) throws IOException {
     return String.valueOf(
         Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS).fileKey());
   }

@@ -88,7 +88,7 @@ final class MarkingLog extends FileTxnSnapLog {
     return failure;
   }
 
-  private void reach(long zxid) throws IOException {
+  private void reach(long zxid) {
     mark.move(position -> position.withZxid(Math.max(position.zxid(), zxid)));
   }
 }

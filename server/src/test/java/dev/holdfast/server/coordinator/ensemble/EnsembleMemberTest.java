@@ -93,6 +93,27 @@ class EnsembleMemberTest {
   }
 
   @Test
+  void andAlsoIfTheCopyIsWrittenOverTheMarksOwnFile() throws Exception {
+    ensemble = new TestEnsemble(folder, 3);
+    ensemble.stop(3);
+    write("early");
+    Path mark = Folders.list(ensemble.runFolder(2)).getFirst();
+    byte[] copy = Files.readAllBytes(mark);
+    ensemble.backUp(2);
+    write("late");
+    ensemble.stop(1, 2);
+    ensemble.restore(2);
+    Files.write(mark, copy);
+
+    ensemble.start(2, 3);
+    assertNoQuorumForms();
+    ensemble.start(1);
+
+    ensemble.awaitServing();
+    assertThat(written()).containsExactlyInAnyOrder("early", "late");
+  }
+
+  @Test
   void aDoubtedMemberIsFilledByTheQuorumAndIsThenTrusted() throws Exception {
     ensemble = new TestEnsemble(folder, 3);
     ensemble.stop(1);
