@@ -1,11 +1,17 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The write-ahead log stays bounded, whatever befalls the node that writes it. */
 class LogStoriesTest extends Stories {
@@ -56,6 +62,89 @@ class LogStoriesTest extends Stories {
     hold(a, seat);
     assertThat(record().epoch()).isEqualTo(1);
     itEndsWell();
+  }
+
+  @ParameterizedTest(name = "killed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aShardWhoseCheckpointsAllHangServesAgainOnceTheyEnd(boolean killed) {
+    settings = Tuning.with(settings, "checkpointBytes", 4096L);
+    givenReplicas(3);
+    machines().forEach(machine -> machine.drive().stallTables());
+    List<String> holds = IntStream.range(0, 100).mapToObj(seat -> hold(a, seat)).toList();
+    pass(seconds(10));
+    assertUnanswered(ask(a, 100));
+
+    if (killed) {
+      machines().forEach(Machine::kill);
+    }
+    machines().forEach(machine -> machine.drive().carryOn());
+    machines().forEach(Machine::start);
+
+    itEndsWell();
+    assertThat(holder(a, 99)).isEqualTo(holds.getLast());
+  }
+
+  @ParameterizedTest(name = "power cut: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsWantedBackWhileItsDeletionHangsJoinsOnceThatEnds(boolean powerCut) {
+    givenReplicasAndSpares(3, 1);
+    hold(a, 14);
+    pass(seconds(1));
+    c.drive().stallTables();
+    move(a, b, d);
+    String hold = hold(a, 15);
+    beginMove(a, b, c);
+    pass(seconds(2));
+    assertThat(c.status(0)).isEmpty();
+
+    if (powerCut) {
+      c.cutPower();
+    }
+    c.drive().carryOn();
+    c.start();
+    await(() -> !record().isChanging() && record().electors().contains(c.id()));
+    b.kill();
+    String later = hold(a, 16);
+    a.kill();
+    b.start();
+
+    assertThat(holder(awaitOwnerOtherThan(a), 15)).isEqualTo(hold);
+    assertThat(holder(c, 16)).isEqualTo(later);
+    itEndsWell();
+  }
+
+  @Test
+  @KnownBug("017-restarts-pile-up-the-log")
+  void shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed() {
+    shards = 4;
+    settings = Tuning.with(settings.withMemory(32 << 10, 4 << 10), "checkpointBytes", 4096L);
+    givenNodes(3, 3, 0);
+    int open = shardOf(show);
+    List<BoxOffice> others =
+        IntStream.range(0, 12).mapToObj(i -> world.addShow("show" + i, 100, 0, 3_600_000)).toList();
+    others.forEach(other -> answer(other.create(() -> {}).persist()));
+    withhold(acks(ack -> ack.shard() != open));
+    for (int seat = 0; seat < 20; seat++) {
+      for (BoxOffice other : others) {
+        other.hold(Provider.APPROVED + seat, List.of(seat), null, true).sendTo(a);
+      }
+      pass(millis(5));
+    }
+    machines().forEach(Machine::kill);
+    machines().forEach(Machine::start);
+    await(() -> world.cluster.service(open).isPresent() && a.node().isPresent());
+    long bytes = logBytes(a);
+
+    for (int seat = 0; seat < 500; seat++) {
+      hold(a, seat);
+      pass(millis(20));
+    }
+
+    assertThat(logBytes(a)).isLessThan(2 * bytes);
+  }
+
+  private int shardOf(BoxOffice office) {
+    return world.cluster.shardOf(office.show().address());
   }
 
   private static long logBytes(Machine machine) {

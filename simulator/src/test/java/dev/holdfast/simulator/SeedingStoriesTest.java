@@ -11,10 +11,13 @@ import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An empty disk is filled while its shards take writes, and harms nobody meanwhile. */
 class SeedingStoriesTest extends Stories {
@@ -127,6 +130,44 @@ class SeedingStoriesTest extends Stories {
     pass(seconds(5));
 
     assertThat(world.story.countOf(Moment.SNAPSHOT_READ) - readBefore).isBetween(1L, 2L * shards);
+    itEndsWell();
+  }
+
+  @Test
+  void transfersThatAreCutShortOverAndOverLeaveNoRoomTaken() {
+    shards = 16;
+    settings = Tuning.with(settings, "batchBytes", 16);
+    givenNodes(3, 3, 0);
+    for (int i = 0; i < 4 * shards; i++) {
+      answer(world.addShow("show" + i, 10, 0, 3_600_000).create(() -> {}).persist());
+    }
+    pass(seconds(1));
+
+    for (int cut = 0; cut < 20; cut++) {
+      c.wipeDisk();
+      restart(c);
+      awaitNext(Moment.SNAPSHOT_READ);
+      pass(micros(300L * cut));
+    }
+
+    itEndsWell();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT_STARTED", "SNAPSHOT_STAGED", "SNAPSHOT_INSTALLED"})
+  void writesGoOnWhileTheDisksOfTwoNewcomersOfFiveStall(Moment moment) {
+    givenReplicas(5);
+    holdSeats(50);
+    for (Machine newcomer : List.of(d, e)) {
+      newcomer.wipeDisk();
+      newcomer.start();
+      awaitNext(moment);
+      newcomer.drive().stall();
+    }
+    pass(seconds(2));
+
+    holdSeats(100);
+
     itEndsWell();
   }
 

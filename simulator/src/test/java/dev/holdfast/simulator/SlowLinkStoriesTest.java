@@ -4,8 +4,10 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -130,6 +132,48 @@ class SlowLinkStoriesTest extends Stories {
 
     await(() -> status(b).serving());
     assertThat(holder(b, 39)).isEqualTo(holds.getLast());
+    itEndsWell();
+  }
+
+  @Test
+  void andTurnsToAnotherVoterIfTheLenderDiesInTheMiddleOfIt() {
+    givenReplicas(3);
+    b.kill();
+    List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
+    pass(seconds(1));
+    loseCoordinator(c);
+    slowDown(4_000, c);
+    a.kill();
+    restart(b);
+    world
+        .cluster
+        .coordinator()
+        .overrule(record().claimedBy(b.node().orElseThrow().replicator().self()));
+    List<Frame> tails = overhear(any(Message.Tail.class));
+    await(() -> !tails.isEmpty());
+    pass(millis(300));
+
+    c.cutPower();
+    a.start();
+    pass(seconds(8));
+
+    assertThat(world.cluster.service(0)).isPresent();
+    assertThat(holder(b, 39)).isEqualTo(holds.getLast());
+    itEndsWell();
+  }
+
+  @Test
+  void aSlowOwnerThatNobodyCanReplaceGoesOnServing() {
+    givenReplicas(3);
+    loseCoordinator(b, c);
+    slowDown(SCARCE_BYTES_PER_SECOND, a);
+    sellFor(45);
+
+    healLinks();
+    pass(seconds(60)); // Frames that are already queued keep their pace.
+
+    hold(a, seats);
+    assertThat(record().epoch()).isEqualTo(1);
     itEndsWell();
   }
 

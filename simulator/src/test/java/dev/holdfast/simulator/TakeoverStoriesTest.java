@@ -11,6 +11,8 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races between owners. The numbers are those of docs/known-bugs.md. */
 class TakeoverStoriesTest extends Stories {
@@ -293,6 +295,37 @@ class TakeoverStoriesTest extends Stories {
     healLinks();
 
     assertThat(holder(awaitOwnerOtherThan(second), 14)).isEqualTo(hold);
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "it {0}")
+  @ValueSource(strings = {"restarts", "loses its disk", "hears nothing of it"})
+  void aClaimInAnothersNameLosesNothingWhateverBefallsThatVoter(String fate) {
+    givenReplicas(3);
+    partition(a);
+    ask(a, 15);
+    Machine second = awaitOwnerOtherThan(a);
+    Machine best = second == b ? c : b;
+    String hold = hold(second, 14);
+    loseCoordinator(best);
+    second.kill();
+    withhold(to(best).and(any(Message.News.class).or(any(Message.Invite.class))));
+    healLinks();
+    await(() -> owner() == best);
+
+    if (!fate.equals("hears nothing of it")) {
+      best.kill();
+      if (fate.equals("loses its disk")) {
+        best.wipeDisk();
+      }
+      regainCoordinator(best);
+      best.start();
+      pass(seconds(10));
+      second.start();
+    }
+
+    await(() -> world.cluster.service(0).isPresent());
+    assertThat(holder(owner(), 14)).isEqualTo(hold);
     itEndsWell();
   }
 
