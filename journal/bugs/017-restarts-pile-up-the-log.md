@@ -1,6 +1,6 @@
 # Plain restarts piled up the log until no node could start
 
-**Fixed.** A node now folds what its log shows to be durable before it starts (D8), reads the log as a stream, and puts what it cannot hold in a scratch file.
+**Fixed,** but for one case in which the log still grows (see the cost). A node now folds what its log shows to be durable before it starts (D8), reads the log as a stream, and puts what it cannot hold in a scratch file.
 
 **How it showed.** Runs that each overwrote 55 MB never reached a checkpoint. The tenth restart left all three nodes dying at every start, and with 256 MB it was the third.
 
@@ -19,6 +19,8 @@
 **The cost.** About 25 bytes of log for each shard in each fold, and a start reads the log nine times, mostly from the page cache. Old logs are read, but an older build stops at the new
 record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back. While more shelved entries
 are undecided than one shard may hold unfolded, the node takes no checkpoint, so the log of its other shards grows on disk until those shards have owners again.
+That is open, and `LogStoriesTest.shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed` shows it. It takes a restart with undecided entries of over an eighth of the heap, in shards that then stay shut.
+Nothing is lost, but the disk can fill. To copy the shelf forward a window at a time would write all of it again for each checkpoint, and would have to start over whenever such a shard woke up.
 
 **What we did not do.** Counting the copied bytes towards the next checkpoint stops the pile, but starts no node that already has one. To presume that old entries are durable would be a guess.
 

@@ -14,3 +14,4 @@ Both are needed: by time alone a quiet node with a slow table would lose its sha
 **The cost.** If that happens on a majority at once, its shards serve nothing until a checkpoint ends.
 
 **Review.** We ran the case that first showed it again, and it held. The one other way that we found for the log to grow without a checkpoint was [the shelf](017-restarts-pile-up-the-log.md).
+We also let the checkpoints of all three nodes hang past the bound, and then ended the stall, with and without a kill. The shard served again with every hold (`aShardWhoseCheckpointsAllHangServesAgainOnceTheyEnd`). Without the fix, that story and the first one fail.

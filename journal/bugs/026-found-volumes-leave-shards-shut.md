@@ -12,4 +12,4 @@
 
 **The cost.** Each disk that a node has had leaves a file of 56 bytes until the next reboot.
 
-**Review.** We ran the case that first showed it again, and it held. So did a series of power cuts with torn writes and wiped disks.
+**Review.** We ran the case that first showed it again, and it held. So did a series of power cuts with torn writes and wiped disks. The unit test fails once the disk's number is left out of the mark.

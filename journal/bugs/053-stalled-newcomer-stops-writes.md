@@ -12,4 +12,5 @@
 
 **The cost.** A receiver that stalls for over a second while the owner's memory is full has to start again.
 
-**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.
+**Review.** We ran the case that first showed it again, and it held. We then stalled the disks of two newcomers of five, as their snapshots began, were staged and were installed, and writes went on
+(`writesGoOnWhileTheDisksOfTwoNewcomersOfFiveStall`). Without the fix, the first story and two of those three fail.

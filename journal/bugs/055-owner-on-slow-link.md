@@ -23,3 +23,4 @@ while its link is saturated may be replaced after 6 s, and not after 600 ms.
 any two takeovers in 45 s. With every node slow, two former owners had full queues, their answers to a fence came after the claim had lapsed, and the shard had no owner at all.
 
 **Review.** We ran the case that first showed it again, and it held. We read the fix for harm to an ordinary takeover. An owner whose machine dies in the middle of a frame is doubted after at most 750 ms, in place of 600 ms.
+A slow owner whose followers cannot reach the coordinator keeps its shard and goes on serving (`aSlowOwnerThatNobodyCanReplaceGoesOnServing`). Four stories fail without the word of a lag, and one without the patience for a long frame.

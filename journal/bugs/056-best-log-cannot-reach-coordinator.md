@@ -16,3 +16,4 @@ The model lets any voter claim at any moment, so it needs no new step.
 
 **Review.** The first fix left the parted log open: it takes a former owner that returns with writes that never became durable, a successor that dies before cutting them off, and a third voter that
 cannot reach the coordinator. To let the claimant cut its own log would have been a new step in the protocol, and the claim in another's name is not.
+A second review had the better voter restart, lose its disk, or hear no word of the claim, just after it was made in its name, and nothing was lost (`aClaimInAnothersNameLosesNothingWhateverBefallsThatVoter`).

@@ -11,4 +11,4 @@
 **The cost.** Flushes and compactions are no longer held to 128 MB/s, so on a slow disk the log's syncs may wait longer behind them. They still go out 256 kB at a time. We did not measure it.
 The slow deletion of dead tables also goes by the wall clock. Nothing waits for it, and it has a bound of its own.
 
-**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.
+**Review.** We ran the case that first showed it again, and it held. `TuningTest` fails once the limiter is put back.

@@ -15,4 +15,5 @@ Parts that wait for credit get half of that, so that a busy shard's copy does no
 
 **What failed.** Our first bound could be less than one transfer's pipeline. In the simulator a busy shard then outran its copy for good.
 
-**Review.** We ran the case that first showed it again, and it held. We followed each way in which a transfer can end, and each gives its room back.
+**Review.** We ran the case that first showed it again, and it held. We followed each way in which a transfer can end, and each gives its room back. We then wiped the receiver twenty times in the middle of its transfers, and it was still filled
+(`transfersThatAreCutShortOverAndOverLeaveNoRoomTaken`). That story fails if a stopped transfer keeps its room, and the first one fails without the bound.

@@ -13,4 +13,4 @@ another user than root, or can be changed by everybody and is not sticky. A mark
 
 **The cost.** A tool that reads those folders must run as the node's user. A coordinator's or backup's folder that exists already keeps its permissions.
 
-**Review.** We ran the case that first showed it again, and it held. Reading the fix found no way round it.
+**Review.** We ran the case that first showed it again, and it held. Four cases of `FoldersTest` fail without the check of the parents and the mode. A folder that its group can change is accepted, so that group's members must be trusted.

@@ -13,3 +13,6 @@ and skipped the new entries, since they did not continue that store. A snapshot 
 **The test.** `AcceptedLossStoriesTest.aKillDoesNotBringBackTheWritesThatWereGivenUpInPlaceOfLaterOnes`, with a new log that is shorter than the old one, and with one that is longer.
 
 **The cost.** Deleting a copy flushes the store, as installing one does. Deletions that come together share a flush.
+
+**Review.** The story fails with the flush and the wait taken out, but the flush alone hides the bug from it. So `LogStoriesTest.aNodeThatIsWantedBackWhileItsDeletionHangsJoinsOnceThatEnds`
+now tests the wait: it gives a shard back to a node whose flush hangs, with and without a power cut, and then makes that node's copy decide a takeover. Nothing broke.

@@ -12,4 +12,4 @@ A claimant now waits for as long as its lender's bytes keep coming, up to 30 s f
 
 **The cost.** If the question was lost, and the lender's link is never idle, the claimant asks again only after 30 s.
 
-**Review.** We read the fix. A lender that dies in the middle of a frame stops counting as arriving after at most 750 ms.
+**Review.** We read the fix. A lender that dies in the middle of a frame stops counting as arriving after at most 750 ms. In `andTurnsToAnotherVoterIfTheLenderDiesInTheMiddleOfIt` its power is cut while the tail is on its way, and the shard reopens with every hold. The first story fails without the fix.

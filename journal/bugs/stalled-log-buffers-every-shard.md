@@ -8,3 +8,5 @@ With many shards and large values that is more than the heap, and each entry is 
 **The test.** `CopiesTest.whatFollowersHoldForAStuckLogIsBoundedForTheWholeNode`.
 
 **The cost.** The owner offers the refused entries again after 200 ms.
+
+**Review.** The test fails without the bound.

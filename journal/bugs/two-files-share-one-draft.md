@@ -6,3 +6,5 @@
 One could get the other's contents, with a valid checksum, or the rename could fail.
 
 **The test.** `FoldersTest.filesThatAreReplacedAtOnceDoNotMix`. The fix costs nothing.
+
+**Review.** The test failed when we gave the files one draft again.
