@@ -69,6 +69,7 @@ class DetourStoriesTest extends Stories {
     pass(seconds(3));
     hold(a, 5);
     pass(seconds(1));
+    watcher.lookNow();
     assertThat(watcher.version()).isLessThan(show.show().newest());
 
     probes.stop();

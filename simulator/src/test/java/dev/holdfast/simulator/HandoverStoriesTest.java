@@ -284,6 +284,28 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
+  void aClaimantKeepsToItsLenderThoughAnEqualLogIsOfferedMeanwhile() {
+    bClaimsLateAndFarBehind(() -> {
+      pass(seconds(5));
+      // Only a learns that this hold is durable, so a folds it and c's snapshot will lack it.
+      world.provider.setSteadyDelay(seconds(5));
+      withhold(to(c).and(appends(append -> append.entries().isEmpty())));
+      hold(a, 40);
+      pass(millis(200));
+    });
+    loseCoordinator(a, c);
+    Withheld offer = withhold(from(a).and(any(Message.Promise.class)));
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+    letAFewPartsThrough();
+
+    offer.release();
+
+    await(() -> status(b).serving());
+    assertThat(parts).isNotEmpty().allMatch(from(c));
+    itEndsWell();
+  }
+
+  @Test
   void aLenderThatIsNoLongerAskedSendsNothing() {
     bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
@@ -361,6 +383,10 @@ class HandoverStoriesTest extends Stories {
 
   /** Returns the holds that b has missed, and that no voter has in memory any more. */
   private List<String> bClaimsLateAndFarBehind() {
+    return bClaimsLateAndFarBehind(() -> {});
+  }
+
+  private List<String> bClaimsLateAndFarBehind(Runnable beforeTheClaim) {
     settings = Tuning.with(Tuning.with(settings, "retainedBytesMax", 0L), "batchBytes", 512);
     givenReplicas(3);
     handOverTo(b);
@@ -369,6 +395,7 @@ class HandoverStoriesTest extends Stories {
     Withheld lag = withhold(from(a).and(to(b)).and(entries().or(any(Message.SnapshotPart.class))));
     List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
     pass(millis(500));
+    beforeTheClaim.run();
 
     claimLandsFor(b);
     lag.stop();

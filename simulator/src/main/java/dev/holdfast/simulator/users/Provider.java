@@ -16,6 +16,7 @@ import dev.holdfast.simulator.core.Story;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
@@ -41,6 +42,7 @@ public final class Provider implements CallTransport {
   private final Map<String, Call> callsByKey = new HashMap<>();
   private final Map<Subject, String> keys = new HashMap<>();
   private long extraDelayNanos;
+  private OptionalLong steadyDelayNanos = OptionalLong.empty();
   private double failureRate;
 
   /** {@code shows} is a live view. */
@@ -56,6 +58,11 @@ public final class Provider implements CallTransport {
     extraDelayNanos = nanos;
   }
 
+  /** From now on every answer takes just this long, where by chance one may take seconds. */
+  public void setSteadyDelay(long nanos) {
+    steadyDelayNanos = OptionalLong.of(nanos);
+  }
+
   public void setFailureRate(double rate) {
     failureRate = rate;
   }
@@ -66,7 +73,7 @@ public final class Provider implements CallTransport {
         0,
         () -> {
           Outcome outcome = handle(attempt);
-          long delay = dice.around(delayNanos) + dice.between(0, extraDelayNanos);
+          long delay = steadyDelayNanos.orElseGet(() -> dice.around(delayNanos) + dice.between(0, extraDelayNanos));
           long timeout = attempt.destination().timeout().toNanos();
           scheduler.after(
               Math.min(delay, timeout),
