@@ -41,7 +41,7 @@ final class Campaign {
           faultsWanted,
           operations(),
           operationsWanted > 0 ? " of %,d".formatted(operationsWanted) : "",
-          isOver() ? "; auditing and judging" : "");
+          isOver() ? "; closing episodes, audit and verdict" : "");
     }
     return runs.stream().map(CompletableFuture::join).toList();
   }
@@ -56,7 +56,8 @@ final class Campaign {
         }
       }
       // A short run may have had all its faults before the last node's turn came.
-      if (!cutShort && !rig.upgrade(1)) {
+      if (!cutShort
+          && !(rig.upgrade(1) && rig.nemesis().playClosing() && rig.rollBackAndUpgrade())) {
         cutShort = true;
       }
       return rig.finish();

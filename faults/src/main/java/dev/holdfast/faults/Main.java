@@ -87,7 +87,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--notebooks-rate", description = "And on each cluster of Notebooks.")
   private int notebooksRate = 300;
 
-  @Option(names = "--no-upgrade", description = "Keep Notebooks on its first jar.")
+  @Option(
+      names = "--no-upgrade",
+      description = "Keep Notebooks on its first jar, with no rollback.")
   private boolean noUpgrade;
 
   @Option(names = "--hot-percent", description = "The hot show's share of them.")

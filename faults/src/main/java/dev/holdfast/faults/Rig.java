@@ -17,13 +17,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 
 /** One cluster on this machine under recorded load, with a nemesis ready to strike it. */
 public final class Rig implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final History history;
-  private final Optional<Path> nextJar;
+  private final Application application;
   private final Scene scene;
   private final Nemesis nemesis;
 
@@ -40,7 +39,7 @@ public final class Rig implements AutoCloseable {
       Application application,
       Nemesis.Plan plan) {
     history = new History(folder.resolve("record"));
-    nextJar = application.nextJar();
+    this.application = application;
     try {
       var recorder = new Recorder(history);
       closers.push(recorder::close);
@@ -79,7 +78,7 @@ public final class Rig implements AutoCloseable {
   public boolean upgrade(double share) {
     List<Node> nodes = scene.cluster().nodes();
     long wanted = (long) Math.clamp(share * nodes.size(), 0, nodes.size());
-    return nextJar.stream()
+    return application.nextJar().stream()
         .allMatch(jar ->
             nodes.stream()
                 .limit(wanted)
@@ -91,7 +90,13 @@ public final class Rig implements AutoCloseable {
    * Takes every node back to an earlier jar, in turn, and returns whether the cluster recovered.
    */
   public boolean rollBackTo(Path jar) {
-    return scene.cluster().nodes().stream().allMatch(node -> nemesis.upgrade(node, jar));
+    return nemesis.rollBack(jar);
+  }
+
+  /** Takes an upgrade back and makes it again, if there was one, and returns the same. */
+  boolean rollBackAndUpgrade() {
+    return !(application instanceof Application.Notebooks notebooks && notebooks.upgraded())
+        || (rollBackTo(notebooks.firstJar()) && upgrade(1));
   }
 
   /** Audits the cluster, stops it, and judges the record. Disks are kept only as evidence. */

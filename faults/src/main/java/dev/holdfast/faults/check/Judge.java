@@ -5,6 +5,7 @@ import dev.holdfast.faults.check.Asked.Route;
 import dev.holdfast.faults.check.Frontier.Sighting;
 import dev.holdfast.faults.check.TicketCheck.Ticket;
 import dev.holdfast.faults.check.notebooks.NotebookJudge;
+import dev.holdfast.faults.check.notebooks.Upgrades;
 import dev.holdfast.faults.history.Event;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
@@ -13,6 +14,7 @@ import dev.holdfast.faults.history.Event.Misconduct;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
+import dev.holdfast.faults.history.Event.RollingBack;
 import dev.holdfast.faults.history.Event.Shut;
 import dev.holdfast.faults.history.Event.Silence;
 import dev.holdfast.faults.history.Event.Upgraded;
@@ -29,7 +31,7 @@ public final class Judge {
   private final List<Silence> silences = new ArrayList<>();
   private final List<Shut> shutTimes = new ArrayList<>();
   private final Findings findings = new Findings();
-  private long upgradedAt = Long.MAX_VALUE;
+  private final Upgrades upgrades = new Upgrades();
 
   /** Takes the file of faults, and judges what it says by itself. */
   public Judge(List<Event> faultLog) {
@@ -38,7 +40,8 @@ public final class Judge {
         case Fault fault -> faults.add(fault);
         case Silence silence -> silences.add(silence);
         case Shut shut -> shutTimes.add(shut);
-        case Upgraded it -> upgradedAt = it.start();
+        case Upgraded it -> upgrades.upgraded(it.start());
+        case RollingBack it -> upgrades.rollingBack(it.start());
         case Misconduct it -> findings.add(Promise.SERVICE, it.process() + " " + it.what(), it);
         case Recovery it when !it.missing().isEmpty() ->
             findings.add(Promise.SERVICE, "service did not return: " + it.missing(), it);
@@ -56,7 +59,7 @@ public final class Judge {
   }
 
   public void judgeNotebooks(List<Event> season) {
-    new NotebookJudge(shutTimes, upgradedAt, findings).judge(season);
+    new NotebookJudge(shutTimes, upgrades, findings).judge(season);
   }
 
   /** The judging of one season. */

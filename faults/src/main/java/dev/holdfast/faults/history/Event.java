@@ -86,6 +86,9 @@ public sealed interface Event {
   /** The time from which no node ran the application's first jar any more. */
   record Upgraded(long start) implements Event {}
 
+  /** The time from which a node may have run the first jar again. */
+  record RollingBack(long start) implements Event {}
+
   /**
    * A fault.
    *

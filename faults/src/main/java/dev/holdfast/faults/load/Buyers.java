@@ -43,6 +43,16 @@ final class Buyers {
         show.someSeats(random.nextInt(100) == 0 ? 16 : random.nextInt(1, 4)));
   }
 
+  /** Asks for one seat, as the next buyer who names this account. */
+  void holdOnAccount(Show show, String account) {
+    String buyer;
+    do {
+      buyer = "b" + serial.incrementAndGet();
+    } while (!accountOf(show.season(), buyer).orElse("").equals(account));
+    change(
+        show, sometimesKeyed(Call.holdOnAccount(show.name(), buyer, account, show.someSeats(1))));
+  }
+
   /** Returns the account that a buyer names. One in twelve has one. */
   static Optional<String> accountOf(Season season, String buyer) {
     int index = Math.floorMod(buyer.hashCode(), 12 * season.accounts().size());

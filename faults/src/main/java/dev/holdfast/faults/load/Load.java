@@ -18,6 +18,9 @@ public interface Load extends AutoCloseable {
   /** Aims at the object that has the most writes. */
   Target aimAtHottest();
 
+  /** Makes a show for a rush, if the application sells seats. */
+  Optional<Rush> openRush();
+
   /** Returns whether an object answers a request for a change through any of these nodes. */
   boolean isServed(Target target, List<String> nodes);
 

@@ -1,8 +1,8 @@
 package dev.holdfast.faults.load;
 
 import dev.holdfast.faults.load.Show.Kind;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 final class Season {
   private static final int QUIET_SHOWS = 5;
   private static final int ACCOUNTS = 32;
+  private static final int RUSH_SEATS = 1_000_000;
 
   /**
    * So many that a relay fills a gap with changes, where for the other shows it takes a new map.
@@ -17,7 +18,7 @@ final class Season {
   private static final int HOT_SEATS_MIN = 300_000;
 
   private final String name;
-  private final List<Show> shows = new ArrayList<>();
+  private final List<Show> shows = new CopyOnWriteArrayList<>();
   private final List<String> accounts;
 
   Season(String name, long hotSeats) {
@@ -43,6 +44,13 @@ final class Season {
 
   Show hot() {
     return shows.getFirst();
+  }
+
+  /**
+   * Returns a show that is not yet among {@link #shows}, since nobody may ask before it is made.
+   */
+  Show newRushShow() {
+    return new Show(this, name + "-" + shows.size() + "-rush", Kind.RUSH, RUSH_SEATS);
   }
 
   Show otherShow() {

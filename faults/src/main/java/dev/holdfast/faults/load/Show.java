@@ -19,7 +19,9 @@ final class Show {
     /** Has holds so short that their timers race the provider's answer. */
     BRIEF,
     /** Is mostly read, so that no pending write hides a stale read behind the gate. */
-    QUIET
+    QUIET,
+    /** Is made for a {@link Rush}. */
+    RUSH
   }
 
   /** A request that was answered 201. */
@@ -61,7 +63,13 @@ final class Show {
   }
 
   Call creation() {
-    return Call.createShow(name, seats, kind == Kind.BRIEF ? BRIEF_HOLD_MILLIS : 120_000);
+    int holdMillis =
+        switch (kind) {
+          case BRIEF -> BRIEF_HOLD_MILLIS;
+          case RUSH -> (int) Rush.HOLD_TIME.toMillis();
+          default -> 120_000;
+        };
+    return Call.createShow(name, seats, holdMillis);
   }
 
   int[] someSeats(int count) {

@@ -89,6 +89,15 @@ public final class Workload implements Load {
   }
 
   @Override
+  public Optional<Rush> openRush() {
+    Season season = seasons.getLast();
+    Show show = season.newRushShow();
+    create(show);
+    season.shows().add(show);
+    return Optional.of(new Rush(show, doors, buyers, size.rate()));
+  }
+
+  @Override
   public boolean isServed(Target target, List<String> nodes) {
     Show show = requireNonNull(showsByName.get(target.name()));
     var attempts =
@@ -152,14 +161,18 @@ public final class Workload implements Load {
 
   private synchronized Season openSeason() {
     var season = new Season("%s-%04d".formatted(prefix, seasons.size()), size.hotSeats());
-    for (Show show : season.shows()) {
-      showsByName.put(show.name(), show);
-      if (doors.insist(season, show.creation(), true, RECOVERY_LIMIT.multipliedBy(3)).isEmpty()) {
-        throw new IllegalStateException("could not create " + show.name());
-      }
-    }
+    season.shows().forEach(this::create);
     seasons.add(season);
     return season;
+  }
+
+  private void create(Show show) {
+    showsByName.put(show.name(), show);
+    if (doors
+        .insist(show.season(), show.creation(), true, RECOVERY_LIMIT.multipliedBy(3))
+        .isEmpty()) {
+      throw new IllegalStateException("could not create " + show.name());
+    }
   }
 
   private Show someShow() {
@@ -179,6 +192,11 @@ public final class Workload implements Load {
   /** Depends on the call alone, so that every attempt at it gets the same answer. */
   private static Verdict decide(String path, String body) {
     int dice = Math.floorMod((body.hashCode() * 0x9E3779B1) >> 8, 1000);
+    if (body.contains("-rush\"")) {
+      // A few holds expire, and the answers to the rest are on their way when a fault strikes.
+      return Verdict.of(
+          path, dice % 4 > 0, dice >= 950 ? Rush.HOLD_TIME.toMillis() + dice : dice / 10);
+    }
     int delayMillisMax = body.contains("-brief\"") ? 2 * Show.BRIEF_HOLD_MILLIS : 10;
     return Verdict.of(path, dice % 2 == 0, (long) dice * delayMillisMax / 1000);
   }

@@ -22,12 +22,11 @@ final class Dealer {
   Dealer(Nemesis.Plan plan) {
     this.plan = plan;
     random = new SplittableRandom(plan.seed());
-    episodes =
-        new Deck<>(
-            plan.episodes().stream()
-                .flatMap(episode -> Collections.nCopies(episode.weight, episode).stream())
-                .toList(),
-            random);
+    List<Episode> round =
+        plan.episodes().stream()
+            .flatMap(episode -> Collections.nCopies(episode.weight, episode).stream())
+            .toList();
+    episodes = new Deck<>(round.isEmpty() ? plan.episodes() : round, random);
     harms = new Deck<>(plan.harms(), random);
     damages = new Deck<>(List.of(Damage.values()), random);
     outages = new Deck<>(List.of(Outage.values()), random);
@@ -47,6 +46,10 @@ final class Dealer {
 
   Episode episode() {
     return episodes.deal();
+  }
+
+  List<Episode> closingEpisodes() {
+    return plan.episodes().stream().filter(Episode::isClosing).toList();
   }
 
   Damage damage() {

@@ -27,12 +27,22 @@ public enum Episode {
   /** A node comes back with damaged files, and is pushed towards serving from them. */
   DAMAGE(2),
   /** The provider is slow, failing or down, and a new owner inherits the backlog. */
-  PROVIDER(1);
+  PROVIDER(1),
+  /** A show is shut until all its holds are due, and another owner inherits them. */
+  OVERDUE(0),
+  /** An account stands still under a stream of tickets, and must catch up while that goes on. */
+  STALLED_RECEIVER(0),
+  /** The show's replicas are restarted again and again, at times before they have started. */
+  RESTARTS(0);
 
-  /** How often it comes up in each round. */
+  /** How often it comes up in each round. With 0 it is too long for that, and closes the run. */
   final int weight;
 
   Episode(int weight) {
     this.weight = weight;
+  }
+
+  boolean isClosing() {
+    return weight == 0;
   }
 }

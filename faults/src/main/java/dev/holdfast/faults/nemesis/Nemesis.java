@@ -2,12 +2,16 @@ package dev.holdfast.faults.nemesis;
 
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.cluster.Node;
+import dev.holdfast.faults.history.Event.RollingBack;
 import dev.holdfast.faults.history.Event.Upgraded;
 import dev.holdfast.faults.load.Load.Target;
+import dev.holdfast.faults.load.Rush;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Plays episodes against one cluster, one after another. */
 public final class Nemesis {
@@ -45,14 +49,39 @@ public final class Nemesis {
     return play(dealer.episode());
   }
 
+  /** Plays each of the plan's closing episodes, and returns whether the cluster recovered. */
+  public boolean playClosing() {
+    return dealer.closingEpisodes().stream().allMatch(this::play);
+  }
+
   public boolean play(Episode episode) {
+    switch (episode) {
+      case OVERDUE -> duringRush(RushPlot::overdue);
+      case STALLED_RECEIVER -> duringRush(RushPlot::stalledReceiver);
+      default -> strike(episode);
+    }
+    return ward.awaitRecovery();
+  }
+
+  private void strike(Episode episode) {
     Target target =
         episode == Episode.MID_SNAPSHOT
             ? scene.load().aimAtHottest()
             : scene.load().aim(dealer.random());
     Time.sleep(CALM);
     new Plot(scene, arsenal, ward, dealer, target).play(episode);
-    return ward.awaitRecovery();
+  }
+
+  /** An application that has no rush gets a plain fault instead. */
+  private void duringRush(Consumer<RushPlot> story) {
+    Optional<Rush> opened = scene.load().openRush();
+    if (opened.isEmpty()) {
+      strike(Episode.ALONE);
+      return;
+    }
+    try (Rush rush = opened.get()) {
+      story.accept(new RushPlot(scene.cluster(), arsenal, ward, dealer, rush));
+    }
   }
 
   /**
@@ -62,11 +91,25 @@ public final class Nemesis {
    */
   public boolean upgrade(Node node, Path jar) {
     arsenal.begin("upgrade of " + node);
+    return changeJar(node, jar, () -> scene.recorder().note(new Upgraded(Time.now())));
+  }
+
+  /** Takes every node back to the first jar in the same way, and returns whether all recovered. */
+  public boolean rollBack(Path jar) {
+    scene.recorder().note(new RollingBack(Time.now()));
+    return scene.cluster().nodes().stream()
+        .allMatch(node -> {
+          arsenal.begin("rollback of " + node);
+          return changeJar(node, jar, () -> {});
+        });
+  }
+
+  private boolean changeJar(Node node, Path jar, Runnable ifLast) {
     try (var _ = arsenal.inflict(dealer.oneOf(Harm.TERMINATE, Harm.KILL), node)) {
       node.setApplication(jar);
     }
     if (scene.cluster().nodes().stream().allMatch(it -> it.hasApplication(jar))) {
-      scene.recorder().note(new Upgraded(Time.now()));
+      ifLast.run();
       boolean recovered = ward.awaitRecovery();
       Time.sleep(UPGRADE_DWELL);
       return recovered;

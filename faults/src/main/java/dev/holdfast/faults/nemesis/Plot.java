@@ -7,6 +7,7 @@ import static dev.holdfast.faults.nemesis.Harm.MUTE;
 import static dev.holdfast.faults.nemesis.Harm.PARTITION;
 import static dev.holdfast.faults.nemesis.Harm.PAUSE;
 import static dev.holdfast.faults.nemesis.Harm.REBOOT;
+import static dev.holdfast.faults.nemesis.Harm.TERMINATE;
 
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.cluster.Cluster;
@@ -28,6 +29,7 @@ import java.util.random.RandomGenerator;
 final class Plot {
   private static final Duration SHUT_TIME = Duration.ofMillis(2500);
   private static final Duration CUE_LIMIT = Duration.ofSeconds(5);
+  private static final int RESTARTS_IN_A_ROW = 10;
 
   private final Scene scene;
   private final Cluster cluster;
@@ -71,6 +73,9 @@ final class Plot {
       case NO_COORDINATOR -> noCoordinator();
       case DAMAGE -> damage();
       case PROVIDER -> provider();
+      case RESTARTS -> restarts();
+      case OVERDUE, STALLED_RECEIVER ->
+          throw new IllegalArgumentException(episode + " needs a rush");
     }
   }
 
@@ -227,6 +232,16 @@ final class Plot {
         ward.awaitService(target, allBut(owner));
         linger(500, 1500);
       }
+    }
+  }
+
+  private void restarts() {
+    for (int i = 0; i < RESTARTS_IN_A_ROW; i++) {
+      arsenal.inflict(dealer.oneOf(KILL, REBOOT, TERMINATE), placement.replicas()).close();
+      if (random.nextInt(3) > 0) {
+        ward.awaitService(target, placement.replicas());
+      }
+      linger(200, 2000);
     }
   }
 

@@ -92,7 +92,8 @@ final class Ward {
     return Optional.empty();
   }
 
-  private boolean await(Supplier<Optional<String>> missing) {
+  /** Waits until nothing is missing, and returns whether that came to be. */
+  boolean await(Supplier<Optional<String>> missing) {
     long start = Time.now();
     boolean whole = Time.await(Workload.RECOVERY_LIMIT, () -> missing.get().isEmpty());
     String what = whole ? "" : missing.get().orElse("it came only after the limit");

@@ -11,6 +11,7 @@ import dev.holdfast.faults.history.Event.Misconduct;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
+import dev.holdfast.faults.history.Event.RollingBack;
 import dev.holdfast.faults.history.Event.Shut;
 import dev.holdfast.faults.history.Event.Silence;
 import dev.holdfast.faults.history.Event.Update;
@@ -80,6 +81,7 @@ final class Explainer {
           case Update it ->
               " watcher %d began with %s; at %s it got %s"
                   .formatted(it.watcher(), it.client(), timeOfDay(it.end()), shorten(it.message()));
+          case RollingBack _ -> " a rollback began";
           case Upgraded _ -> " the last node was upgraded";
           case Fault it ->
               " to %s %s of %s (%s)"

@@ -20,16 +20,15 @@ import java.util.TreeMap;
 
 /** Applies every check to the record of one run of Notebooks. */
 public final class NotebookJudge {
-  private final long upgradedAt;
+  private final Upgrades upgrades;
   private final Findings findings;
   private final StatusCheck statuses;
   private final Map<String, Dossier> dossiers = new TreeMap<>();
   private final Map<String, Event> lastEvents = new HashMap<>();
   private final List<Invocation> listings = new ArrayList<>();
 
-  /** Takes the time from which no node ran the first jar, or {@link Long#MAX_VALUE}. */
-  public NotebookJudge(List<Shut> shutTimes, long upgradedAt, Findings findings) {
-    this.upgradedAt = upgradedAt;
+  public NotebookJudge(List<Shut> shutTimes, Upgrades upgrades, Findings findings) {
+    this.upgrades = upgrades;
     this.findings = findings;
     statuses = new StatusCheck(shutTimes, findings);
   }
@@ -51,7 +50,7 @@ public final class NotebookJudge {
       new ChangeCheck(notebook).run();
       new ReadCheck(notebook).run();
       new AnswerCheck(notebook, tokensByCallKey).run();
-      new ViewCheck(notebook, upgradedAt).run();
+      new ViewCheck(notebook, upgrades).run();
       notebooks.add(notebook);
     });
     var check = new ListingCheck(dossiers.keySet(), notebooks, findings);

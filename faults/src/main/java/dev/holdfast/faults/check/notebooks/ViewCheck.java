@@ -18,13 +18,12 @@ final class ViewCheck {
 
   private final Case notebook;
   private final Dossier dossier;
-  private final long upgradedAt;
+  private final Upgrades upgrades;
   private final Map<Long, Shown> watchers = new HashMap<>();
 
-  /** Takes the time from which no node ran the first jar, which may be never. */
-  ViewCheck(Case notebook, long upgradedAt) {
+  ViewCheck(Case notebook, Upgrades upgrades) {
     this.notebook = notebook;
-    this.upgradedAt = upgradedAt;
+    this.upgrades = upgrades;
     dossier = notebook.dossier;
   }
 
@@ -36,7 +35,7 @@ final class ViewCheck {
       Shown last = watchers.getOrDefault(end.watcher(), NOTHING);
       if (last.position() < notebook.seenBy(end.start())) {
         dossier.report(Promise.VIEWS, "this watcher never reached the newest state", end);
-      } else if (end.start() > upgradedAt && last.jar() == 1) {
+      } else if (upgrades.ranOnlyNewCode(end.start(), end.start()) && last.jar() == 1) {
         dossier.report(Promise.VIEWS, "this watcher was left with the old code's view", end);
       }
     }
@@ -60,7 +59,7 @@ final class ViewCheck {
 
   private Optional<Shown> showView(JsonNode view, long version, Shown before, Update update) {
     long jar = Json.number(view, "madeBy");
-    if (update.start() > upgradedAt && jar == 1) {
+    if (upgrades.ranOnlyNewCode(update.start(), update.end()) && jar == 1) {
       dossier.report(Promise.VIEWS, "the old code made this view, and no node runs it", update);
     }
     return notebook

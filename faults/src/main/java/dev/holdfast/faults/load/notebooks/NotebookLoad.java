@@ -13,6 +13,7 @@ import dev.holdfast.faults.http.Provider;
 import dev.holdfast.faults.http.Provider.Verdict;
 import dev.holdfast.faults.load.Load;
 import dev.holdfast.faults.load.Pacer;
+import dev.holdfast.faults.load.Rush;
 import dev.holdfast.faults.load.Workload;
 import dev.holdfast.faults.load.notebooks.Notebook.Kind;
 import java.time.Duration;
@@ -89,6 +90,11 @@ public final class NotebookLoad implements Load {
   @Override
   public Target aimAtHottest() {
     return new Target("notebook", aim.name());
+  }
+
+  @Override
+  public Optional<Rush> openRush() {
+    return Optional.empty();
   }
 
   @Override

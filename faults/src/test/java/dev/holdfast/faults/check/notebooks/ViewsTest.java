@@ -16,6 +16,8 @@ import static dev.holdfast.faults.check.notebooks.Story.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.history.Event.Hangup;
+import dev.holdfast.faults.history.Event.RollingBack;
+import dev.holdfast.faults.history.Event.Upgraded;
 import org.junit.jupiter.api.Test;
 
 /** What watchers are shown. */
@@ -96,11 +98,23 @@ class ViewsTest {
   }
 
   @Test
+  void aRollbackExcusesTheOldCodesViewOnlyWhileItLasts() {
+    assertThat(withRollback().view(750, 760, 13, page(1, C6, N4)).broken()).containsExactly(VIEWS);
+    assertThat(withRollback().view(750, 810, 13, page(1, C6, N4)).broken()).isEmpty();
+    assertThat(withRollback().view(850, 910, 13, page(1, C6, N4)).broken()).isEmpty();
+    assertThat(withRollback().view(910, 920, 13, page(1, C6, N4)).broken()).containsExactly(VIEWS);
+  }
+
+  @Test
   void aWatcherThatStaysReachesTheNewestStateAndTheNewCode() {
     assertThat(new Story().view(350, 660, 13, page(2, C6, N4)).add(END).broken()).isEmpty();
     assertThat(new Story().view(350, 360, 10, page(2, C3, N3)).add(END).broken())
         .containsExactly(VIEWS);
     assertThat(new Story().view(350, 660, 13, page(1, C6, N4)).add(END).broken())
         .containsExactly(VIEWS);
+  }
+
+  private static Story withRollback() {
+    return new Story().fault(new RollingBack(800)).fault(new Upgraded(900));
   }
 }
