@@ -73,7 +73,9 @@ public final class Provider implements CallTransport {
         0,
         () -> {
           Outcome outcome = handle(attempt);
-          long delay = steadyDelayNanos.orElseGet(() -> dice.around(delayNanos) + dice.between(0, extraDelayNanos));
+          long delay =
+              steadyDelayNanos.orElseGet(
+                  () -> dice.around(delayNanos) + dice.between(0, extraDelayNanos));
           long timeout = attempt.destination().timeout().toNanos();
           scheduler.after(
               Math.min(delay, timeout),
