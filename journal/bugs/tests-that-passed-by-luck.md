@@ -23,3 +23,15 @@ Some tests with real processes could have failed by chance too. We found these b
   answered a read before it looked at its timers. That was a fault of the system, which `WaitingRoom` mends and `StallStoryTest` shows.
 
 `holdfast check` also records how each process exited, in the launcher's log, and names the status when one stops by itself (`Obituaries`).
+
+**Review.** Somebody who had not written the replacements read each against the old test, and found none weaker in what it is there to show. Two allow more time:
+`aCallWaitsForItsServiceThroughACrash` a second, and `cleanStatus` as long as a move takes, though it still fails at once on a shard that is shut or a node that is missed.
+The simulated tests in the table passed under salts 1 to 100, and both tests of a repeated request failed under the plant `forgotten-key` with all 20 salts that were tried.
+The other stories and the test kit's changed tests were run under ten salts, and `LostAnswerStoriesTest` under 200. That found four things.
+
+| what | the mend |
+|---|---|
+| Without the claimant's mend, no test failed unless it was salted. | `aClaimantKeepsToItsLenderThoughAnEqualLogIsOfferedMeanwhile` fails without it under all 31 salts that were tried. |
+| The detour's story says that the watcher falls behind once the lease ends, which also held if it had merely not looked. | It looks. |
+| `theHoldIsPaidThoughItsTimePassesWithNoOwner` failed with salt 8. One answer in 64 takes the simulated provider ten times as long, and past 800 ms the story is [the open bug](001-approved-hold-expires.md), which has its own. | The provider takes 700 ms, which is longer than it nearly ever did. |
+| The known bug `expiry-behind-a-backlog` did not show with salt 105. The buyer needed seven attempts and six seconds, with one node of three dead, and by then the backlog was gone. | The dead node is started again. |

@@ -1,0 +1,23 @@
+# A shard was still moving a minute after a slow start
+
+**Repair and balancing are not at fault, and nothing was changed.** The failure stands in the record. It can come again on a machine where a node needs over half a minute to start.
+
+**How it showed.** `./holdfast check --tls --seed 270105002` failed `SERVICE` on an overloaded machine. A killed node needed 39 s to start, and one shard was still moving at 60 s.
+At b603f79 a node had needed 28 s, and the last move ended at 63 s.
+
+**The cause.** The check's minute begins when the node's process is started, and three things must fit into it.
+
+1. The node starts. The check's repair grace is 8 s, so meanwhile all of its 48 replicas are replaced.
+2. The balancer waits for a third of the grace, which is 2.7 s. The cluster is then at full strength, and the check goes on if all its probes succeed in that time.
+3. Otherwise it must wait until the balancer has given the node its share again, because `/cluster` counts a moving shard as short. A node is sent four replicas at a time, so that its live traffic does not suffer.
+
+**What we measured.** We ran the start of that seed twice more, at load averages of 70 to 160 on 32 cores. The first run passed, and waited 26 s at most. In the second we held one node up for 20 s as it started, and the wait was 27 s.
+That run was stopped before its verdict.
+Repair replaced a node's replicas in 3 to 7 s. The balancer moved about four a second, and at its slowest fewer than two, so 48 take it 12 to 30 s. After a start of 39 s, that ends at 54 to 72 s.
+We saw no move that was stuck. The logs of the run that failed were not at hand, so this explains it by arithmetic, and not by a trace.
+
+**The test.** `LateReturnStoryTest` has the same cluster and the same 39 s in the simulator. Every shard has three trusted voters all through the return, no replica moves twice, and all is at rest within ten seconds.
+It passed from the start.
+
+**What we did not do.** `/cluster` could count a shard as whole while a fourth replica is being filled. But the contract allows 0 only when all replicas have caught up, and the check would then
+pass by seeing less. More replicas at a time would only share the same repair credit.
