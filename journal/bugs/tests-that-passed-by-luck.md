@@ -27,7 +27,7 @@ Some tests with real processes could have failed by chance too. We found these b
 **Review.** Somebody who had not written the replacements read each against the old test, and found none weaker in what it is there to show. Two allow more time:
 `aCallWaitsForItsServiceThroughACrash` a second, and `cleanStatus` as long as a move takes, though it still fails at once on a shard that is shut or a node that is missed.
 The simulated tests in the table passed under salts 1 to 100, and both tests of a repeated request failed under the plant `forgotten-key` with all 20 salts that were tried.
-The other stories and the test kit's changed tests were run under ten salts, and `LostAnswerStoriesTest` under 200. That found four things.
+Every story and every test of the test kit was run under twenty salts, and `LostAnswerStoriesTest` under 200. That found four things.
 
 | what | the mend |
 |---|---|
