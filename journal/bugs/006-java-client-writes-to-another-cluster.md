@@ -8,7 +8,7 @@ cluster never saw.
 **Cause.** Nothing in a request or a map said which cluster it was of.
 
 **Fix.** `Doorstep` checks `Holdfast-Cluster` before the authenticator is asked. The client never takes a map of another cluster. The address may also
-pass to a server that is no node at all. Its 2xx has no mark, and its 4xx is not believed unless it has a problem's `code`, as every node's does.
+pass to a server that is no node at all. Its 2xx has no mark, and its 4xx is not believed unless it has its own `status`, a `code` and a `detail`, as every node's does.
 
 **Test.** `GuideTest.aChangeDoesNotGoToAnotherClusterThatHasTheOwnersAddress`, the test after it, and
 `GatewayTest.aRequestForAnotherClusterIsNeitherRunNorSettled`.
@@ -18,3 +18,6 @@ are built anew. We chose that over following the seeds, whose addresses can chan
 the first map, and always with `onlyTheseNodes()` or in TypeScript.
 
 **Review.** The outside script passes. We read it for a mapped address that is used before its cluster's id, and for a map of another cluster that replaces the first, and found neither.
+
+A second review gave the owner's address to a server whose errors have a `code`, as many do. Its 404 passed for the answer to a read. The client now asks for all three fields
+(`GuideTest.notEvenIfThatServersErrorsHaveACodeToo`). A server that happens to use the very same form would still be believed about a read or a watch, though never about a change.

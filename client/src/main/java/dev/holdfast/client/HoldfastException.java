@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Why a call has no answer to return. Which of the four it is says what you may do next. */
 public abstract sealed class HoldfastException extends RuntimeException {
@@ -33,6 +34,18 @@ public abstract sealed class HoldfastException extends RuntimeException {
         return Holdfast.JSON.readTree(body).path("code").asString("");
       } catch (JacksonException notOurs) {
         return "";
+      }
+    }
+
+    /** Many servers give their errors a {@code code}, but few have all that a node's have. */
+    boolean isInANodesForm() {
+      try {
+        JsonNode problem = Holdfast.JSON.readTree(body);
+        return problem.path("status").intValue(0) == status
+            && problem.path("code").isString()
+            && problem.path("detail").isString();
+      } catch (JacksonException notOurs) {
+        return false;
       }
     }
 

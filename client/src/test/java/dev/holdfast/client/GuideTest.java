@@ -51,6 +51,28 @@ class GuideTest {
   }
 
   @Test
+  void notEvenIfThatServersErrorsHaveACodeToo() {
+    client = Holdfast.at(seed.url()).build();
+    sendUntilAnsweredBy("owner", READ);
+
+    owner.body = "{'code':'no_route','message':'There is no such route.'}";
+    owner.status = 404;
+
+    assertThat(client.send(READ)).isEqualTo("seed");
+  }
+
+  @Test
+  void butAnOwnersOwnRefusalIsBelieved() {
+    client = Holdfast.at(seed.url()).build();
+    sendUntilAnsweredBy("owner", READ);
+
+    owner.body = "{'status':401,'code':'unauthorized','detail':'Who are you?'}";
+    owner.status = 401;
+
+    assertThatThrownBy(() -> client.send(READ)).isInstanceOf(HoldfastException.Refused.class);
+  }
+
+  @Test
   void aSupplierOfCredentialsMayLogInThroughItsOwnClient() {
     var isFirst = new AtomicBoolean(true);
     client =
@@ -100,10 +122,12 @@ class GuideTest {
     final HttpServer server;
     volatile String cluster = "ours";
     volatile int status = 200;
+    volatile String body;
 
     Node(String name) throws IOException {
+      body = "'" + name + "'";
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-      server.createContext("/things", it -> answer(it, calls, "'" + name + "'"));
+      server.createContext("/things", it -> answer(it, calls, body));
       server.createContext("/.holdfast/map", it -> answer(it, maps, map()));
       server.start();
     }
