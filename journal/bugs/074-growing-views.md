@@ -13,4 +13,7 @@ for each megabyte. The copy then weighs twice that message, if that is more than
 
 **The cost,** which we did not measure, is about one more encoding a second for each busy feed. What a binary copy holds and never shows is still not counted.
 
-**Review.** The outside script passes. The weighing was only read. A view whose decoded form is many times its message is still counted too low, as [security.md](../../docs/security.md) says.
+**Review.** The outside script passes. A second review showed that views which never change were counted far too low: 100,000 strings of one letter counted as an eighth of their memory,
+and a whole message was not counted until a change came. The mirror now weighs the decoded view with `Footprint`, at each fetch and, for a JSON feed, whenever it weighs its message.
+`MirrorTest` has these cases, from `aViewThatIsFetchedWeighsWhatItDecodesTo` on. They cost one more walk of the view, which we did not time. A view is still let in by its encoded size,
+so the bound acts only at the next sweep after it was decoded, within a tenth of a second.

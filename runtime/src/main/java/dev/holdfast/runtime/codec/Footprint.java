@@ -10,8 +10,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the memory of a decoded value that is {@linkplain Immutability immutable}, and so has
- * no arrays. Its encoded length is no guide: a string of one letter is 2 bytes there, and 48 here.
+ * Estimates the memory of a decoded value. Its encoded length is no guide: a string of one letter
+ * is 2 bytes there, and 48 here.
  */
 final class Footprint {
   private static final int REFERENCE_BYTES = 8;
@@ -65,6 +65,9 @@ final class Footprint {
     return switch (value) {
       case String text -> 2 * OBJECT_BYTES + 2L * text.length();
       case BigDecimal decimal -> 4 * OBJECT_BYTES + decimal.unscaledValue().bitLength() / 8;
+      case byte[] bytes -> OBJECT_BYTES + (long) bytes.length;
+      case int[] ints -> OBJECT_BYTES + (long) Integer.BYTES * ints.length;
+      case long[] longs -> OBJECT_BYTES + (long) Long.BYTES * longs.length;
       default -> OBJECT_BYTES;
     };
   }

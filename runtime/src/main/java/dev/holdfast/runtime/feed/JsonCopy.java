@@ -19,6 +19,10 @@ final class JsonCopy<V, C> implements Feed.Copy<C> {
     this.apply = apply;
   }
 
+  V view() {
+    return view;
+  }
+
   @Override
   public void apply(C change) {
     view = apply.apply(view, change);

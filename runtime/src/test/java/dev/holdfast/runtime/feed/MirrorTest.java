@@ -6,6 +6,7 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.TimeLimit;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,16 @@ class MirrorTest {
   private static final Feed<String, String> FILLER =
       Feed.json(
           "words", String.class, String.class, (text, n) -> text + "x".repeat(Integer.parseInt(n)));
+
+  /** Each letter is 2 bytes when it is stored, 4 in a message, and about 50 when it is decoded. */
+  record Letters(List<String> all) {
+    static Letters of(int count) {
+      return new Letters(Collections.nCopies(count, "x"));
+    }
+  }
+
+  private static final Feed<Letters, String> LETTERS =
+      Feed.json("words", Letters.class, String.class, (_, n) -> Letters.of(Integer.parseInt(n)));
 
   private Mirror mirror;
   private Watch watch;
@@ -76,10 +87,52 @@ class MirrorTest {
     assertThat(mirror.weightBytes()).isLessThan(1_500_000);
   }
 
+  @Test
+  void aViewThatIsFetchedWeighsWhatItDecodesTo() {
+    givenACopyOf(LETTERS, Letters.of(100_000));
+
+    assertThat(mirror.weightBytes()).isGreaterThan(4_800_000);
+  }
+
+  @Test
+  void soDoesOneThatItsChangesHaveMade() {
+    givenACopyOf(LETTERS, Letters.of(0));
+
+    offer(FIRST, 0, "100000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNotNull();
+    assertThat(mirror.weightBytes()).isGreaterThan(4_800_000);
+  }
+
+  @Test
+  void andSoDoesAnArrayOfSmallNumbers() {
+    givenACopyOf(
+        Feed.json("words", long[].class, String.class, (all, _) -> all), new long[500_000]);
+
+    assertThat(mirror.weightBytes()).isGreaterThan(4_000_000);
+  }
+
+  @Test
+  void aViewWhoseMessageIsFarLargerThanItselfWeighsThatMessage() {
+    givenACopyOf(
+        Feed.binary(
+            "words",
+            String.class,
+            String.class,
+            n -> new JsonCopy<>("x".repeat(Integer.parseInt(n)), String::concat)),
+        "4000000");
+
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
   private void givenAnEmptyCopyOf(Feed<String, String> feed) {
+    givenACopyOf(feed, "");
+  }
+
+  private <V> void givenACopyOf(Feed<V, String> feed, V view) {
     mirror = new Mirror(TOPIC, new Encoding(feed, TimeLimit.NONE));
     watch = new Watch(mirror, 0);
-    mirror.offerView(FIRST, 0, TEXT.encode(""), List.of(), 0);
+    mirror.offerView(FIRST, 0, Codec.of(feed.viewType()).encode(view), List.of(), 0);
     assertThat(watch.next(0)).isNotNull();
   }
 
