@@ -1,14 +1,17 @@
 # A handler that exited the JVM killed every owner
 
-**Fixed for direct calls.** `System.exit`, `Runtime.exit` and `Runtime.halt` throw in an application's classes and its libraries', so the turn fails like any other that throws.
+**Fixed.** `System.exit`, `Runtime.exit` and `Runtime.halt` throw in an application's classes and its libraries', so the turn fails like any other that throws.
 
 **How it showed.** A handler called `System.exit`. Its event ran again on each new owner, and killed that one too.
 
 **The cause.** Such a death looks like a kill from outside, which quarantine rightly never counts.
 
 **The fix.** `Rewriter` replaces those calls as it adds its [checkpoints](091-greedy-fold.md). Refusing the jar instead would also refuse libraries that never reach such a call.
-This contains a mistake, and is no sandbox: reflection, a method reference and native code get past it.
+This contains a mistake, and is no sandbox: native code gets past it, as do a class that the application loads for itself and a call that is put together on purpose to hide.
 
 **The tests.** `ApplicationLoaderTest.theProcessCannotBeEnded` and `CheckpointsIT.aHandlerCannotHaltTheProcess`. The cost is that of the checkpoints.
 
 **Review.** The outside script passes. The replacements were read for what they change in a correct application: only `readAllBytes` [did](checkpoints-harmed-correct-code.md).
+
+A second review ended the tests' own JVM with the cases that the fix had left out. Now a method reference such as `System::exit` is pointed at the replacement, `Method.invoke` is checked
+before it runs, and a method handle is exchanged as it is looked up. `theProcessCannotBeEnded` has each of them. The cost is two comparisons for each reflective call.

@@ -1,6 +1,6 @@
 # A fold that exhausted the heap killed every relay, again and again
 
-**Fixed for the application's own loops and arrays, and open for a single call of the JDK's.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
+**Fixed for the application's own loops and arrays, and for the JDK's commonest calls that take a size. It is open for the JDK's other calls.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
 
 **How it showed.** One object's fold allocated without end. Its watchers connected again, and killed each node each time it came back.
 
@@ -10,7 +10,11 @@
 There it throws if the task has been given up, asks for an array of over an eighth of the heap, or keeps doubling a buffer past a sixteenth. A task that has allocated much while the heap is nearly full
 waits for a full collection, and throws if 22/32 of the heap survives that and the heap has grown meanwhile. Regular expressions and `readAllBytes` are wrapped, as the JDK's loops that a token most plausibly reaches.
 
-**What is left.** The JDK's other code has no checkpoints, so one `String.repeat` or `ByteBuffer.allocate` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can a loop under a lock, and a copy that keeps a little more in each of many calls and never shows it.
+The JDK's calls that take a size meet the same checkpoint as an array: `ByteBuffer.allocate`, `CharBuffer.allocate`, `Arrays.copyOf`, `String.repeat`, and the constructors of `ArrayList`, `ArrayDeque`,
+`StringBuilder`, `StringBuffer` and `ByteArrayOutputStream` (`ApplicationLoaderTest.anArrayThatTheJdkIsAskedToMakeMeetsTheSameCheckpoint`).
+
+**What is left.** No such list is complete, and a method reference to one of those calls is not checked either. The only general cure is to go on after an `OutOfMemoryError`. We rejected that, because any thread may be the one that gets it,
+and one that swallows it may leave the log or the store half changed. So one `Collections.nCopies(n, x).toArray()` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can a loop under a lock, and a copy that keeps a little more in each of many calls and never shows it.
 Noting the running feed in a file and barring it after a restart would cover those, but would also bar whichever innocent feed was waiting for memory at that moment. We did not build that.
 
 **The tests.** `CheckpointsIT.aFeedThatWouldFillTheHeapLosesItsWatchersAndIsNamed`. `oneThatOnlyMakesMoreGarbageThanTheHeapHoldsIsLeftAlone` shows that garbage alone is not punished,

@@ -1,13 +1,13 @@
 # An authenticator that exhausted the heap killed each node
 
-**Fixed for the application's own loops and arrays, and open for a single call of the JDK's.** Such a request now gets 500.
+**Fixed for the application's own loops and arrays, and for the JDK's commonest calls that take a size. It is open for the JDK's other calls.** Such a request now gets 500.
 
 **How it showed.** An authenticator allocated an array of the length that a token named. One request stopped each node.
 
 **The cause.** A node exits at any `OutOfMemoryError`, because any thread may be the one that gets it.
 
-**The fix.** The [checkpoints](091-greedy-fold.md) stop the authenticator before the heap runs out, so the node keeps that rule. An allocation inside the JDK, as by `ByteBuffer.allocate`, meets none.
+**The fix.** The [checkpoints](091-greedy-fold.md) stop the authenticator before the heap runs out, so the node keeps that rule. An allocation inside the JDK meets one only if the call is on a list, as `ByteBuffer.allocate` is.
 
-**The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array and a builder that doubles. The cost is that of the checkpoints.
+**The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array, one huge buffer and a builder that doubles. The cost is that of the checkpoints.
 
 **Review.** The outside script passes. What [091](091-greedy-fold.md) says holds here too, and `faults/outside/open/one-call-exhausts-the-heap.py` shows what is open.

@@ -18,9 +18,13 @@ has such a block, or calls any `unlock`. A full heap counts against a call only 
 
 **What we rejected.** The JVM can say which locks a thread really holds, but for those of `java.util.concurrent` it walks the whole heap in a pause, which a stranger could set off every two seconds.
 
-**What is left.** Shared state that is changed in several steps with no lock can still be left half changed, by a call that runs for over half a minute or is stopped for its memory. The API says so.
+**What is left.** Shared state that is changed in several steps with no lock can still be left half changed, by a call that runs for over half a minute or is stopped for its memory. That is [still open](stopped-half-way.md).
 
 **The tests.** `ApplicationLoaderTest`, from `codeThatIsOnlyLateFinishesWhatItBegan` to `aClassKnowsItsVersionAndWhereItCameFrom`, and `FullHeapTest`.
 
 **The cost.** A stranger who can make the authenticator spin keeps about 15 threads busy for each HTTP thread, at the lowest priority. A loop under a lock is as it was before there were checkpoints:
 if it never ends, the node restarts after 64 of them, and if it hoards, the node dies. A restart gives no wrong answer, and a half-changed table can.
+
+**Review.** Three kinds of lock were not seen, and code under each was stopped half way: a wrapper that a `try` closes, a `Semaphore`, and a synchronized collection that runs a lambda.
+All three are now spared (`codeThatHoldsALockIsNotStoppedHalfWay`). Sparing every method that calls something with "Lock" in its name spared too much, so it must also call a `close`.
+The spin test's grace of zero changes only when the throw comes, and the test after it holds that the real grace is not zero.

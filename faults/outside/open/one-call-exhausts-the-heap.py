@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""An authenticator that asks the JDK for a buffer of the size that a token names must fail only its request.
+"""An authenticator that asks the JDK for a list of the size that a token names must fail only its request.
 
+The commonest such calls, as ByteBuffer.allocate, meet a checkpoint, and CheckpointsIT has one. This is one of the rest.
 A feed's fold meets the same checkpoints, and has the same gap: see journal/bugs/091-greedy-fold.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
@@ -10,7 +11,7 @@ from pathlib import Path
 SOURCE = """import dev.holdfast.api.*;
 public final class Greedy implements Application {
   public void define(Definition app) {
-    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + java.nio.ByteBuffer.allocate(Integer.parseInt(bytes)).limit()));
+    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + java.util.Collections.nCopies(Integer.parseInt(bytes), "").toArray().length));
     app.type("thing", _ -> new Object()).get("/things/{id}", (_, _) -> Reply.noContent());
   }
 }"""

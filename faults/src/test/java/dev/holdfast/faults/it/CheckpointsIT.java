@@ -54,7 +54,7 @@ class CheckpointsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hoard", "huge", "append"})
+  @ValueSource(strings = {"hoard", "huge", "buffer", "append"})
   void anAuthenticatorThatWouldFillTheHeapFailsItsRequest(String mistake) {
     expect(500, node.ask(Call.get("/things/a?mistake=" + mistake)));
   }

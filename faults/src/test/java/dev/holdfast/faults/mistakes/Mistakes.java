@@ -13,6 +13,7 @@ import dev.holdfast.api.Reply;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,9 @@ public final class Mistakes implements Application {
       }
       case "huge" -> {
         return String.valueOf(new byte[Integer.MAX_VALUE / 2].length);
+      }
+      case "buffer" -> {
+        return String.valueOf(ByteBuffer.allocate(Integer.MAX_VALUE / 2).limit());
       }
       case "halt" -> Runtime.getRuntime().halt(1);
       case "block" -> new Semaphore(0).acquireUninterruptibly();

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Loads an application's classes and its libraries' with {@link Checkpoints} in their loops and
  * before their arrays, because Java has no other way to stop a thread. This contains mistakes. It
- * is no sandbox: reflection, for one, gets past it.
+ * is no sandbox: native code and a class loader of the application's own get past it.
  */
 public final class ApplicationLoader extends URLClassLoader {
   private static final Logger log = LoggerFactory.getLogger(ApplicationLoader.class);

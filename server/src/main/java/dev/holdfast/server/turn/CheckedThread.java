@@ -36,7 +36,15 @@ abstract class CheckedThread extends Thread {
 
   /** Whether a throw from here could leave a class unusable, or what a lock guards half changed. */
   static boolean isSpared() {
-    return isWithin(frame -> initializesClass(frame) || ApplicationLoader.takesLock(frame));
+    return isWithin(frame ->
+        initializesClass(frame)
+            || ApplicationLoader.takesLock(frame)
+            || isSynchronizedCollection(frame));
+  }
+
+  /** These hold their lock while they run a lambda, as in {@code removeIf}. */
+  private static boolean isSynchronizedCollection(StackFrame frame) {
+    return frame.getClassName().startsWith("java.util.Collections$Synchronized");
   }
 
   static boolean isWithin(Predicate<StackFrame> method) {

@@ -3,6 +3,10 @@ package dev.holdfast.server.turn;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,6 +16,8 @@ import java.util.regex.Pattern;
  * a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
  */
 public final class Checkpoints {
+  private static final String MAY_NOT_EXIT = "an application may not end the node's process";
+
   private Checkpoints() {}
 
   /** Comes before each turn of a loop. */
@@ -31,8 +37,7 @@ public final class Checkpoints {
   /** Replaces {@link System#exit}. */
   @SuppressWarnings("DoNotCallSuggester") // Rewritten classes do call it.
   public static void exit(int status) {
-    throw new UnsupportedOperationException(
-        "an application may not end the node's process (with status " + status + ")");
+    throw new UnsupportedOperationException(MAY_NOT_EXIT + " (with status " + status + ")");
   }
 
   /** Replaces {@link Runtime#exit}. */
@@ -43,6 +48,37 @@ public final class Checkpoints {
   /** Replaces {@link Runtime#halt}. */
   public static void halt(Runtime runtime, int status) {
     exit(status);
+  }
+
+  /** Comes before {@link Method#invoke}. */
+  public static void beforeInvoking(Method method) {
+    if (exits(method.getDeclaringClass().getName(), method.getName())) {
+      throw new UnsupportedOperationException(MAY_NOT_EXIT);
+    }
+  }
+
+  /** Takes each handle that has been looked up, and returns another if it would end the process. */
+  public static MethodHandle harmless(MethodHandle found) throws ReflectiveOperationException {
+    MethodHandleInfo method;
+    try {
+      method = MethodHandles.publicLookup().revealDirect(found);
+    } catch (IllegalArgumentException notOfAPublicMethod) {
+      return found;
+    }
+    return exits(method.getDeclaringClass().getName(), method.getName())
+        ? MethodHandles.lookup().findStatic(Checkpoints.class, method.getName(), found.type())
+        : found;
+  }
+
+  static boolean exits(String className, String method) {
+    return (className.equals("java.lang.System") || className.equals("java.lang.Runtime"))
+        && (method.equals("exit") || method.equals("halt"));
+  }
+
+  /** Replaces {@link String#repeat}. */
+  public static String repeat(String text, int count) {
+    beforeAllocating((long) text.length() * count);
+    return text.repeat(count);
   }
 
   /** Replaces {@link Pattern#matcher}, which may backtrack for ever. */

@@ -1,8 +1,11 @@
 package dev.holdfast.server.turn;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.util.Map.entry;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.io.InputStream;
@@ -20,6 +23,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.MonitorInstruction;
@@ -27,11 +31,18 @@ import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Puts {@link Checkpoints} into one class file. */
@@ -49,11 +60,32 @@ final class Rewriter {
           "java/lang/Runtime.exit", Runtime.class,
           "java/lang/Runtime.halt", Runtime.class,
           "java/lang/String.matches", String.class,
+          "java/lang/String.repeat", String.class,
           "java/util/regex/Pattern.matches", Pattern.class,
           "java/util/regex/Pattern.matcher", Pattern.class,
           "java/io/InputStream.readAllBytes", InputStream.class,
           "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
           "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
+
+  /** The JDK's calls that make an array as long as their last argument, and of what. */
+  private static final Map<String, TypeKind> SIZED =
+      Map.ofEntries(
+          entry("java/nio/ByteBuffer.allocate(I)", TypeKind.BYTE),
+          entry("java/nio/CharBuffer.allocate(I)", TypeKind.CHAR),
+          entry("java/io/ByteArrayOutputStream.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/StringBuilder.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/StringBuffer.<init>(I)", TypeKind.BYTE),
+          entry("java/util/ArrayList.<init>(I)", TypeKind.REFERENCE),
+          entry("java/util/ArrayDeque.<init>(I)", TypeKind.REFERENCE),
+          entry("java/util/Arrays.copyOf([BI)", TypeKind.BYTE),
+          entry("java/util/Arrays.copyOf([CI)", TypeKind.CHAR),
+          entry("java/util/Arrays.copyOf([II)", TypeKind.INT),
+          entry("java/util/Arrays.copyOf([JI)", TypeKind.LONG),
+          entry("java/util/Arrays.copyOf([DI)", TypeKind.DOUBLE),
+          entry("java/util/Arrays.copyOf([Ljava/lang/Object;I)", TypeKind.REFERENCE));
+
+  /** What opens a {@code try} that holds a lock, as {@code lockRead} or {@code withLock}. */
+  private static final Pattern OF_A_LOCK = Pattern.compile("^lock|Lock");
 
   /**
    * No branch is added, so the old stack maps still hold. Making new ones would need every class
@@ -79,15 +111,19 @@ final class Rewriter {
         .collect(toUnmodifiableSet());
   }
 
-  /** A lock may be of any class, but it is given back by a method with such a name. */
+  /** A lock may be of any class, so the names of the methods that are called decide. */
   private static boolean takesLock(MethodModel method) {
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
     return method.flags().has(AccessFlag.SYNCHRONIZED)
-        || method.code().stream()
-            .flatMap(CodeModel::elementStream)
-            .anyMatch(it ->
-                it instanceof MonitorInstruction
-                    || (it instanceof InvokeInstruction call
-                        && call.name().stringValue().startsWith("unlock")));
+        || code.stream().anyMatch(MonitorInstruction.class::isInstance)
+        || calls(code, it -> it.name().stringValue().startsWith("unlock"))
+        || calls(code, it -> nameOf(it).equals("java/util/concurrent/Semaphore.release"))
+        || (calls(code, it -> it.name().equalsString("close"))
+            && calls(code, it -> OF_A_LOCK.matcher(it.name().stringValue()).find()));
+  }
+
+  private static boolean calls(List<CodeElement> code, Predicate<InvokeInstruction> method) {
+    return code.stream().anyMatch(it -> it instanceof InvokeInstruction call && method.test(call));
   }
 
   byte[] rewritten() {
@@ -120,12 +156,71 @@ final class Rewriter {
         case InvokeInstruction call when replace(call, out) -> {
           continue;
         }
+        case InvokeInstruction call -> beforeCall(call, out);
+        case InvokeDynamicInstruction call
+            when call.bootstrapArgs().stream().anyMatch(Rewriter::exits) -> {
+          out.invokedynamic(withoutExits(call));
+          continue;
+        }
         default -> {}
       }
       out.with(element);
+      if (element instanceof InvokeInstruction call && findsHandle(call)) {
+        out.invokestatic(
+            CHECKPOINTS, "harmless", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
+      }
     }
     code.findAttribute(Attributes.stackMapTable())
         .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
+  }
+
+  private static void beforeCall(InvokeInstruction call, CodeBuilder out) {
+    String method = nameOf(call);
+    String type = call.type().stringValue();
+    TypeKind elements = SIZED.get(method + type.substring(0, type.indexOf(')') + 1));
+    if (elements != null) {
+      beforeArray(elements, out);
+    } else if (method.equals("java/lang/reflect/Method.invoke")) {
+      // It judges access by its caller, so it cannot be replaced. The method lies under two
+      // arguments.
+      out.dup2_x1().pop2().dup_x2();
+      out.invokestatic(
+          CHECKPOINTS,
+          "beforeInvoking",
+          MethodTypeDesc.of(CD_void, ClassDesc.of(Method.class.getName())));
+    }
+  }
+
+  private static String nameOf(InvokeInstruction call) {
+    return call.owner().asInternalName() + "." + call.name().stringValue();
+  }
+
+  private static boolean findsHandle(InvokeInstruction call) {
+    return call.owner().asSymbol().equals(CD_MethodHandles_Lookup)
+        && call.typeSymbol().returnType().equals(CD_MethodHandle);
+  }
+
+  /** Whether it is a reference such as {@code System::exit}. */
+  private static boolean exits(ConstantDesc constant) {
+    return constant instanceof DirectMethodHandleDesc method
+        && Checkpoints.exits(
+            method.owner().packageName() + "." + method.owner().displayName(), method.methodName());
+  }
+
+  private static DynamicCallSiteDesc withoutExits(InvokeDynamicInstruction call) {
+    ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i] instanceof DirectMethodHandleDesc method && exits(method)) {
+        arguments[i] =
+            MethodHandleDesc.ofMethod(
+                DirectMethodHandleDesc.Kind.STATIC,
+                CHECKPOINTS,
+                method.methodName(),
+                method.invocationType());
+      }
+    }
+    return DynamicCallSiteDesc.of(
+        call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments);
   }
 
   private static void beforeArray(TypeKind elements, CodeBuilder out) {
@@ -162,7 +257,7 @@ final class Rewriter {
   /** Calls the replacement of a method, and returns false if it has none. */
   private static boolean replace(InvokeInstruction call, CodeBuilder out) {
     String name = call.name().stringValue();
-    Class<?> receiver = REPLACED.get(call.owner().asInternalName() + "." + name);
+    Class<?> receiver = REPLACED.get(nameOf(call));
     if (receiver == null || call.opcode() == Opcode.INVOKESPECIAL) {
       return false;
     }

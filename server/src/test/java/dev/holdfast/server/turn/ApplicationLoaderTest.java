@@ -4,25 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.net.JarURLConnection;
 import java.net.URL;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +81,7 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"method", "block", "lock"})
+  @ValueSource(strings = {"method", "block", "lock", "wrapper", "semaphore", "collection"})
   void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
     assertThat(failureOnceGivenUp(load(Careful.class), lock)).isNull();
@@ -82,7 +93,44 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"grid", "stream"})
+  @ValueSource(strings = {"buffer", "list", "builder", "output", "copy", "repeat"})
+  void anArrayThatTheJdkIsAskedToMakeMeetsTheSameCheckpoint(String mistake) throws Exception {
+    Consumer<String> code = load(Careless.class);
+    var largestBytes = new AtomicLong();
+    // No array is an eighth of a large machine's heap, so the thread only listens.
+    var thread =
+        new CheckedThread(() -> code.accept(mistake), "listener") {
+          @Override
+          void checkpoint() {}
+
+          @Override
+          void beforeAllocating(long bytes) {
+            largestBytes.accumulateAndGet(bytes, Math::max);
+          }
+        };
+
+    thread.start();
+    thread.join();
+
+    assertThat(largestBytes).hasValue(8_000);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void codeThatIsStoppedLeavesNothingHalfChanged() throws Exception {
+    Consumer<String> code = load(Careful.class);
+    code.accept("unlocked");
+
+    assertThat(failureOnceGivenUp(code, "unlocked")).hasMessageContaining("longer");
+
+    assertThat(catchThrowable(() -> code.accept("check")))
+        .as("the known bug is gone")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("known bug: journal/bugs/stopped-half-way.md");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"grid", "stream", "sizes", "reflection"})
   void whatIsRewrittenStillDoesWhatItSays(String work) throws Exception {
     assertThat(failureOnAHelper(load(Careful.class), work)).isNull();
   }
@@ -103,7 +151,17 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"exit", "halt"})
+  @ValueSource(
+      strings = {
+        "exit",
+        "halt",
+        "reference",
+        "bound",
+        "unbound",
+        "reflected",
+        "reflectedHalt",
+        "handle"
+      })
   void theProcessCannotBeEnded(String mistake) throws Exception {
     Consumer<String> code = load(Careless.class);
 
@@ -188,6 +246,18 @@ class ApplicationLoaderTest {
         case "method" -> refillInAMethod();
         case "block" -> refillInABlock();
         case "lock" -> refillUnderALock();
+        case "check" -> assertThat(revoked.size()).isEqualTo(10_000);
+        case "wrapper" -> refillUnderAWrapper();
+        case "semaphore" -> refillUnderASemaphore();
+        case "collection" ->
+            Collections.synchronizedList(new ArrayList<>(List.of(1))).forEach(_ -> refill());
+        case "sizes" -> {
+          assertThat(ByteBuffer.allocate(3).limit()).isEqualTo(3);
+          assertThat(new StringBuilder(work.isEmpty() ? 1 : 5).capacity()).isEqualTo(5);
+          assertThat(Arrays.copyOf(new long[] {7}, 2)).containsExactly(7, 0);
+          assertThat("ab".repeat(2) + "".repeat(Integer.MAX_VALUE)).isEqualTo("abab");
+        }
+        case "reflection" -> assertThat(callsItsOwnPrivateMethod()).isEqualTo("exit 3");
         case "grid" -> {
           int[][][] grid = new int[2][3][];
           assertThat(List.of(grid.length, grid[1].length)).containsExactly(2, 3);
@@ -216,6 +286,44 @@ class ApplicationLoaderTest {
       }
     }
 
+    private void refillUnderAWrapper() {
+      try (var _ = withLock()) {
+        refill();
+      }
+    }
+
+    private Held withLock() {
+      lock.lock();
+      return lock::unlock;
+    }
+
+    private void refillUnderASemaphore() {
+      var semaphore = new Semaphore(1);
+      semaphore.acquireUninterruptibly();
+      try {
+        refill();
+      } finally {
+        semaphore.release();
+      }
+    }
+
+    /** Reflection judges access by its caller, which must stay this class. */
+    private static String callsItsOwnPrivateMethod() {
+      try {
+        var type = MethodType.methodType(String.class, int.class);
+        var handle = MethodHandles.lookup().findStatic(Careful.class, "exit", type);
+        Object reflected = Careful.class.getDeclaredMethod("exit", int.class).invoke(null, 3);
+        assertThat(reflected).isEqualTo(exit(3));
+        return (String) handle.invokeExact(3);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    private static String exit(int status) {
+      return "exit " + status;
+    }
+
     private void refill() {
       revoked.clear();
       for (int token = 0; token < 10_000; token++) {
@@ -230,6 +338,11 @@ class ApplicationLoaderTest {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  private interface Held extends AutoCloseable {
+    @Override
+    void close();
   }
 
   private static final class Unpadded extends ByteArrayInputStream {
@@ -249,8 +362,15 @@ class ApplicationLoaderTest {
       switch (mistake) {
         case "exit" -> System.exit(1);
         case "halt" -> Runtime.getRuntime().halt(1);
+        case "reference" -> IntStream.of(1).forEach(System::exit);
+        case "bound" -> IntStream.of(1).forEach(Runtime.getRuntime()::halt);
+        case "unbound" -> Map.of(Runtime.getRuntime(), 1).forEach(Runtime::exit);
+        case "reflected", "reflectedHalt", "handle" -> exitByName(mistake);
         case "grid" -> {
           var _ = new long[1][Integer.MAX_VALUE];
+        }
+        case "buffer", "list", "builder", "output", "copy", "repeat" -> {
+          var _ = makeThroughTheJdk(mistake);
         }
         case "regex" -> {
           var _ = ("a".repeat(200) + "!").matches("(.*a){30}");
@@ -271,6 +391,33 @@ class ApplicationLoaderTest {
           }
         }
       }
+    }
+
+    private static void exitByName(String way) {
+      try {
+        switch (way) {
+          case "reflected" -> System.class.getMethod("exit", int.class).invoke(null, 1);
+          case "reflectedHalt" ->
+              Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+          default ->
+              MethodHandles.lookup()
+                  .findStatic(System.class, "exit", MethodType.methodType(void.class, int.class))
+                  .invokeExact(1);
+        }
+      } catch (Throwable e) {
+        throw new IllegalStateException(e.getMessage(), e);
+      }
+    }
+
+    private static Object makeThroughTheJdk(String what) {
+      return switch (what) {
+        case "buffer" -> ByteBuffer.allocate(8_000);
+        case "list" -> new ArrayList<>(1_000);
+        case "builder" -> new StringBuilder(8_000);
+        case "output" -> new ByteArrayOutputStream(8_000);
+        case "copy" -> Arrays.copyOf(new long[0], 1_000);
+        default -> "four".repeat(2_000);
+      };
     }
   }
 }
