@@ -13,3 +13,5 @@ clients' tests now mark their successes.
 as `OutcomeUnknown`, whose cause names the header. So upgrade the nodes first.
 
 **Review.** The outside script passes. Both clients were read for another way to a success (a redirect, a body that is not JSON, a proxy's page in place of the map), and none was found.
+
+A second review took the fix out of the node and of each client, and saw each test fail.

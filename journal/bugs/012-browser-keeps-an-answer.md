@@ -11,3 +11,5 @@
 **Cost.** An answer has 25 more bytes. Assets may not be kept either, so an upgrade's page is seen at once.
 
 **Review.** The outside script passes. By reading, both ports and a refused handshake encode their answers in the one place that adds the header.
+
+A second review took the fix out, and saw its test fail. In Chromium, neither `force-cache` nor `only-if-cached` brought back an old answer.

@@ -12,3 +12,5 @@ so that a joiner cannot find the queue empty and be given the old copy.
 **The test.** `MirrorTest.aChangeWhoseViewWasDroppedFromTheQueueDoesNotLandOnTheCopyBefore` sets up what the other thread finds, with no race. The fix costs nothing.
 
 **Review.** Read again, and tried by `RandomFeedsTest`, whose listeners read seldom enough for views to be dropped from the queue. It runs on one thread, so the race itself was not tried again.
+
+A second review ran the original race on two threads, with stamps added to its views. It held for 30 s, and failed within two with the whole fix taken out.

@@ -15,3 +15,5 @@ gives it to `onDisconnect`. An `openSocket` or an `onDisconnect` that throws no 
 **Cost.** A supplier that always throws no longer ends its watch.
 
 **Review.** The outside script passes. Both clients were read for a supplier that throws, hangs or returns nothing, and no way to end the watch was found.
+
+A second review took the fix out of each client, and saw each test fail.

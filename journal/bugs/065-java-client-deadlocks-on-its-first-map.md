@@ -11,3 +11,5 @@
 **Cost.** A new client's first calls go through a seed, which is one more hop.
 
 **Review.** The outside script passes. By reading, nothing waits for a map any more, and no lock is held while the supplier runs.
+
+A second review made calls wait for a first map that asks for credentials, and saw the test hang.

@@ -14,3 +14,5 @@
 can take as much of its object's time as probes may, which is half while others wait.
 
 **Review.** The outside script passes, and reading found no other wait that outlasts the lease.
+
+A second review took the fix out, and saw its test fail.

@@ -11,3 +11,5 @@
 **Cost.** None is known.
 
 **Review.** The outside script passes. By reading, every timer and listener of a call is cleared on each of its ways out, also while it waits for a handshake's turn.
+
+A second review took the fix out, and saw its test fail. After 8,000 calls through a stall, of which a sixth were given up, no timer was left.

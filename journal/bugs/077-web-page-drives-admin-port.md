@@ -14,3 +14,5 @@ which is what a proxy sends for its upstream, and which no public site can be ca
 **Cost.** Without `--tls`, a command or a scraper that calls a node by some other name gets 403, which says to set `--admin-host`.
 
 **Review.** The outside script passes. By reading, no `GET` of the admin port gives an order, so a request without `Origin` changes nothing, and the console cannot be framed.
+
+A second review took the fix out, and saw its test fail. In Chromium, four names that only look like `localhost` or an address were refused, and the console still worked.

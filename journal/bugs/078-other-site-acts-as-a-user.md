@@ -15,3 +15,6 @@
 changes `Host`.
 
 **Review.** The outside script passes. We read it for `Origin: null`, a same-site origin and a plain page under the name of an encrypted port. Each counts as foreign.
+
+A second review took the fix out, and saw its test fail. In Chromium, another port's page posted by `fetch`, a beacon, a form, a redirect, a link's ping, a worker, a sandboxed frame
+and a policy's report, all but the last also with no referrer. None ran as the visitor. A `<script>` still makes a read in the visitor's name, but the browser hid its answer.

@@ -12,3 +12,5 @@ its calls.
 **Cost.** Calls to such an owner are forwarded by another node.
 
 **Review.** The outside script passes. By reading, the choice of an owner, of any node and of a node to ask for the map all pass the same check.
+
+A second review took the fix out, and saw its test fail.

@@ -11,3 +11,5 @@
 **Cost.** None is known.
 
 **Review.** The outside script passes. By reading, watches forget old failures as calls do.
+
+A second review took the fix out, and saw its test fail.

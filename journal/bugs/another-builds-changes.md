@@ -12,3 +12,5 @@ A binary message leads straight to its end, so binary feeds, such as Larkfield's
 `suchARelayFetchesALargeViewOnlyOnceASecond` required the saving of a JSON feed. It now requires it of a binary one, and the same bound on fetches of both.
 
 **The cost,** which we did not measure. During a rolling upgrade, each watcher of a busy JSON feed on such a relay gets whole views, at up to a megabyte a second or one view a second.
+
+**Review.** We read it for a false step in a history that spans several fetches, and found none, since each fetch checks its own. The changed test keeps its bounds on fetches and on progress for both kinds of feed.

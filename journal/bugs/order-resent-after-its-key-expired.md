@@ -12,3 +12,5 @@ hour, would repeat the order under a key that had been forgotten. Its buyer coul
 **Cost.** A call has one more option.
 
 **Review.** By reading, the deadline is checked after the credentials and the wait for a connection, just before each attempt. A wall clock that is set back still defeats it.
+
+A second review took the fix out, and saw its test fail.

@@ -17,3 +17,5 @@ thread gives fewer. The wait counts against the call's patience, and not against
 **Cost.** A process makes at most 200 connections a second to each node over `https`.
 
 **Review.** By reading, a call that gives up leaves the queue, and a turn that it had been given costs one connection at most. The trial was not repeated.
+
+A second review took the fix out, and saw its test fail. It repeated the trial, with a fifth of the calls given up within three seconds. All the others succeeded.
