@@ -14,3 +14,4 @@ A write that is cut short because the member is being stopped is exempt.
 **Cost.** Something must start the member again, as for a node.
 
 **Review.** The case was run again, and held. We read the other ways in which the member writes, which are snapshots, the files of epochs and cutting the log back, and found none that appends behind a torn record.
+A second review restarted a real member three times while its disk stayed full, which left a torn snapshot and a log of only a header. Each time it stopped again, and once it had room it had every epoch. With the fix taken out, its test fails.

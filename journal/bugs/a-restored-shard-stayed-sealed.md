@@ -9,7 +9,7 @@ awaited a restore, and nothing but the old backup could open it.
 
 **Fix.** `RestoreFile` keeps those epochs for all shards. A node's report to a rebuild includes them, and any one node's are enough (`RestoredShards.carryOver`).
 
-**Test.** `LossAfterRestoreIT.aShardThatLosesEveryCopyAlongWithTheCoordinatorNeedsNoBackupToReopen`.
+**Test.** `LossAfterRestoreIT.aShardThatLosesEveryCopyAlongWithTheCoordinatorNeedsNoBackupToReopen`. A review saw it fail without the fix.
 
 **Cost.** A new file, `restored`, in the data folders of a restored cluster, and one read of the coordinator for each shard by a node that lacks it. A node's report has a new
 field, so `rebuild-coordinator` must be of the nodes' build. The report now has a format of its own, and the command names any node that uses another (`RebuildingTest`).
