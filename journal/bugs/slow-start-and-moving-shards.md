@@ -1,6 +1,6 @@
 # A shard was still moving a minute after a slow start
 
-**Repair and balancing are not at fault, and nothing was changed.** The failure stands in the record. It can come again on a machine where a node needs over half a minute to start.
+**Repair and balancing are not at fault, and nothing was changed.** The failure stands in the record. It can come again on a machine so overloaded that a node needs half a minute to start.
 
 **How it showed.** `./holdfast check --tls --seed 270105002` failed `SERVICE` on an overloaded machine. A killed node needed 39 s to start, and one shard was still moving at 60 s.
 At b603f79 a node had needed 28 s, and the last move ended at 63 s.
@@ -15,6 +15,9 @@ At b603f79 a node had needed 28 s, and the last move ended at 63 s.
 That run was stopped before its verdict.
 Repair replaced a node's replicas in 3 to 7 s. The balancer moved about four a second, and at its slowest fewer than two, so 48 take it 12 to 30 s. After a start of 39 s, that ends at 54 to 72 s.
 We saw no move that was stuck. The logs of the run that failed were not at hand, so this explains it by arithmetic, and not by a trace.
+
+Those rates are no floor. In a later run (seed 270106202), at a load average above 150, three waits took 56 to 65 s. In the first of them the balancer made only twelve moves in 18 s,
+while nodes kept doubting each other. So on such a machine the minute is not kept.
 
 **The test.** `LateReturnStoryTest` has the same cluster and the same 39 s in the simulator. Every shard has three trusted voters all through the return, no replica moves twice, and all is at rest within ten seconds.
 It passed from the start.
