@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -8,11 +9,13 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** TLS towards outside services, set up on first use. There is no way to skip verification. */
+/** TLS towards outside services, set up once. There is no way to skip verification. */
 final class OutsideTls {
   private final @Nullable TrustManagerFactory trust;
   private @Nullable SslContext context;
@@ -20,6 +23,17 @@ final class OutsideTls {
   /** With no {@code trust}, the JDK's trust store counts ({@code -Djavax.net.ssl.trustStore}). */
   OutsideTls(@Nullable TrustManagerFactory trust) {
     this.trust = trust;
+  }
+
+  /** Reads the trust store, and loads the code of a handshake's first message. */
+  void warmUp() {
+    try {
+      SSLEngine engine = context().newEngine(ByteBufAllocator.DEFAULT);
+      ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+      engine.wrap(ByteBuffer.allocate(0), hello);
+    } catch (SSLException | RuntimeException _) {
+      // The first call meets the same failure, and reports it.
+    }
   }
 
   /** Blocks the first time, to read the trust store. */

@@ -263,7 +263,7 @@ final class Assembly {
         workers,
         new SystemClock(),
         random,
-        keep(new HttpCalls(loop, sockets)),
+        keep(new HttpCalls(loop, sockets).preparedFor(blueprint.destinations())),
         metrics,
         new FeedTimeLimit(),
         workers::areSpinning,
