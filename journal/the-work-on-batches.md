@@ -20,3 +20,11 @@ The work had also found bugs in the code beneath it. This is what became of them
 | Parked timers with odd names became one | [015](bugs/015-a-parked-timer-and-its-namesake.md) |
 | Recursive records were refused, and a moved route hid another | No component is carried any more ([035](bugs/035-old-code-gave-away-components.md)); [044](bugs/044-a-moved-route-paid-twice.md) |
 | An application could exit, spin or fill the heap outside its turns | [080](bugs/080-spinning-authenticator.md), [085](bugs/085-handler-exits.md), [091](bugs/091-greedy-fold.md) and [092](bugs/092-greedy-authenticator.md) |
+| A leak in an object's fields, and blocked turns with large bodies | [084](bugs/084-a-leak-in-an-objects-fields.md) and [089](bugs/089-blocked-turns-filled-the-room.md) |
+| A stack that overflowed left a timer half set | [its file](bugs/half-made-changes.md) |
+| A finished turn was given up, and answered twice | [its file](bugs/a-finished-turn-was-given-up.md) |
+| A storm of dials, and half a surrogate pair in a call's path | [the first](bugs/a-storm-of-dials.md) and [the second](bugs/half-a-surrogate-pair-in-a-calls-path.md) |
+| Silent watchers kept their places, and watchers took the sockets of calls | [the first](bugs/silent-watchers-kept-their-places.md) and [the second](bugs/watchers-took-the-sockets-of-calls.md) |
+| A timer at `Long.MAX_VALUE` halted the node | This code does not have the bug, and now has a test of it |
+
+The rest of what it found was in its own lanes, batches, alarms and `Reply.later`, which this code does not have.
