@@ -11,7 +11,11 @@ While an inherited call's attempt hangs, every timer of its object waits until i
 so the hot show always has such an attempt, and nearly always a timer between those two marks. The wait that was recorded as an occasional cost falls on every request, until the doubt ends after ten seconds.
 
 The seconds are spent in the client. The benchmark has 800 connections for this rate, enough for 160 ms of requests, and each carries one at a time. At about 250 ms each they carry some 3,200 requests a second,
-against a demand of over 5,000, and latency counts from when a request should have been sent. This last step is arithmetic: a run with more `--connections` has not confirmed it.
+against a demand of over 5,000, and latency counts from when a request should have been sent.
+
+Two smaller runs at cbcc983e, on a busy machine, confirmed this. Both had `--rate 1000 --abandoned 0.01 --watchers 100 --other-shows 100 --other-rate 20 --duration 24s --at 8s:kill-owner`, so again ten unanswered payments a second.
+With the default 160 connections the p99 was 3.6 s, and so was that of the time until a request was first sent. With `--connections 1500` the rate was carried, and while holds were expiring each second's p99 was 328 to 375 ms.
+In both, the waiting ended ten seconds after the takeover.
 
 **The test.** `RequestsBehindDoubtsTest.anInheritedCallThatHangsLeavesAConnectionItsRate` is expected to fail. One connection gets 17 answers in five seconds, and none waits over 300 ms.
 It gets 500, all that the test asks for, once the call has been answered or the ten seconds are over.
