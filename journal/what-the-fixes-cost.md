@@ -1,0 +1,39 @@
+# What the fixes cost
+
+**In steady service the [fixes](bugs) cost about 5% more processor time, and no latency that we could tell from noise. After a takeover they cost much more,** because a show now
+waits for the calls that it inherited before it lets a hold expire. Nothing was tuned.
+
+Each row is three runs of each commit, in turn, on a virtual machine with 32 EPYC cores that ran nothing else. Times are in milliseconds, and every answer of every run was right.
+
+| | | fbaa771 | after | at |
+|---|---|---|---|---|
+| `bench holds --duration 15s` | p99 | 4.22; 4.35; 4.93 | 4.67; 4.13; 4.86 | a4cb282 |
+| | the servers' cores | 4.16; 4.22; 4.02 | 4.35; 4.28; 4.51 | |
+| `bench sale --rate 8000 --duration 30s` | p99 | 179; 48.1; 14.7 | 191; 45.1; 47.9 | f7e1649 |
+| | the servers' cores | 15.9; 15.8; 15.9 | 16.8; 16.4; 16.3 | |
+| | seconds that the host withheld | 83; 52; 4 | 38; 5; 27 | |
+| `bench sale --rate 5000 --watchers 5000 --duration 20s --at 8s:kill-owner` | the longest stall | 244; 188; 208 | 317; 311; 314 | a4cb282 |
+| | p99 | 159; 94.7; 114 | **3,965; 5,439; 3,965** | |
+
+The host was busy during the sale at 8,000, so its p99 says little. In the calmest run of each commit it was 14.7 before and 45.1 after, which may be a real cost.
+
+## Formats
+
+| what changed | what it means |
+|---|---|
+| The link's version is 4 | Stop every node before you start any on the new build |
+| Data folders have format 2, and backups format 3 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
+| The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
+| The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
+
+## Availability
+
+| when | what now waits, or is refused |
+|---|---|
+| After a takeover or a stall | An object's timers wait for calls that may have been answered, and its requests for its overdue timers ([001](bugs/001-approved-hold-expires.md)) |
+| On SIGTERM | A node with calls under way takes up to three seconds longer to stop |
+| After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
+| During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |
+| When the coordinator or most disks of a shard have gone back in time | Nodes stop, or the shard stays shut, until an operator acts ([020](bugs/020-a-rolled-back-coordinator.md), [025](bugs/025-all-disks-rolled-back.md)) |
+
+Each bug's own file has its smaller costs, most of which were not measured apart.
