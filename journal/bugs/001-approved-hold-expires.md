@@ -48,7 +48,7 @@ late, for the objects that have calls in it. No answer shows that, since request
 Calls and timers now also read the wall clock once in a tick, so that a pause between the two cannot go unnoticed. That came from reading, and has no test. Two takeovers in a row lost no answer.
 One outside check of four minutes, with 36 faults and before these mends, found no breach among 32,068 holds that were answered in time.
 
-These mends cost more waiting. For ten seconds after a takeover or a stall, an object with an attempt that hangs has its timers 800 ms late, and its requests may wait 300 ms. A node with a call under
+These mends cost more waiting. For ten seconds after a takeover or a stall, an object with an attempt that hangs has its timers 800 ms late. A node with a call under
 way takes up to three seconds longer to stop. An object whose answer waits for another jar fires no timer, and so refuses requests once one is overdue, until that jar comes.
 An outbox remembers 16,384 such answers, and any others are only in doubt.
 

@@ -1,6 +1,6 @@
 # Overdue holds stayed held after a takeover
 
-**Mended.** A request waits until the timers that were over half a second late when it came have fired.
+**Mended.** A request waits until the timers that were over 900 ms late when it came have fired.
 
 **How it showed.** Of 150,000 holds that came due in an outage, 115,623 were still held a second after the show answered again, and buyers were told "taken".
 

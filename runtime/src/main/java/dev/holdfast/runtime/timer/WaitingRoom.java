@@ -20,8 +20,11 @@ import java.util.Map;
  * its turn in the end. For the loop only.
  */
 public final class WaitingRoom {
-  /** A request may pass a timer that is only this late. */
-  private static final long SLACK_MILLIS = 500;
+  /**
+   * A request may pass a timer that is only this late. That is longer than a timer waits for an
+   * attempt (A2), or one call that hangs would hold up every request of a busy object.
+   */
+  private static final long SLACK_MILLIS = 900;
 
   private final ObjectHost host;
   private final ShardTimers timers;

@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
@@ -14,22 +13,12 @@ class RequestsBehindDoubtsTest {
   private static final int UNHINDERED = MEASURED_MILLIS / STEP_MILLIS;
 
   private final Rig rig = new Rig();
-  private int longestWaitMillis;
 
   @Test
   void anInheritedCallThatHangsLeavesAConnectionItsRate() {
     takeOverWithACall();
 
-    assertThat(answersToOneConnection()).as("the bug still shows").isLessThan(UNHINDERED / 10);
-    abort("known bug: journal/bugs/requests-wait-after-a-takeover.md");
-  }
-
-  @Test
-  void noSingleRequestWaitsMuchOver300Millis() {
-    takeOverWithACall();
-
-    assertThat(answersToOneConnection()).isPositive();
-    assertThat(longestWaitMillis).isLessThan(350);
+    assertThat(answersToOneConnection()).isEqualTo(UNHINDERED);
   }
 
   @Test
@@ -73,7 +62,6 @@ class RequestsBehindDoubtsTest {
         waitMillis += STEP_MILLIS;
       } while (read.status == 0 && waitMillis < MEASURED_MILLIS);
       assertThat(read.status).isEqualTo(200);
-      longestWaitMillis = Math.max(longestWaitMillis, waitMillis);
       millis += waitMillis;
     }
     return answers;
