@@ -11,3 +11,7 @@ The other's node was killed after 8 s, and that reader saw the end after 82 s, o
 A slow watcher is still closed while its thread has too much memory pinned, as [security.md](../../docs/security.md) says.
 
 **Review.** We read the rules for closing again, and found none that closes a watcher whose socket keeps taking bytes on a thread that is not under pressure. The trial was not repeated.
+
+**The judge was wrong, and is mended.** A later record showed it: a node that was cut off closed its watchers, and a slow one read that close 32 s later.
+For a slow watcher, `promise-check.py` now also looks for a fault in the five seconds after anybody first saw its last version. Dating the close at exactly that moment was tried, and
+blamed a node that was killed 50 ms afterwards. The record now passes. With the cut and some other faults taken out of it, this close is reported again, and so are those of prompt watchers.
