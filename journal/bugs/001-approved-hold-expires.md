@@ -67,8 +67,8 @@ The review also found that the simulator could no longer see a late expiry: its 
 The cost is that an object's timers may be 800 ms late for as long as it has a call in doubt that keeps failing slowly, and such a call may be sent four times as often. A call that has been set aside on disk gets no last chance.
 The review also found `Reckoning` and `PAYMENTS` at least as strict as before the first fix: each keeps all its old conditions, and adds one.
 
-**Delays in the transport count against the wait.** An outside check on an overloaded machine, with a provider behind TLS, lost 67 approved holds when every node was killed at once. The first calls took 0.9 s to reach the provider.
-A node now sets up TLS as it starts, and not at its first call (`OutsideTlsTest`), and that check held when it was [repeated](../../faults/outside/verdicts.md#at-6b428ebc), at half the load. Looking up the name and the handshake still count. In the same run twelve more expired while
-their answers were held up for 1.8 s, either in the test's proxy or on the transport's thread. A stall of that thread alone goes unnoticed, since only the loop's ticks are timed. Both are open, and have no test.
+**Delays in the transport counted against the wait.** An outside check on an overloaded machine, with a provider behind TLS, lost 67 approved holds when every node was killed at once. The first calls took 0.9 s to reach the provider.
+A node now sets up TLS as it starts, and not at its first call (`OutsideTlsTest`), and that check held when it was [repeated](../../faults/outside/verdicts.md#at-6b428ebc), at half the load. Since then, [connecting no longer counts](connecting-used-up-the-wait.md). In the same run twelve more expired while
+their answers were held up for 1.8 s, either in the test's proxy or on the transport's thread. A stall of that thread alone goes unnoticed, since only the loop's ticks are timed. That is [open](calls-thread-stalls.md).
 
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

@@ -113,6 +113,17 @@ final class Doubts {
     caller.await(call, nowNanos + PATIENCE_NANOS);
   }
 
+  /** The node has spent the time since the last tick connecting, which is not the service's. */
+  void onConnecting(long nowNanos) {
+    onOwnDelay(nowNanos);
+    for (Caller caller : callers.values()) {
+      long leftNanos = caller.patientUntilNanos - tickedAtNanos;
+      if (leftNanos > 0) {
+        caller.patientUntilNanos = nowNanos + Math.min(leftNanos, PATIENCE_NANOS);
+      }
+    }
+  }
+
   /** The node has stood still since the last tick. */
   void onStall(long nowNanos) {
     long stallNanos = nowNanos - tickedAtNanos;

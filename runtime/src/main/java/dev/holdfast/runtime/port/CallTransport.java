@@ -25,6 +25,13 @@ public interface CallTransport {
   /** Called on the loop after new attempts, at most once a millisecond. They may wait for it. */
   default void flush() {}
 
+  /**
+   * For the loop: returns whether attempts are waiting for a first connection, and so unwritten.
+   */
+  default boolean isConnecting(Destination destination) {
+    return false;
+  }
+
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */
   record Attempt(
       Destination destination,

@@ -101,6 +101,7 @@ public final class Rig implements Clock {
 
   public HandLog log;
   public boolean workersSpin;
+  public boolean connecting;
   public int heapShortages;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
@@ -503,6 +504,11 @@ public final class Rig implements Clock {
     @Override
     public void flush() {
       unflushedCalls = 0;
+    }
+
+    @Override
+    public boolean isConnecting(Destination destination) {
+      return connecting;
     }
   }
 }

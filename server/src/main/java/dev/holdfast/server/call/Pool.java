@@ -50,6 +50,7 @@ final class Pool {
 
   private List<Call> ended = new ArrayList<>();
   private int open;
+  private volatile boolean connected;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -72,7 +73,12 @@ final class Pool {
     thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
   }
 
-  /** The one method that is called from another thread. */
+  /** For any thread. */
+  boolean isConnected() {
+    return connected;
+  }
+
+  /** For any thread. */
   void submit(List<Call> calls) {
     thread.execute(() -> {
       underWay.addAll(calls);
@@ -154,6 +160,7 @@ final class Pool {
     if (opening.isSuccess()) {
       Connection connection = opening.getNow();
       open++;
+      connected = true;
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
@@ -188,6 +195,7 @@ final class Pool {
 
   private void onClosed(Connection connection) {
     open--;
+    connected = open > 0;
     sockets.giveBack();
     withRoom.remove(connection);
     if (connection.wasRejected()) {

@@ -52,6 +52,10 @@ final class Caller implements AutoCloseable {
     return told.orTimeout(60, SECONDS);
   }
 
+  boolean isConnecting(Destination destination) {
+    return CompletableFuture.supplyAsync(() -> calls.isConnecting(destination), loop).join();
+  }
+
   @Override
   public void close() {
     calls.close();

@@ -320,6 +320,29 @@ class HttpCallsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theLoopIsToldWhileACallWaitsForItsFirstConnection(Wire wire) throws Exception {
+    var addresses = new CompletableFuture<InetAddress[]>();
+    var tls = new OutsideTls(certificate.trust());
+    try (var provider = new Provider(wire, certificate);
+        var caller = new Caller(2, 100, _ -> addresses.join(), tls)) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      assertThat(caller.isConnecting(destination)).isFalse();
+      var calls = startHeld(caller, destination, 1);
+      assertThat(caller.isConnecting(destination)).isTrue();
+
+      addresses.complete(Caller.LOOPBACK.resolve(Provider.HOST));
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      assertThat(caller.isConnecting(destination)).isFalse();
+      provider.release();
+      assertEachEchoes(calls);
+    } finally {
+      addresses.cancel(false);
+    }
+  }
+
   @Test
   void aHostsNextAddressIsTriedAfterOneFails() throws Exception {
     InetAddress[] addresses = {InetAddress.ofLiteral("::1"), InetAddress.getLoopbackAddress()};

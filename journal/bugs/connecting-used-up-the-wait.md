@@ -1,0 +1,21 @@
+# Connecting used up the time that a timer waits for a repeated call
+
+**Mended.** The 800 ms that a timer waits for a call in doubt ([001](001-approved-hold-expires.md)) now stand still while the node has no connection to write the call on.
+
+**How it showed.** With the provider behind HTTPS on an overloaded machine, 67 approved holds expired after a kill of all nodes. Their shards served from 22.5 and 22.7 s past the minute,
+and no call reached the provider until 23.4 s, although it repeats its answers at once.
+
+**Cause.** The wait began when the runtime handed the attempt to the transport. A new process had then still to start its threads, read the trust store, dial and shake hands.
+The record does not say how the 0.9 s were divided among those.
+
+**Fix.** `CallTransport.isConnecting` tells the loop that attempts are in a pool with no connection, and `Doubts` does not count such ticks. That ends as soon as an attempt fails, so a
+service that refuses connections delays nothing further. A node whose application has an HTTPS destination also sets up TLS as it starts (`OutsideTlsTest`).
+
+**Tests.** In `SlowTransportTest`, two tests failed without the fix, and four guard the bounds. `HttpCallsTest` has `theLoopIsToldWhileACallWaitsForItsFirstConnection`.
+The check that showed the bug passed afterwards, with 6,474 holds answered in time, but at a load of about 50 and not 200.
+
+**Cost.** After a takeover or a stall, timers in doubt are later by as long as connecting takes. A service that neither accepts nor refuses, or never ends its handshake, delays them until the
+first attempt times out and 800 ms more, and for ten seconds at most. Their objects' requests wait or are refused meanwhile. We prefer that to expiring a hold that was paid.
+
+**What still counts against the service.** The time that a call waits for a further connection while its pool has one, and connecting after a failed attempt.
+Either can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.

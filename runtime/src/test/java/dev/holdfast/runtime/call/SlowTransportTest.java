@@ -1,0 +1,113 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+
+/** The time that a node's transport takes is not the service's. */
+class SlowTransportTest {
+  private final List<String> lines = new ArrayList<>();
+  private Rig rig = new Rig();
+
+  @Test
+  void aServiceHasItsWholeTimeOnceTheNodeHasConnected() {
+    takeOverWithoutAConnection();
+    rig.passMillis(2000);
+    rig.connecting = false;
+    rig.passMillis(700);
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void butNoMore() {
+    takeOverWithoutAConnection();
+    rig.passMillis(2000);
+    rig.connecting = false;
+    rig.passMillis(850);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void aCallThatQueuesBehindAnUnwrittenOneIsAwaitedToo() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1));
+    rig.turn("other", thing -> thing.calls.post("/", "first"));
+    takeOverWithoutAConnection();
+    rig.passMillis(2000);
+    rig.connecting = false;
+
+    rig.service = call -> call.answer(200, "approved");
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(50);
+
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
+  void aServiceThatRefusesConnectionsDelaysATimerByLessThanASecond() {
+    rig.service = call -> call.done().accept(new CallTransport.Failed("refused"));
+    takeOverWithoutAConnection();
+    rig.passMillis(900);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void norDoesDiallingAgainAfterARefusalCount() {
+    takeOverWithoutAConnection();
+    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
+    rig.passMillis(900);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void aDialThatHangsIsAwaitedForTenSecondsAtMost() {
+    takeOverWithoutAConnection();
+    rig.passMillis(10_050);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aTimerWaitsForAnAnswerThatAStalledTransportHasNotRead() {
+    charge();
+    // The service answers at once. The loop ticks on, while the thread that reads stands still.
+    rig.passMillis(1800);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(lines).as("the known bug is gone").containsExactly("expiry", "charge=approved");
+    Assumptions.abort("known bug: journal/bugs/calls-thread-stalls.md");
+  }
+
+  private void charge() {
+    rig.onLine = lines::add;
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", Duration.ofSeconds(1));
+        });
+  }
+
+  private void takeOverWithoutAConnection() {
+    charge();
+    rig.calls.clear();
+    rig.wallOffsetMillis += 5000;
+    rig.connecting = true;
+    rig.takeOver(rig.b);
+  }
+}
