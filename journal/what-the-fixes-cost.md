@@ -1,7 +1,7 @@
 # What the fixes cost
 
-**In steady service the [fixes](bugs) cost about 5% more processor time, and no latency that we could tell from noise. After a takeover they cost much more,** because a show now
-waits for the calls that it inherited before it lets a hold expire. Nothing was tuned.
+**In steady service the [fixes](bugs) cost about 5% more processor time, and no latency that we could tell from noise. After a takeover they cost about 10%, and one stall in three was
+over three times as long.** We did not trace that stall. Nothing was tuned.
 
 Each row is three runs of each commit, in turn, on a virtual machine with 32 EPYC cores that ran nothing else. Times are in milliseconds, and every answer of every run was right.
 
@@ -12,10 +12,12 @@ Each row is three runs of each commit, in turn, on a virtual machine with 32 EPY
 | `bench sale --rate 8000 --duration 30s` | p99 | 179; 48.1; 14.7 | 191; 45.1; 47.9 | f7e1649 |
 | | the servers' cores | 15.9; 15.8; 15.9 | 16.8; 16.4; 16.3 | |
 | | seconds that the host withheld | 83; 52; 4 | 38; 5; 27 | |
-| `bench sale --rate 5000 --watchers 5000 --duration 20s --at 8s:kill-owner` | the longest stall | 244; 188; 208 | 317; 311; 314 | a4cb282 |
-| | p99 | 159; 94.7; 114 | **3,965; 5,439; 3,965** | |
+| `bench sale --rate 5000 --watchers 5000 --duration 20s --at 8s:kill-owner` | the longest stall | 205; 165; 243 | 136; **765**; 190 | 124aef8 |
+| | p99 | 130; 116; 140 | 177; **643**; 114 | |
+| | the servers' cores | 11.0; 10.3; 10.2 | 12.8; 11.5; 11.2 | |
 
 The host was busy during the sale at 8,000, so its p99 says little. In the calmest run of each commit it was 14.7 before and 45.1 after, which may be a real cost.
+At a4cb282 the sale with the kill had a p99 of 4.0 to 5.4 s. That was [a bug of the fixes](bugs/requests-wait-after-a-takeover.md), which this measurement found.
 
 ## Formats
 
