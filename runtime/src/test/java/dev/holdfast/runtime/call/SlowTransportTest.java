@@ -73,6 +73,24 @@ class SlowTransportTest {
   }
 
   @Test
+  void aFailureOfLongAgoDoesNotMakeConnectingCount() {
+    rig.takeOver(rig.b);
+    rig.turn("other", thing -> thing.calls.post("/", "first"));
+    rig.calls.removeFirst().answer(503, "busy");
+    rig.takeOver(rig.a);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(60_000);
+
+    takeOverWithoutAConnection();
+    rig.passMillis(1000);
+    rig.connecting = false;
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
   void aDialThatHangsIsAwaitedForTenSecondsAtMost() {
     takeOverWithoutAConnection();
     rig.passMillis(10_050);

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -73,6 +74,12 @@ class TimeOutStormTest {
     }
     assertThat(rig.parked()).isEmpty();
     assertThat(rig.owner().shards.stats().pendingCalls()).isZero();
+  }
+
+  /** In this storm a rewind takes a call out of the window, and a stall follows. */
+  @Test
+  void norOneToACallThatHasLeftTheWindow() {
+    timersPassNoAnswerAndAreNeverSeenLate(713);
   }
 
   private void start(int seed) {
