@@ -71,4 +71,11 @@ The review also found `Reckoning` and `PAYMENTS` at least as strict as before th
 A node now sets up TLS as it starts, and not at its first call (`OutsideTlsTest`), and that check held when it was [repeated](../../faults/outside/verdicts.md#at-6b428ebc), at half the load. Since then, [connecting no longer counts](connecting-used-up-the-wait.md). In the same run twelve more expired while
 their answers were held up for 1.8 s, either in the test's proxy or on the transport's thread. A stall of that thread alone goes unnoticed, since only the loop's ticks are timed. That is [open](calls-thread-stalls.md).
 
+**A third review** ran 1,000 storms, and found three more ways past an answer. The first two are mended, and nobody has yet tried to break those mends.
+
+- A stall put in doubt only the calls in memory, and missed one that had left the window during its attempt (`TimeOutStormTest.norOneToACallThatHasLeftTheWindow`).
+- One failure, however old, made connecting count against the service again. It is now forgotten after 20 s (`SlowTransportTest.aFailureOfLongAgoDoesNotMakeConnectingCount`).
+- **Open:** an object gets one last chance in 800 ms. If the provider recovers between two of its timers that are closer than that, the second hold expires unasked. `LastChancesTest` shows it as a known bug,
+  and storm 255 of `-Dholdfast.storms=1000` still fails in a like way. Making the timer wait mended both, but broke a bound that `InheritedCallsTest` keeps, so it was dropped.
+
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

@@ -18,3 +18,5 @@ A node tries each second to save the history, until it succeeds.
 `accept-loss` goes on without that jar's history.
 
 **Not taken.** A start that waits until other nodes have saved the history would not know whom to wait for, and would hold up a cluster that starts one node at a time.
+
+**Open, from a review.** If a jar is admitted, and the coordinator is then put back with no shard's record changed, nothing stops and the history lacks the jar. By reading, a new node then refuses a peer on that jar until a node that remembers it restarts. This has no test.

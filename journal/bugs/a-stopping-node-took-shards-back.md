@@ -9,3 +9,5 @@
 **Test.** `HandoverStoriesTest.aLeavingNodeTakesNoShardThatItIsOffered`. The overloaded run was not repeated.
 
 **Cost.** An owner that invites such a node pauses for up to 70 ms in vain. Nodes that are all stopped at once each wait out the three seconds of their handover.
+
+**Review.** It held with two nodes leaving, and with a dead owner. It has one more cost: a lender that is leaving ignores a stranded claimant's invitation, so with a stalled snapshot the shard was shut for 2 s and not 10 ms.

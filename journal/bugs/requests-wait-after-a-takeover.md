@@ -25,3 +25,5 @@ At 124aef8 the same sale had a p99 of 177, 643 and 114 ms in three runs.
 **The cost.** A request may see a timer 900 ms late, where the first mend of 002 allowed 500. That leaves 100 ms of the contract's second for a difference between the clocks of the owner and of whoever asks.
 
 **Rejected.** To stop waiting for an attempt that has hung for long would expire holds whose slow repeat is still answered in time, which is the worse bug.
+
+**Review.** In 1,000 storms, no request that came over 900 ms late passed a timer. One that is let in just before can be answered later: behind a worker that stalled for 250 ms, a request that came at 890 ms was told "held" at 1.14 s.
