@@ -115,6 +115,11 @@ final class RunOptions {
       description = "Where worker 0 listens for the others' reports.")
   @Nullable InetSocketAddress first;
 
+  /**
+   * Shows how the cluster does on a shared host's bad day; it took 49% of the cores' time when
+   * measured. It is off because it needs CAP_SYS_NICE, and slows the whole machine. Turn it on to
+   * judge a cluster for shared hosts. See journal/the-sale-benchmark.md.
+   */
   @Option(
       names = "--busy-host",
       description = "Take half of every core's time from all but the buyers and the provider.")

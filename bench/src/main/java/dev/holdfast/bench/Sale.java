@@ -47,12 +47,22 @@ final class Sale extends Workload {
       description = "Draw the whole mix from wide ranges. Flags that you give still count.")
   @Nullable Long vary;
 
+  /**
+   * Finds the rate that a cluster carries, to within 10%. It is off because each of its trials is a
+   * whole sale. Turn it on to size a cluster, or to compare two builds. See
+   * journal/the-sale-benchmark.md.
+   */
   @Option(
       order = Workloads.FIRST,
       names = "--find-capacity",
       description = "Search for the highest rate with a p99 within 10 ms and no growing backlog.")
   boolean findCapacity;
 
+  /**
+   * Saves a search time by ending a run whose p99 can no longer meet the goal; how much was not
+   * measured. It is off because such a run's figures are partial. Only {@link CapacitySearch} turns
+   * it on. See journal/the-sale-benchmark.md.
+   */
   @Option(names = CapacitySearch.TRIAL, hidden = true)
   boolean trial;
 

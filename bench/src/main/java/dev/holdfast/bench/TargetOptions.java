@@ -109,6 +109,11 @@ final class TargetOptions {
       description = "How long an event lasts if it names no length.")
   Duration outage;
 
+  /**
+   * Keeps faults to their schedule. It is off so that each fault's effect is measured alone. Turn
+   * it on to time a fault that strikes during a recovery. There is no gain to measure, and
+   * journal/benchmark-design.md, the entry on the benchmark, does not discuss it.
+   */
   @Option(
       names = "--overlap",
       description = "Strike a node at its time even if the last event is not over.")

@@ -210,6 +210,11 @@ final class Workloads {
     @Option(order = FIRST, names = "--zipf", paramLabel = "S", description = ZIPF)
     double zipf = 1;
 
+    /**
+     * Lets the load run against another system. It is off because such a server cannot be audited
+     * as Larkfield is. Turn it on only for such a comparison. There is no gain to measure, and
+     * journal/benchmark-design.md, the entry on the benchmark, does not discuss it.
+     */
     @Option(
         order = FIRST,
         names = "--peer",

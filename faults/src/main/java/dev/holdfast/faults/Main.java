@@ -87,6 +87,11 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--notebooks-rate", description = "And on each cluster of Notebooks.")
   private int notebooksRate = 300;
 
+  /**
+   * Tells a failure of upgrades from any other. It is off because the check would then cover no
+   * upgrade or rollback. Turn it on to narrow a failure down. Any time that it saves was not
+   * measured. See journal/notebooks.md.
+   */
   @Option(
       names = "--no-upgrade",
       description = "Keep Notebooks on its first jar, with no rollback.")
@@ -132,12 +137,21 @@ public final class Main implements Callable<Integer> {
       description = "How long a replica may be away before it is replaced.")
   private int repairGraceSeconds = 8;
 
+  /**
+   * Shows that the check can catch a bug. It is off because it breaks the server on purpose. Turn
+   * it on after changing the check. Each plant's verdict is in journal/history-check.md.
+   */
   @Option(
       names = "--plant",
       paramLabel = "NAME",
       description = "Check a server with this bug from plants/ in it, to see the check fail.")
   private @Nullable String plant;
 
+  /**
+   * Covers the TLS code of every port. It is off because TLS is off in the cluster, where it took
+   * 37% more CPU in one pair of runs. Turn it on before a release, and after changing links or
+   * ports. See journal/security.md.
+   */
   @Option(
       names = "--tls",
       arity = "0..1",

@@ -34,15 +34,34 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "S", description = "Run this one seed.")
   private @Nullable Long seed;
 
+  /**
+   * Shows how a seed came to fail. It is off because a sweep needs only verdicts. Turn it on for a
+   * seed that failed. Its cost was not measured. See journal/simulator.md.
+   */
   @Option(names = "--trace", description = "With --seed: tell what happens.")
   private boolean trace;
 
+  /**
+   * Shows what the nodes sent each other. It is off because frames bury the rest of a trace. Turn
+   * it on when the trace alone does not explain a failure. Its cost was not measured. See
+   * journal/simulator.md.
+   */
   @Option(names = "--frames", description = "With --seed: tell of every frame too.")
   private boolean frames;
 
+  /**
+   * Shows whether a bug reaches a client. It is off because it catches less: a missing sync in 78
+   * of 600 seeds, against 107 of 107 with the oracle. Turn it on to judge the outside checks
+   * against a plant. See journal/simulator.md.
+   */
   @Option(names = "--outside-only", description = "Check only what clients and services see.")
   private boolean outsideOnly;
 
+  /**
+   * Covers accepted losses: 40 of its first 40 seeds caught a bug that the usual storm could not.
+   * It is off because the usual checks forgive no loss. Turn it on, as a second sweep, after
+   * changing messages, repair or accept-loss. See journal/message-numbers-after-a-loss.md.
+   */
   @Option(names = "--losses", description = "Lose majorities, accept that, and check messages.")
   private boolean losses;
 

@@ -44,6 +44,11 @@ final class ClusterCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "PORT", description = "The lowest port used: 7000.")
   @Nullable Integer basePort;
 
+  /**
+   * Runs the local cluster as one in production would run. It is off because this cluster is on
+   * loopback, and every client would need its authority. Turn it on to try clients and commands
+   * against TLS. In one pair of runs it took 37% more CPU. See journal/security.md.
+   */
   @Option(
       names = "--tls",
       description = "TLS on every port, and an admin token. The files are made in DIR/tls.")

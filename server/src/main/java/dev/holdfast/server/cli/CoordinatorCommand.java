@@ -46,6 +46,11 @@ final class CoordinatorCommand implements Callable<Integer> {
       description = "A folder that a reboot empties, and that is never backed up with the data.")
   Path runFolder = Boot.defaultRunFolder();
 
+  /**
+   * Ends a wait that would otherwise last for ever, so there is no gain to measure. It is off
+   * because the absent member may have the newest copy. Turn it on only after a power cut, for a
+   * member that cannot return. See journal/coordinator-disks.md.
+   */
   @Option(
       names = "--presume-lost",
       split = ",",

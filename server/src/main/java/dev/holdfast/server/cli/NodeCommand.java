@@ -120,6 +120,11 @@ final class NodeCommand implements Callable<Integer> {
               + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
   Duration rehearsal = REHEARSAL;
 
+  /**
+   * Lets a shop's pages use a cluster at another origin. It is off because any origin named here
+   * can act as a signed-in visitor. Turn it on for your own pages only. It is not about speed, and
+   * nothing was measured. See journal/bugs/078-other-site-acts-as-a-user.md.
+   */
   @Option(
       names = "--allow-origin",
       paramLabel = "ORIGIN",
@@ -130,6 +135,11 @@ final class NodeCommand implements Callable<Integer> {
               + " visitors' cookies, as the node's own pages may.")
   List<String> origins = new ArrayList<>();
 
+  /**
+   * Lets operators reach a plain admin port by a DNS name. It is off because a web page could point
+   * a name of its own at that port. Turn it on for a name that you control. It is not about speed,
+   * and nothing was measured. See journal/bugs/077-web-page-drives-admin-port.md.
+   */
   @Option(
       names = "--admin-host",
       paramLabel = "NAME",

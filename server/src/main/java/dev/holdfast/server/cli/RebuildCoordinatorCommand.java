@@ -42,6 +42,11 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
       description = "Nodes that will never return. Their names are barred, as by declare-lost.")
   List<String> lost = new ArrayList<>();
 
+  /**
+   * Lets the rebuild go on without the lost nodes; there is no gain to measure. It is off because
+   * only a person can know that they are gone for good. Turn it on once you have made sure of that.
+   * See journal/rebuilding-the-coordinator.md.
+   */
   @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
   boolean switchedOff;
 

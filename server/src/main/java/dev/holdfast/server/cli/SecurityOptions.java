@@ -11,6 +11,12 @@ import picocli.CommandLine.Option;
 
 /** How a node, or a member of the coordinator, guards its ports. */
 final class SecurityOptions {
+  /**
+   * Keeps strangers from reading traffic, joining the cluster or giving it commands. It is off
+   * because it needs certificates, and without it a process stays on loopback. Turn it on whenever
+   * other machines can reach a port. In one pair of runs it took 37% more CPU, and added 0.7 ms at
+   * the median (docs/security.md). See journal/security.md.
+   */
   @Option(
       names = "--tls",
       paramLabel = "DIR",
@@ -18,6 +24,11 @@ final class SecurityOptions {
       description = "This machine's folder from holdfast certs. It turns on TLS on every port.")
   @Nullable Path folder;
 
+  /**
+   * Lets a cluster span machines without certificates, and saves the 37% more CPU that TLS took in
+   * one pair of runs. It is off because whoever reaches the coordinator could take a shard over.
+   * Turn it on only in a network where every host is trusted. See journal/security.md.
+   */
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback without --tls. Whoever reaches a port is trusted.")

@@ -25,6 +25,11 @@ public final class DeclareLostCommand implements Callable<Integer> {
 
   @Mixin AdminPort admin;
 
+  /**
+   * Lets the command bar the nodes; there is no gain to measure. It is off because only a person
+   * can know that they are gone for good. Turn it on once you have made sure of that. See
+   * journal/operators-commands.md.
+   */
   @Option(names = CONFIRMATION, description = "Confirms that these nodes can never run again.")
   boolean switchedOff;
 

@@ -23,9 +23,19 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Mixin AdminPort admin;
 
+  /**
+   * Reverses the command, whose usual purpose is to empty a node. Turn it on when the node is to
+   * stay after all. There is no gain to measure, and journal/operators-commands.md, the entry on
+   * these commands, does not discuss it.
+   */
   @Option(names = "--undo", description = "Let the node hold replicas again.")
   boolean undo;
 
+  /**
+   * Frees the terminal, and makes the drain no faster. It is off so that success means that the
+   * node may be stopped. Turn it on in a script that watches the status itself. Nothing was
+   * measured, and journal/operators-commands.md, the entry on these commands, does not discuss it.
+   */
   @Option(names = "--no-wait", description = "Return at once; holdfast status shows the progress.")
   boolean noWait;
 

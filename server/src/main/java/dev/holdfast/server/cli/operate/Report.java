@@ -7,6 +7,11 @@ import picocli.CommandLine.Option;
 
 /** What a command prints: text for people, or one JSON value for scripts. */
 final class Report {
+  /**
+   * Gives scripts a result that they can parse. It is off because people read text more easily.
+   * Turn it on in scripts. There is no gain to measure, and journal/operators-commands.md, the
+   * entry on these commands, does not discuss it.
+   */
   @Option(names = "--json", description = "Print the result as JSON, and all else on stderr.")
   boolean json;
 
