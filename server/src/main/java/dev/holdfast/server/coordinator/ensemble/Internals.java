@@ -2,7 +2,7 @@ package dev.holdfast.server.coordinator.ensemble;
 
 import java.lang.reflect.Field;
 
-/** Reaches ZooKeeper's listeners, for which it has no hook. */
+/** Reaches ZooKeeper's listeners and threads, for which it has no hook. */
 final class Internals {
   private Internals() {}
 

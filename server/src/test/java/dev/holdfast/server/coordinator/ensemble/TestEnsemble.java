@@ -90,6 +90,10 @@ public final class TestEnsemble implements AutoCloseable {
         .until(() -> running.keySet().stream().allMatch(this::isServing));
   }
 
+  MarkingPeer peer(int id) {
+    return (MarkingPeer) Internals.read(running.get(id).member(), "voting");
+  }
+
   boolean isAnyServing() {
     return running.keySet().stream().anyMatch(this::isServing);
   }
