@@ -1,35 +1,61 @@
 package dev.holdfast.runtime.call;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.timer.Precedence;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.SequencedMap;
+import java.util.TreeSet;
 
 /**
  * One outbox's calls that were in {@linkplain Doubts doubt}, and have failed since. Such a call
- * backs off for seconds, in which its service may have recovered. So when a timer of its caller is
- * due, it is sent at once, and the timer waits for that attempt until it is nearly a second late.
- * It holds only calls that are in the window. For the loop only.
+ * backs off for seconds, in which its service may have recovered. So a timer of its caller waits,
+ * for under a second, until an attempt that began after the timer's time has failed too. Meanwhile
+ * the call hardly backs off. It holds only calls that are in the window. For the loop only.
  */
 final class LastChances {
+  /** However many timers wait for a call, it rests for this long after a failure. */
+  private static final long REST_NANOS = MILLISECONDS.toNanos(Precedence.BRIEF_MILLIS);
+
+  private static final Comparator<Failure> OLDEST_FIRST =
+      (a, b) ->
+          a.askedAtNanos == b.askedAtNanos
+              ? a.call.key().compareTo(b.call.key())
+              : Long.signum(a.askedAtNanos - b.askedAtNanos);
+
   private final Dispatcher dispatcher;
   private final Map<ObjectAddress, Caller> callers = new HashMap<>();
 
+  /** The service has not answered the call when it was last asked. */
+  private record Failure(PendingCall call, long askedAtNanos) {}
+
   private static final class Caller {
-    final Set<PendingCall> calls = new LinkedHashSet<>();
-    final Set<PendingCall> awaited = new HashSet<>();
+    final Map<PendingCall, Failure> failures = new HashMap<>();
+    final TreeSet<Failure> byAge = new TreeSet<>(OLDEST_FIRST);
 
-    /** However many timers it has, its calls get no new chance until a while after this. */
-    long givenAtNanos;
+    /** The calls that have not been hastened since they began to back off, and when that was. */
+    final SequencedMap<PendingCall, Long> resting = new LinkedHashMap<>();
 
-    /** The chance is for timers that something else had held up, such as a stall. */
-    boolean belated;
+    long lastGivenAtNanos;
+
+    /** Timers that something else had held up, such as a stall, wait until then however late. */
+    long patientUntilNanos;
 
     Caller(long nowNanos) {
-      givenAtNanos = nowNanos;
+      lastGivenAtNanos = nowNanos;
+      patientUntilNanos = nowNanos;
+    }
+
+    void forget(PendingCall call) {
+      Failure failure = failures.remove(call);
+      if (failure != null) {
+        byAge.remove(failure);
+        resting.remove(call);
+      }
     }
   }
 
@@ -37,52 +63,67 @@ final class LastChances {
     this.dispatcher = dispatcher;
   }
 
-  void onBackOff(PendingCall call, long nowNanos) {
+  /** {@code attempted} is false if the call backs off for a reason that is not the service's. */
+  void onBackOff(PendingCall call, boolean attempted, long nowNanos) {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(nowNanos));
-    caller.calls.add(call);
-    caller.awaited.remove(call);
+    if (attempted || !caller.failures.containsKey(call)) {
+      caller.forget(call);
+      var failure = new Failure(call, attempted ? call.attemptedAtNanos() : nowNanos);
+      caller.failures.put(call, failure);
+      caller.byAge.add(failure);
+    }
+    caller.resting.putLast(call, nowNanos);
   }
 
   /** The call has been answered, or has left the window. */
   void remove(PendingCall call) {
     Caller caller = callers.isEmpty() ? null : callers.get(call.caller());
-    if (caller != null && caller.calls.remove(call)) {
-      caller.awaited.remove(call);
-      if (caller.calls.isEmpty()) {
+    if (caller != null) {
+      caller.forget(call);
+      if (caller.failures.isEmpty()) {
         callers.remove(call.caller());
       }
     }
   }
 
   /** Gives an object's calls their chance, and returns whether a timer so late must wait for it. */
-  boolean give(ObjectAddress object, long lateMillis, long nowNanos) {
+  boolean give(ObjectAddress object, long lateMillis, boolean brief, long nowNanos) {
     Caller caller = callers.get(object);
     if (caller == null) {
       return false;
     }
-    boolean late = lateMillis >= Doubts.PATIENCE_MILLIS;
-    long sinceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - caller.givenAtNanos);
-    // A late timer gets a chance only if there has been none since shortly before its time.
-    if (sinceMillis >= Doubts.PATIENCE_MILLIS + (late ? lateMillis : 0)) {
-      caller.givenAtNanos = nowNanos;
-      caller.belated = late;
-      caller.awaited.clear();
-      // A service that is down, and has a queue, is being asked all the time, stalls apart.
-      if (late || !dispatcher.isDown() || !dispatcher.hasQueue()) {
-        hasten(caller, nowNanos);
-      }
+    if (nowNanos - caller.lastGivenAtNanos > CallOutbox.STALL_NANOS) {
+      caller.patientUntilNanos = nowNanos + Doubts.PATIENCE_NANOS;
     }
-    return !caller.awaited.isEmpty()
-        && (!late || (caller.belated && nowNanos - caller.givenAtNanos < Doubts.PATIENCE_NANOS));
+    caller.lastGivenAtNanos = nowNanos;
+    long dueAtNanos = nowNanos - MILLISECONDS.toNanos(lateMillis);
+    forgetHanging(caller, dueAtNanos - Doubts.PATIENCE_NANOS);
+    // An object that ticks quickly would otherwise tick only as often as its calls may be sent.
+    long sinceNanos = brief ? dueAtNanos - Doubts.PATIENCE_NANOS : dueAtNanos;
+    if (caller.byAge.isEmpty() || caller.byAge.first().askedAtNanos - sinceNanos >= 0) {
+      return false;
+    }
+    hasten(caller, nowNanos - REST_NANOS);
+    return lateMillis < Doubts.PATIENCE_MILLIS || nowNanos - caller.patientUntilNanos < 0;
   }
 
-  private void hasten(Caller caller, long nowNanos) {
-    for (PendingCall call : caller.calls) {
+  /** An attempt that has hung for long is not worth making every timer late. */
+  private static void forgetHanging(Caller caller, long beforeNanos) {
+    while (!caller.byAge.isEmpty()) {
+      PendingCall call = caller.byAge.first().call;
+      if (!call.isUnderWay() || call.attemptedAtNanos() - beforeNanos > 0) {
+        return;
+      }
+      caller.forget(call);
+    }
+  }
+
+  private void hasten(Caller caller, long restingSinceNanos) {
+    while (!caller.resting.isEmpty()
+        && caller.resting.firstEntry().getValue() - restingSinceNanos <= 0) {
+      PendingCall call = caller.resting.pollFirstEntry().getKey();
       if (!call.isUnderWay()) {
         dispatcher.hasten(call);
-        caller.awaited.add(call);
-      } else if (nowNanos - call.attemptedAtNanos() < Doubts.PATIENCE_NANOS) {
-        caller.awaited.add(call);
       }
     }
   }

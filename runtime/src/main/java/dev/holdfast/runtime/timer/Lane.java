@@ -119,7 +119,7 @@ final class Lane {
   private boolean mustWait() {
     long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
     return host.ports().clock().nanos() - restsUntilNanos < 0
-        || timers.mustWait(object, nextDueMillis);
+        || timers.mustWait(object, nextDueMillis, !due.isEmpty() && due.element().isBrief());
   }
 
   private boolean isSlow(long nowNanos) {

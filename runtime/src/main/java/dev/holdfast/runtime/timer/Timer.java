@@ -14,20 +14,26 @@ import org.jspecify.annotations.Nullable;
 final class Timer extends Row implements Event {
   private final ShardTimers timers;
   private final long dueMillis;
+  private final boolean brief;
 
   /** Null until the timer is due. */
   private @Nullable Lane lane;
 
   private long deliveredAtNanos;
 
-  Timer(ShardTimers timers, Key key, byte[] value) {
+  Timer(ShardTimers timers, Key key, byte[] value, boolean brief) {
     super(key, value);
     this.timers = timers;
+    this.brief = brief;
     dueMillis = TimerId.dueOfRow(key);
   }
 
   long dueMillis() {
     return dueMillis;
+  }
+
+  boolean isBrief() {
+    return brief;
   }
 
   void deliveredAt(long nowNanos) {
