@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -55,6 +56,9 @@ final class Doubts {
 
     long patientUntilNanos;
 
+    /** The first tick by which the transport had all the attempts that are awaited. */
+    OptionalLong handedOverAtNanos = OptionalLong.empty();
+
     Caller(long sinceNanos) {
       this.sinceNanos = sinceNanos;
       patientUntilNanos = sinceNanos;
@@ -64,6 +68,7 @@ final class Doubts {
       sent.add(call.key());
       if (call.isUnderWay()) {
         underWay.add(call.key());
+        handedOverAtNanos = OptionalLong.empty();
       }
       if (untilNanos - patientUntilNanos > 0) {
         patientUntilNanos = untilNanos;
@@ -113,12 +118,18 @@ final class Doubts {
     caller.await(call, nowNanos + PATIENCE_NANOS);
   }
 
-  /** The node has spent the time since the last tick connecting, which is not the service's. */
-  void onConnecting(long nowNanos) {
+  /**
+   * Attempts are written in order, and none of those that were started so long ago or later may
+   * have been. A whole tick that is spent so is not the service's time.
+   */
+  void onUnwritten(long unwrittenNanos, long nowNanos) {
+    if (unwrittenNanos == 0 || unwrittenNanos < nowNanos - tickedAtNanos) {
+      return;
+    }
     onOwnDelay(nowNanos);
     for (Caller caller : callers.values()) {
       long leftNanos = caller.patientUntilNanos - tickedAtNanos;
-      if (leftNanos > 0) {
+      if (leftNanos > 0 && nowNanos - caller.handedOverAtNanos.orElse(nowNanos) <= unwrittenNanos) {
         caller.patientUntilNanos = nowNanos + Math.min(leftNanos, PATIENCE_NANOS);
       }
     }
@@ -191,6 +202,11 @@ final class Doubts {
   void tick(long nowNanos) {
     tickedAtNanos = nowNanos;
     callers.values().removeIf(it -> !awaitsSent(it, 0) && (it.unsent.isEmpty() || !isInheriting()));
+    for (Caller caller : callers.values()) {
+      if (caller.handedOverAtNanos.isEmpty()) {
+        caller.handedOverAtNanos = OptionalLong.of(nowNanos);
+      }
+    }
     countSent(callers.values().stream().mapToInt(it -> it.sent.size()).sum());
   }
 

@@ -11,7 +11,8 @@ import java.util.Set;
  * One outbox's calls whose answers came, and could not be handled just then: they need another jar,
  * or their handler has no thread to spare. Such a call is sent again. Since it is known to have
  * been answered, its caller's timers wait for it however long that takes. The callers' turns write
- * this, so it also stops a timer that is next in the mailbox. Any thread may use it.
+ * this, so it also stops a timer that is next in the mailbox. For that alone, it briefly has the
+ * calls whose handlers threw. Any thread may use it.
  */
 final class PostponedAnswers {
   /** Any beyond these are only in {@linkplain Doubts doubt}. */

@@ -26,10 +26,19 @@ public interface CallTransport {
   default void flush() {}
 
   /**
-   * For the loop: returns whether attempts are waiting for a first connection, and so unwritten.
+   * For the loop: returns how long ago the oldest attempt that is still unwritten was started, or 0
+   * if there is none. It waits for a connection, or for the transport's thread.
    */
-  default boolean isConnecting(Destination destination) {
-    return false;
+  default long unwrittenNanos(Destination destination) {
+    return 0;
+  }
+
+  /**
+   * For the loop, at each tick: returns for how long a response may have been on this machine
+   * without being reported.
+   */
+  default long unreadNanos(Destination destination) {
+    return 0;
   }
 
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */

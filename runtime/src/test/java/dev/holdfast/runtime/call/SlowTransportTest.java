@@ -8,8 +8,11 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The time that a node's transport takes is not the service's. */
 class SlowTransportTest {
@@ -100,15 +103,80 @@ class SlowTransportTest {
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aTimerWaitsForAnAnswerThatAStalledTransportHasNotRead() {
+  void aDialThatHangsMakesNoTimerASecondLate() {
+    takeOverWithoutAConnection();
+    rig.passMillis(1000);
+
+    assertThat(lines).as("the bug still shows").isEmpty();
+    Assumptions.abort("known bug: journal/bugs/connecting-used-up-the-wait.md");
+  }
+
+  @Test
+  void theWaitForAFurtherConnectionDoesNotCountEither() {
     charge();
-    // The service answers at once. The loop ticks on, while the thread that reads stands still.
-    rig.passMillis(1800);
+    rig.calls.clear();
+    rig.passMillis(500);
+    rig.wallOffsetMillis += 5000;
+    rig.unwrittenSinceNanos = OptionalLong.of(rig.nanos());
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+    rig.unwrittenSinceNanos = OptionalLong.empty();
+    rig.passMillis(700);
+
     rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(20);
 
-    assertThat(lines).as("the known bug is gone").containsExactly("expiry", "charge=approved");
-    Assumptions.abort("known bug: journal/bugs/calls-thread-stalls.md");
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void butThatOfALaterAttemptDoes() {
+    charge();
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.b);
+    rig.passMillis(200);
+    rig.unwrittenSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(700);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1800", "990, 100", "990, 1800", "0, 30000"})
+  void aTimerWaitsForAnAnswerThatAStalledTransportHasNotRead(int fromMillis, int forMillis) {
+    charge();
+    rig.passMillis(fromMillis);
+    // The service answers at once. The loop ticks on, while the thread that reads stands still.
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(forMillis);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.settle();
+    rig.unreadSinceNanos = OptionalLong.empty();
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anObjectWithNoCallUnderWayHardlyWaitsForIt() {
+    charge();
+    rig.turn("y", thing -> thing.timers.set("alarm", Duration.ofSeconds(1)));
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(1250);
+
+    assertThat(lines).containsExactly("alarm");
+  }
+
+  @Test
+  void aTransportThatIsAlwaysBehindDelaysATimerByNoMoreThanThat() {
+    charge();
+    for (int millis = 0; millis < 1350; millis += 10) {
+      assertThat(millis > 1290 || lines.isEmpty()).isTrue();
+      rig.unreadSinceNanos = OptionalLong.of(rig.nanos() - Duration.ofMillis(300).toNanos());
+      rig.passMillis(10);
+    }
+
+    assertThat(lines).containsExactly("expiry");
   }
 
   private void charge() {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timer that is a call's time-out must not pass an answer that the service gave in time. */
 class TimeOutsTest {
@@ -305,6 +307,42 @@ class TimeOutsTest {
     rig.passMillis(20);
 
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoBeforeATimerThatIsInTheMailboxAlready(boolean logSyncs) {
+    charge();
+    rig.passMillis(990);
+    var slowWork = new ArrayList<Runnable>();
+    rig.stallsWorker = slowWork::add;
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(50);
+
+    rig.poison.add("charge=approved");
+    rig.log.syncs = logSyncs;
+    rig.stallsWorker = _ -> false;
+    slowWork.forEach(Runnable::run);
+    rig.passMillis(20);
+    rig.poison.clear();
+    rig.log.syncs = true;
+    rig.passMillis(200);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void whichWaitsForUnderASecondIfTheServiceThenFails() {
+    charge();
+    rig.passMillis(990);
+    rig.poison.add("charge=approved");
+    rig.service = call -> call.answer(503, "down");
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(900);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
   }
 
   private void charge() {

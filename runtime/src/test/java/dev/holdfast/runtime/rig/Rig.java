@@ -43,6 +43,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -98,6 +99,12 @@ public final class Rig implements Clock {
 
   /** Carries out each post to the loop, so that a worker can stall before or after it. */
   public Consumer<Runnable> aroundPost = Runnable::run;
+
+  /** When the oldest attempt that waits for a further connection was started. */
+  public OptionalLong unwrittenSinceNanos = OptionalLong.empty();
+
+  /** Since when the transport's thread has stood still. */
+  public OptionalLong unreadSinceNanos = OptionalLong.empty();
 
   public HandLog log;
   public boolean workersSpin;
@@ -507,8 +514,13 @@ public final class Rig implements Clock {
     }
 
     @Override
-    public boolean isConnecting(Destination destination) {
-      return connecting;
+    public long unwrittenNanos(Destination destination) {
+      return connecting ? nanos : unwrittenSinceNanos.stream().map(it -> nanos - it).sum();
+    }
+
+    @Override
+    public long unreadNanos(Destination destination) {
+      return unreadSinceNanos.stream().map(it -> nanos - it).sum();
     }
   }
 }

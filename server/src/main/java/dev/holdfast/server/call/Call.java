@@ -20,18 +20,18 @@ final class Call {
 
   private final Attempt attempt;
   private final Consumer<Outcome> done;
-  private final long deadlineNanos;
+  private final long startedAtNanos = System.nanoTime();
   private final Consumer<Call> onEnd;
   private @Nullable Runnable abort;
+  private volatile boolean awaitsConnection = true;
   private int status;
   private byte[] body = EMPTY;
   private int bodyBytes;
   private @Nullable Outcome outcome;
 
-  Call(Attempt attempt, Consumer<Outcome> done, long deadlineNanos, Consumer<Call> onEnd) {
+  Call(Attempt attempt, Consumer<Outcome> done, Consumer<Call> onEnd) {
     this.attempt = attempt;
     this.done = done;
-    this.deadlineNanos = deadlineNanos;
     this.onEnd = onEnd;
   }
 
@@ -39,13 +39,23 @@ final class Call {
     return attempt;
   }
 
+  long startedAtNanos() {
+    return startedAtNanos;
+  }
+
   long deadlineNanos() {
-    return deadlineNanos;
+    return startedAtNanos + attempt.destination().timeout().toNanos();
+  }
+
+  /** For any thread. */
+  boolean awaitsConnection() {
+    return awaitsConnection;
   }
 
   /** Notes that a connection carries the call, and how to free that connection of it. */
   void sent(Runnable abort) {
     this.abort = abort;
+    awaitsConnection = false;
   }
 
   boolean wasSent() {
@@ -124,6 +134,7 @@ final class Call {
       return false;
     }
     outcome = how;
+    awaitsConnection = false;
     body = EMPTY;
     bodyBytes = 0;
     onEnd.accept(this);

@@ -50,7 +50,6 @@ final class Pool {
 
   private List<Call> ended = new ArrayList<>();
   private int open;
-  private volatile boolean connected;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -71,11 +70,6 @@ final class Pool {
     this.onEnded = onEnded;
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
     thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
-  }
-
-  /** For any thread. */
-  boolean isConnected() {
-    return connected;
   }
 
   /** For any thread. */
@@ -160,7 +154,6 @@ final class Pool {
     if (opening.isSuccess()) {
       Connection connection = opening.getNow();
       open++;
-      connected = true;
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
@@ -195,7 +188,6 @@ final class Pool {
 
   private void onClosed(Connection connection) {
     open--;
-    connected = open > 0;
     sockets.giveBack();
     withRoom.remove(connection);
     if (connection.wasRejected()) {

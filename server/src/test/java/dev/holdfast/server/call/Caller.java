@@ -53,7 +53,11 @@ final class Caller implements AutoCloseable {
   }
 
   boolean isConnecting(Destination destination) {
-    return CompletableFuture.supplyAsync(() -> calls.isConnecting(destination), loop).join();
+    return CompletableFuture.supplyAsync(() -> calls.unwrittenNanos(destination) > 0, loop).join();
+  }
+
+  long unreadNanos(Destination destination) {
+    return CompletableFuture.supplyAsync(() -> calls.unreadNanos(destination), loop).join();
   }
 
   @Override

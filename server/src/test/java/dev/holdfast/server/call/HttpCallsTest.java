@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -340,6 +341,65 @@ class HttpCallsTest {
       assertEachEchoes(calls);
     } finally {
       addresses.cancel(false);
+    }
+  }
+
+  @Test
+  void andWhileOneWaitsForAFurtherConnection() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      var calls = startHeld(caller, destination, 2);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      assertThat(caller.isConnecting(destination)).isTrue();
+
+      provider.held.remove().run();
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      assertThat(caller.isConnecting(destination)).isFalse();
+      provider.release();
+      assertEachEchoes(calls);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theLoopIsToldForHowLongAnAnswerMayHaveGoneUnread(Wire wire) throws Exception {
+    var stalledAtNanos = new CompletableFuture<Long>();
+    var wake = new CompletableFuture<Boolean>();
+    CallTransport.Room stalling =
+        _ -> {
+          stalledAtNanos.complete(System.nanoTime());
+          return wake.join();
+        };
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      var held = startHeld(caller, destination, 1);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      byte[] size = "600".getBytes(UTF_8);
+      var unread = caller.start(new Attempt(destination, "/size", "key", size, null, stalling));
+      try {
+        long sinceNanos = stalledAtNanos.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        for (int i = 0; i < 100; i++) {
+          long stalledNanos = System.nanoTime() - sinceNanos;
+          assertThat(caller.unreadNanos(destination)).isGreaterThanOrEqualTo(stalledNanos);
+        }
+      } finally {
+        wake.complete(true);
+      }
+      long wokenAtNanos = System.nanoTime();
+      await()
+          .atMost(PATIENCE)
+          .until(() -> {
+            long askedAtNanos = System.nanoTime();
+            return caller.unreadNanos(destination) < askedAtNanos - wokenAtNanos;
+          });
+
+      assertThat(unread).isDone();
+      provider.release();
+      assertEachEchoes(held);
+      assertThat(caller.unreadNanos(destination)).isZero();
     }
   }
 

@@ -183,7 +183,7 @@ class ResponseDecodingTest {
 
   private Call call() {
     var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
-    return new Call(attempt, outcome -> outcomes.add(tell(outcome)), 0, Call::report);
+    return new Call(attempt, outcome -> outcomes.add(tell(outcome)), Call::report);
   }
 
   private void receiveInTwo(byte[] bytes, Random random) {

@@ -1,0 +1,47 @@
+package dev.holdfast.server.call;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+
+/**
+ * Finds out how far behind a thread for calls is, by going the way that an answer would: past that
+ * thread's sockets, through its tasks, and to the loop. For the loop only.
+ */
+final class Probe {
+  private final EventLoop thread;
+  private final Executor loop;
+  private long heardThroughNanos = System.nanoTime();
+  private boolean underWay;
+
+  Probe(EventLoop thread, Executor loop) {
+    this.thread = thread;
+    this.loop = loop;
+  }
+
+  /** The thread has no call, so it can have nothing to report. */
+  void onIdle() {
+    heardThroughNanos = System.nanoTime();
+  }
+
+  /** Returns for how long an answer may have gone unreported, and sets out to learn more. */
+  long lagNanos() {
+    long nowNanos = System.nanoTime();
+    if (!underWay && !thread.isShuttingDown()) {
+      underWay = true;
+      Runnable report = () -> loop.execute(() -> onReturn(nowNanos));
+      // What a task schedules runs only after the thread's next look at its sockets, and after the
+      // tasks that this look has posted.
+      thread.execute(() -> thread.schedule(report, 0, NANOSECONDS));
+    }
+    return nowNanos - heardThroughNanos;
+  }
+
+  private void onReturn(long sentAtNanos) {
+    underWay = false;
+    if (sentAtNanos - heardThroughNanos > 0) {
+      heardThroughNanos = sentAtNanos;
+    }
+  }
+}
