@@ -62,20 +62,29 @@ The review also found that the simulator could no longer see a late expiry: its 
 | An inherited call failed in an outage, and was backing off for up to four seconds when the provider recovered and the hold expired | `LastChances` sends it when a timer is due, at most once in 800 ms for an object |
 | The window was full of calls whose answers waited for the log, so the queue seemed to stand still | A wait for this node counts as progress |
 | So did a queue that waited for a low rate | The same |
-| An answer's handler threw once, and the timer fired before the repeat | The call is in doubt. A timer that is already in the mailbox still passes it |
+| An answer's handler threw once, and the timer fired before the repeat | The call is in doubt. |
 
 The cost is that an object's timers may be 800 ms late for as long as it has a call in doubt that keeps failing slowly, and such a call may be sent four times as often. A call that has been set aside on disk gets no last chance.
 The review also found `Reckoning` and `PAYMENTS` at least as strict as before the first fix: each keeps all its old conditions, and adds one.
 
 **Delays in the transport counted against the wait.** An outside check on an overloaded machine, with a provider behind TLS, lost 67 approved holds when every node was killed at once. The first calls took 0.9 s to reach the provider.
 A node now sets up TLS as it starts, and not at its first call (`OutsideTlsTest`), and that check held when it was [repeated](../../faults/outside/verdicts.md#at-6b428ebc), at half the load. Since then, [connecting no longer counts](connecting-used-up-the-wait.md). In the same run twelve more expired while
-their answers were held up for 1.8 s, either in the test's proxy or on the transport's thread. A stall of that thread alone goes unnoticed, since only the loop's ticks are timed. That is [open](calls-thread-stalls.md).
+their answers were held up for 1.8 s, either in the test's proxy or on the transport's thread. A stall of that thread alone went unnoticed, which is [mended](calls-thread-stalls.md).
 
-**A third review** ran 1,000 storms, and found three more ways past an answer. The first two are mended, and nobody has yet tried to break those mends.
+**A third review** ran 1,000 storms, and found three more ways past an answer. All are mended.
 
 - A stall put in doubt only the calls in memory, and missed one that had left the window during its attempt (`TimeOutStormTest.norOneToACallThatHasLeftTheWindow`).
 - One failure, however old, made connecting count against the service again. It is now forgotten after 20 s (`SlowTransportTest.aFailureOfLongAgoDoesNotMakeConnectingCount`).
-- **Open:** an object gets one last chance in 800 ms. If the provider recovers between two of its timers that are closer than that, the second hold expires unasked. `LastChancesTest` shows it as a known bug,
-  and storm 255 of `-Dholdfast.storms=1000` still fails in a like way. Making the timer wait mended both, but broke a bound that `InheritedCallsTest` keeps, so it was dropped.
+- An object got one last chance in 800 ms. If the provider recovered between two of its timers that were closer than that, the second hold expired unasked (`LastChancesTest`).
+
+**One rule has replaced the rounds of last chances.** A timer waits until each of its object's failing calls in doubt has failed an attempt that began after the timer's time, or until it is 800 ms late.
+Meanwhile those calls back off for only 200 ms. That also mends a call whose attempt had begun just before the recovery, and the chances that were skipped while the service counted as down. `LastChancesTest` tries
+every moment of recovery, in steps of 50 ms. The cost is that such a call is sent up to five times a second while its object's timers keep coming due, and that those are up to 200 ms late, or 800 ms in an outage with a queue.
+
+A timer that this owner set for less than 200 ms is content with an attempt from the 800 ms before its time, as all timers were. An object that ticks every few milliseconds would otherwise tick five times a second
+for as long as one call is refused, which `InheritedCallsTest` forbids. No rule can give each of such timers an attempt of its own without flooding the service.
+
+**A timer that is already in the mailbox** no longer passes an answer whose handler threw. The turn marks the answer as postponed, which sends such timers back to their lane, and an event behind them lifts the mark
+(`TimeOutsTest.alsoBeforeATimerThatIsInTheMailboxAlready`).
 
 **Rejected.** Making every timer wait for all of its object's attempts would make each expiry of a busy show late, since it always has some under way.

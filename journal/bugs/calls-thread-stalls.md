@@ -1,13 +1,20 @@
-# A timer can pass an answer that a stalled thread has not read
+# A timer could pass an answer that a stalled thread had not read
 
-**Open, but not shown on a real node.** Timers wait for calls after a stall of the loop ([001](001-approved-hold-expires.md)). Nothing notices if only a thread for calls stands still.
+**Mended.** A timer now waits until the threads for calls have reported all that had come by its time. Before, timers waited only after a stall of the loop ([001](001-approved-hold-expires.md)).
 
-**How it came up.** On a machine with a load above 200, twelve approved holds expired while their show answered all the time. Their approvals took 1.8 s to take effect.
+**How it came up.** An outside check on a machine with a load above 200 saw twelve approved holds expire while their show answered all the time. Their approvals took 1.8 s to take effect.
 
 **Those twelve were probably not the node's doing.** For 1.1 s of that time no call from any of the three nodes reached the provider, although each had a backlog and had just logged that the provider answered again.
 All that the three shared, besides the machine, was the check's own HTTP/2 server before the provider. That server did not note its stalls in that run, so this is not proof.
 
-**The test.** `SlowTransportTest.aTimerWaitsForAnAnswerThatAStalledTransportHasNotRead` is expected to fail. To the runtime, such a stall looks the same as a slow service.
+**The fix.** At each tick the loop sends a `Probe` to each thread that has calls under way. It goes the way that an answer would: past the thread's sockets, through its tasks, and back to the loop.
+Once it is back, everything that had come when it left has been reported. `UnreadAnswers` holds a timer until a probe that left after the timer's time has returned. There is no threshold for a stall, so
+none is too short to count. When a probe takes over 200 ms, the outbox looks up which objects have a call under way, and frees the others.
 
-**A fix that has not been tried.** The loop could post a probe to each thread that has calls under way, and put those calls in doubt while a probe is overdue. A thread can stall just before a deadline,
-so the probe must be quick to count as overdue, and a busy thread would then delay expiries. That needs measuring under load. Once it exists, the test's transport must report the stall.
+**The tests.** `SlowTransportTest.aTimerWaitsForAnAnswerThatAStalledTransportHasNotRead` was expected to fail, since its transport could not report a stall. It now does, and the test has four stalls, from 100 ms to 30 s.
+`HttpCallsTest.theLoopIsToldForHowLongAnAnswerMayHaveGoneUnread` stalls the real thread.
+
+**The cost.** While a node has calls under way, its timers fire one tick later, and each busy thread for calls is woken once more in a tick. While such a thread stands still, an object with a call under way to that
+destination fires no timer, however long that lasts, and its requests wait once one is overdue. The node's other objects have their timers up to 200 ms late.
+
+**What it does not see.** An answer that is held up before this machine, as in a proxy, looks like a slow service. So does the rest of a response that is too large to be read at one look.

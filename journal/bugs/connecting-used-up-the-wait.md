@@ -17,5 +17,12 @@ The check that showed the bug passed afterwards, with 6,474 holds answered in ti
 **Cost.** After a takeover or a stall, timers in doubt are later by as long as connecting takes. A service that neither accepts nor refuses, or never ends its handshake, delays them until the
 first attempt times out and 800 ms more, and for ten seconds at most. Their objects' requests wait or are refused meanwhile. We prefer that to expiring a hold that was paid.
 
-**What still counts against the service.** The time that a call waits for a further connection while its pool has one, and connecting after a failed attempt.
-Either can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
+**Further connections no longer count either.** A review found that the wait ran on once a pool had one connection, although after a takeover HTTP/1.1 needs one for each call. `CallTransport.unwrittenNanos` replaced `isConnecting`.
+It gives the age of the oldest attempt that is unwritten, for whatever reason. Attempts are written in order, so `Doubts` stops the clock only for those that are no older, and new calls that queue delay no doubt
+that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnectionDoesNotCountEither` and `HttpCallsTest.andWhileOneWaitsForAFurtherConnection`. The cost above now also falls on a service that takes no further connections.
+
+**The lateness is open, and has no fix.** Until it ends, a dial that will hang looks the same as one that is slow. If the timer fires within the contract's second, an approved hold expires behind the slow one.
+`SlowTransportTest.aDialThatHangsMakesNoTimerASecondLate` is expected to fail. It is the first second of `aServiceHasItsWholeTimeOnceTheNodeHasConnected`, with the opposite demand.
+
+**What still counts against the service** is connecting after a failed attempt.
+That can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
