@@ -1,18 +1,17 @@
 package dev.holdfast.runtime.turn;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker hands back to the loop after a turn.
  *
- * @param entry the log entry, or null if the turn wrote nothing
+ * @param entries none if the turn wrote nothing. The last is the turn's own, and there is seldom another.
  * @param failed whether the handler threw
  * @param objectBytes roughly how much memory the object now holds
  */
 record TurnResult(
     Event event,
-    byte @Nullable [] entry,
+    List<byte[]> entries,
     List<Output> outputs,
     boolean failed,
     long queuedNanos,
@@ -24,7 +23,7 @@ record TurnResult(
   /** Weighs the turn on the worker, which has just touched all that must be weighed. */
   static TurnResult of(
       Event event,
-      byte @Nullable [] entry,
+      List<byte[]> entries,
       Turn turn,
       boolean failed,
       long queuedNanos,
@@ -36,7 +35,7 @@ record TurnResult(
     }
     return new TurnResult(
         event,
-        entry,
+        entries,
         outputs,
         failed,
         queuedNanos,
@@ -44,5 +43,17 @@ record TurnResult(
         turn.weightBytes(),
         Resident.weightOf(event),
         outputBytes);
+  }
+
+  boolean wrote() {
+    return !entries.isEmpty();
+  }
+
+  long entryBytes() {
+    long bytes = 0;
+    for (byte[] entry : entries) {
+      bytes += entry.length;
+    }
+    return bytes;
   }
 }

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -448,20 +448,52 @@ class RollbackTest {
     assertThat(kept("served#retired2")).containsExactly(BOB);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired() {
     String name = "a".repeat(3 << 20);
     run(CardBuyer.class, shop -> shop.served.set(new CardBuyer(name, "card")));
 
-    int status =
-        statusOf(
-            self -> new Shop<>(self, CashBuyer.class),
-            shop -> shop.served.set(new CashBuyer(name)));
+    run(CashBuyer.class, shop -> shop.served.set(new CashBuyer(name + "b")));
 
-    assertThat(status).as("the known bug is gone").isEqualTo(500);
-    run(CardBuyer.class, shop -> assertThat(shop.served.get().orElseThrow().card).isNotNull());
-    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
+    run(CashBuyer.class, shop -> assertThat(shop.served.get()).contains(new CashBuyer(name + "b")));
+    assertThat(kept("served#retired")).containsExactly(new CardBuyer(name, "card"));
+  }
+
+  @Test
+  void aTurnMayRemoveMoreThanAnEntryHoldsOfSuchValuesButNotWithoutBound() {
+    var buyer = new CardBuyer("a".repeat(1 << 20), "card");
+    List<String> keys = IntStream.range(10, 30).mapToObj(Integer::toString).toList();
+    keys.forEach(key -> run(CardBuyer.class, shop -> shop.queue.put(key, buyer)));
+
+    assertThat(
+            statusOf(
+                self -> new Shop<>(self, CashBuyer.class), shop -> keys.forEach(shop.queue::remove)))
+        .isEqualTo(500);
+    run(CashBuyer.class, shop -> keys.subList(0, 10).forEach(shop.queue::remove));
+
+    statusOf(
+        self -> self.map("queue#retired", String.class, CardBuyer.class),
+        map -> map.entries().forEach(it -> handled.add(it.getKey())));
+    assertThat(handled).isEqualTo(keys.subList(0, 10));
+  }
+
+  @Test
+  void aTurnThatIsLostAfterItsCopyWasSavedChangesNothingAndItsRepeatCopiesNothing() {
+    var old = new CardBuyer("a".repeat(3 << 20), "card");
+    var next = new CashBuyer("b".repeat(3 << 20));
+    run(CardBuyer.class, shop -> shop.served.set(old));
+    Map<String, Shop<CashBuyer>> shops = install(self -> new Shop<>(self, CashBuyer.class));
+    rig.log.syncs = false;
+    var lost = rig.turn("x", _ -> shops.get("x").served.set(next));
+    rig.log.syncThrough(rig.log.length() - 1);
+    assertThat(lost.status).isNotEqualTo(200);
+
+    assertThat(kept("served#retired")).containsExactly(old);
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(old));
+    run(CashBuyer.class, shop -> shop.served.set(next));
+
+    assertThat(kept("served#retired")).containsExactly(old);
+    assertThat(kept("served#retired2")).isEmpty();
   }
 
   private List<CardBuyer> kept(String name) {
