@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,16 +107,42 @@ class KeepingValuesTest {
     assertThat(run().body()).isEqualTo("2");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aRenamedCellDoesNotSeemEmptyAlthoughItIsNamedLikeAFeedsPartBesideAFeed() {
-    cluster.upgradeTo(withFeed("page.revision"));
+  @ParameterizedTest
+  @CsvSource({"page.revision", "page.recent"})
+  void aRenamedCellDoesNotSeemEmptyAlthoughItIsNamedLikeAFeedsPartBesideAFeed(String cell) {
+    cluster.upgradeTo(withFeed(cell));
     run();
 
     cluster.upgradeTo(withFeed("edition"));
+    assertThat(run().status()).isEqualTo(503);
 
-    assertThat(run().body()).as("the known bug is gone").isEqualTo("1");
-    Assumptions.abort("known bug: journal/bugs/a-cell-that-is-named-like-a-feeds-part.md");
+    cluster.upgradeTo(withFeed(cell));
+    assertThat(run().body()).isEqualTo("2");
+  }
+
+  @Test
+  void aNewFeedDoesNotTakeOverACellOfItsPartsName() {
+    cluster.upgradeTo(counting(true, "items.revision"));
+    run();
+
+    cluster.upgradeTo(withFeed("edition"));
+    assertThat(run().status()).isEqualTo(503);
+
+    cluster.upgradeTo(app -> {
+      app.retired("box/items.revision");
+      withFeed("edition").define(app);
+    });
+    assertThat(run().body()).isEqualTo("1");
+  }
+
+  @Test
+  void norDoesANewCellReadThePartOfADroppedFeed() {
+    cluster.upgradeTo(withFeed("balance"));
+    run();
+
+    cluster.upgradeTo(counting(true, "items.revision", "balance"));
+
+    assertThat(run().status()).isEqualTo(503);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.Cell;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -15,6 +17,7 @@ public final class LastWriter {
   private final Cell<Long> storedBuild;
   private final Cell<Long> storedEpoch;
   private final long build;
+  private final List<Cell<Long>> marks = new ArrayList<>();
   private long epoch;
   private boolean hasFeed;
   private boolean upToDate;
@@ -41,6 +44,11 @@ public final class LastWriter {
     return last.equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : epoch;
   }
 
+  /** Takes a cell that must hold something once this instance has changed the object. */
+  public void alsoSets(Cell<Long> mark) {
+    marks.add(mark);
+  }
+
   /** Ends a turn that wrote. An object that has never had a feed stores nothing. */
   public void endTurn(BooleanSupplier changedState) {
     if (upToDate || !changedState.getAsBoolean()) {
@@ -50,6 +58,7 @@ public final class LastWriter {
       storedBuild.set(build);
       storedEpoch.set(epoch);
     }
+    marks.stream().filter(mark -> mark.get().isEmpty()).forEach(mark -> mark.set(1L));
     upToDate = true;
   }
 }

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,17 +16,31 @@ import java.util.stream.Stream;
  * each object has stored.
  */
 public final class StateNames {
-  /** The runtime's own: a feed's versions, the last writer, and kept values. */
+  /** The runtime's own: a feed's versions and marks, the last writer, and kept values. */
   private static final Pattern NOT_AN_AUTHORS = Pattern.compile("|.*#.*");
 
-  private static final Pattern LIKE_A_FEEDS = Pattern.compile(".*\\.(revision|recent)");
+  /** These end the names of a feed's parts, which an author's own may end in too. */
+  public static final String REVISION = ".revision";
+
+  public static final String RECENT = ".recent";
+
+  /** Ends the name of the cell which shows that the object has had a feed, and so its parts. */
+  public static final String FEED_MARK = "#feed";
 
   private static final Pattern KEPT = Pattern.compile("(" + Slot.RETIRED + "\\d*)+$");
 
-  private record Name(Part part, String name) {}
+  private record Name(Part part, String name) {
+    /** Returns the name of the feed that would have a part like this one. */
+    Optional<String> feed() {
+      String ending = part == Part.CELL ? REVISION : RECENT;
+      return name.endsWith(ending)
+          ? Optional.of(name.substring(0, name.length() - ending.length()))
+          : Optional.empty();
+    }
+  }
 
   private final List<Name> declared = new ArrayList<>();
-  private List<String> ofFeeds = List.of();
+  private final List<String> feeds = new ArrayList<>();
 
   /**
    * Notes a declaration.
@@ -37,9 +52,9 @@ public final class StateNames {
     declared.add(new Name(part, name));
   }
 
-  /** Notes that these declarations are a feed's, and not the author's. */
-  public void markAsAFeeds(String... names) {
-    ofFeeds = Stream.concat(ofFeeds.stream(), Stream.of(names)).toList();
+  /** Notes a feed, whose parts are declared like any cell and map. */
+  public void addFeed(String name) {
+    feeds.add(name);
   }
 
   /**
@@ -47,22 +62,32 @@ public final class StateNames {
    *
    * @param isChecked passes the names that the check at start has compared between jars
    * @throws SchemaConflictException if one is not declared, one that is declared is empty, and the
-   *     check at start has not compared the two
+   *     check at start has not compared the two; or if a feed and the author would share a name
    */
   public void requireNoRename(
       ObjectState state, Life life, Predicate<String> isRetired, Predicate<String> isChecked) {
     List<Name> stored = storedIn(state, life);
-    // A feed may be dropped freely. Whatever has stored its parts has stored its last writer too.
-    boolean hadFeed = stored.stream().anyMatch(it -> it.name.startsWith("#"));
+    for (Name name : declared) {
+      if (isOfADeclaredFeed(name)
+          ? stored.contains(name)
+              && !isAFeeds(name, stored, state, life)
+              && !isRetired.test(name.name)
+          : isMarked(name, stored)) {
+        throw new SchemaConflictException(
+            "%s is the name both of a cell or a map and of a feed's part".formatted(name.name));
+      }
+    }
     List<String> lost =
         onlyIn(stored, declared)
-            .filter(it -> !(hadFeed && LIKE_A_FEEDS.matcher(it).matches()))
+            .filter(it -> !isAFeeds(it, stored, state, life)) // A feed may be dropped freely.
+            .map(Name::name)
             .filter(isRetired.negate())
             .toList();
     if (lost.isEmpty()) {
       return;
     }
-    List<String> empty = onlyIn(declared, stored).filter(it -> !ofFeeds.contains(it)).toList();
+    List<String> empty =
+        onlyIn(declared, stored).filter(it -> !isOfADeclaredFeed(it)).map(Name::name).toList();
     if (!empty.isEmpty() && !Stream.concat(lost.stream(), empty.stream()).allMatch(isChecked)) {
       throw new SchemaConflictException(
           "the object has stored %s, which this jar neither declares nor retires, and may have renamed to %s"
@@ -70,11 +95,34 @@ public final class StateNames {
     }
   }
 
-  private static Stream<String> onlyIn(List<Name> these, List<Name> others) {
+  private boolean isOfADeclaredFeed(Name name) {
+    return name.feed().filter(feeds::contains).isPresent();
+  }
+
+  private static boolean isMarked(Name name, List<Name> stored) {
+    return name.feed()
+        .filter(it -> stored.contains(new Name(Part.CELL, it + FEED_MARK)))
+        .isPresent();
+  }
+
+  /**
+   * Returns whether a feed has stored this. Earlier builds left no marks, but only a last writer,
+   * and a version once the feed had published.
+   */
+  private boolean isAFeeds(Name name, List<Name> stored, ObjectState state, Life life) {
+    if (name.feed().isEmpty()) {
+      return false;
+    }
+    return isMarked(name, stored)
+        || (isOfADeclaredFeed(name)
+            && stored.stream().anyMatch(it -> it.name.startsWith("#"))
+            && stored.stream().noneMatch(it -> it.name.endsWith(FEED_MARK)))
+        || state.get(life.feedVersions().name(name.feed().orElseThrow())) != null;
+  }
+
+  private static Stream<Name> onlyIn(List<Name> these, List<Name> others) {
     return these.stream()
-        .filter(it -> !others.contains(it))
-        .map(Name::name)
-        .filter(NOT_AN_AUTHORS.asMatchPredicate().negate());
+        .filter(it -> !others.contains(it) && !NOT_AN_AUTHORS.matcher(it.name).matches());
   }
 
   private static List<Name> storedIn(ObjectState state, Life life) {

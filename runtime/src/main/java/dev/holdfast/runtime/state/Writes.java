@@ -1,16 +1,16 @@
 package dev.holdfast.runtime.state;
 
-import java.util.function.IntPredicate;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.BitSet;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * What a worker hands back to the loop after a turn.
  *
- * @param entries none if the turn wrote nothing. The last is the turn's own, and there is seldom another.
+ * @param entries none if the turn wrote nothing. The last is the turn's own, and there is seldom
+ *     another.
  * @param failed whether the handler threw
  * @param objectBytes roughly how much memory the object now holds
  */

@@ -107,6 +107,7 @@ public final class Rig implements Clock {
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
 
   public HandLog log;
+  public boolean isStateChecked = true;
   public boolean workersSpin;
   public boolean connecting;
   public int heapShortages;
@@ -166,7 +167,9 @@ public final class Rig implements Clock {
   private Rig(Limits limits, Destination destination, int shardCount) {
     this.shardCount = shardCount;
     this.limits = limits;
-    application = Blueprint.of(app -> define(app, destination), Map.of());
+    application =
+        Blueprint.of(app -> define(app, destination), Map.of())
+            .withCheckedState(_ -> isStateChecked);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
     record = ShardRecord.initial(0, voters);

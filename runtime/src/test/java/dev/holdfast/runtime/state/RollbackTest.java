@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.state;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -467,7 +467,8 @@ class RollbackTest {
 
     assertThat(
             statusOf(
-                self -> new Shop<>(self, CashBuyer.class), shop -> keys.forEach(shop.queue::remove)))
+                self -> new Shop<>(self, CashBuyer.class),
+                shop -> keys.forEach(shop.queue::remove)))
         .isEqualTo(500);
     run(CashBuyer.class, shop -> keys.subList(0, 10).forEach(shop.queue::remove));
 
