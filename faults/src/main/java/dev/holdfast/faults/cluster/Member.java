@@ -109,11 +109,18 @@ public sealed class Member permits Node {
     return Time.await(EXIT_LIMIT, () -> !isRunning());
   }
 
-  public void pause() {
+  /**
+   * Returns once the process has stopped. The signal takes effect only when one of its threads gets
+   * a core, and until then the others go on answering.
+   */
+  public synchronized void pause() {
     signal("STOP");
+    if (!Time.await(EXIT_LIMIT, () -> process.filter(Member::hasYetToStop).isEmpty())) {
+      throw new IllegalStateException(name + " outlasted SIGSTOP");
+    }
   }
 
-  public void resume() {
+  public synchronized void resume() {
     signal("CONT");
   }
 
@@ -143,6 +150,12 @@ public sealed class Member permits Node {
 
   private void signal(String signal) {
     process.filter(ProcessHandle::isAlive).ifPresent(alive -> Shell.signal(signal, alive.pid()));
+  }
+
+  /** Only Linux has this file. A process's state follows its name, which is in brackets. */
+  private static boolean hasYetToStop(ProcessHandle process) {
+    String stat = Cluster.readIfThere(Path.of("/proc", Long.toString(process.pid()), "stat"));
+    return process.isAlive() && stat.matches("(?s).*\\) [RSD] .*");
   }
 
   private void awaitExit() {

@@ -1,15 +1,32 @@
 package dev.holdfast.faults.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.holdfast.faults.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class MemberTest {
+  private static final String SLOW_TO_STOP =
+      """
+      #include <unistd.h>
+      int main(void) {
+        if (vfork() == 0) {
+          write(1, "waiting\\n", 8);
+          sleep(1);
+          _exit(0);
+        }
+        return sleep(600);
+      }
+      """;
+
   @TempDir Path scratch;
 
   @Test
@@ -27,6 +44,28 @@ class MemberTest {
     member.terminate();
 
     assertThat(member.howItExited()).isEqualTo("status 143 (signal 15)");
+  }
+
+  /** A process that waits for the child of its vfork takes no signal but SIGKILL meanwhile. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aPauseReturnsOnlyOnceTheProcessHasStopped() throws IOException {
+    assumeTrue(Shell.has("cc"));
+    Path source = Files.writeString(scratch.resolve("slow.c"), SLOW_TO_STOP);
+    Path program = scratch.resolve("slow");
+    assertThat(Shell.succeeds("cc -o \"$1\" \"$2\"", program.toString(), source.toString()))
+        .isTrue();
+    Member member = started("echo $$; exec " + program);
+    try {
+      await().until(() -> Files.readString(member.log()).endsWith("waiting\n"));
+
+      member.pause();
+
+      String pid = Files.readAllLines(member.log()).getFirst();
+      assertThat(Path.of("/proc", pid, "status")).content().contains("T (stopped)");
+    } finally {
+      member.kill();
+    }
   }
 
   private Member started(String script) throws IOException {

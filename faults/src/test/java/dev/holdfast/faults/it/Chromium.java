@@ -3,6 +3,7 @@ package dev.holdfast.faults.it;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import dev.holdfast.faults.cluster.PortBlock;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,9 @@ final class Chromium implements AutoCloseable {
 
   final ChromeDriver driver;
 
+  /** Left to itself, Selenium may pick the port of a node that another test is about to start. */
+  private final PortBlock ports;
+
   /** Skips the test if no browser is installed. Nothing is ever downloaded. */
   Chromium() {
     File chromedriver = onPath("chromedriver");
@@ -41,7 +45,12 @@ final class Chromium implements AutoCloseable {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium does not start as root without it.
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build();
+    ports = PortBlock.reserve();
+    var service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(chromedriver)
+            .usingPort(ports.base())
+            .build();
     driver = new ChromeDriver(service, options);
   }
 
@@ -75,6 +84,7 @@ final class Chromium implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
+    ports.close();
   }
 
   private static File onPath(String... names) {

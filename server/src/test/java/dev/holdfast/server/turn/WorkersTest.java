@@ -84,7 +84,8 @@ class WorkersTest {
         few.execute(() -> {
           computing.incrementAndGet();
           while (!testIsOver.isDone()) {
-            Thread.yield();
+            // Not a yield, which is native: on a busy core it would pass for a wait in the kernel.
+            Thread.onSpinWait();
           }
         });
       }
