@@ -13,3 +13,5 @@ ZooKeeper's own launcher turns that check off, but a server that is embedded, as
 **Test.** `ElectionThreadsTest` makes each thread throw, and then needs that member for a quorum. Its three tests fail without the fix. They plant the exception, since the races cannot be timed from outside.
 
 **Cost.** None in speed or formats. It reads five more of ZooKeeper's private fields, and a version without them fails at the start.
+
+**Also seen.** In 22 of those rounds the quorum took 10 to 13 s. In the one that we read, a member followed the leader that was stopping, and the other waited alone for ZooKeeper's limit of ten seconds. That ends by itself, and is within the promised minute.

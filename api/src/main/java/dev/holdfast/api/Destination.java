@@ -12,7 +12,8 @@ import java.util.function.IntPredicate;
  * @param name what objects know it by
  * @param url the base of every call: {@code http}, {@code https}, or {@code h2c} for HTTP/2 without
  *     TLS
- * @param timeout how long an attempt may take: a year at most
+ * @param timeout how long the service has to answer an attempt: a year at most. An attempt may
+ *     first wait as long for a connection.
  * @param concurrency how many attempts a node may have under way
  * @param ratePerSecond how many attempts a node may start in a second
  * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare

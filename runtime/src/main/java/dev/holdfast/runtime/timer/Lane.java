@@ -40,6 +40,9 @@ final class Lane {
 
   private long restsUntilNanos;
 
+  /** How many of those that are firing have had their turns, and wait only for the gate. */
+  private int atGate;
+
   Lane(ObjectHost host, PagedIndex<Timer> index, ObjectAddress object, ShardTimers timers) {
     this.host = host;
     this.index = index;
@@ -53,7 +56,7 @@ final class Lane {
     firstDueMillis = Math.min(firstDueMillis, timer.dueMillis());
     boolean fits =
         overflow.isEmpty()
-            ? due.size() + firing.size() < BATCHES * batchRows()
+            ? due.size() + inMailbox() < BATCHES * batchRows()
             : timer.key().isBelow(overflow.from());
     if (fits) {
       due.add(timer);
@@ -62,9 +65,19 @@ final class Lane {
     }
   }
 
+  /** A timer's turn has written, and is about to wait at the gate. */
+  void onAppending() {
+    atGate++;
+    // Not at once, since the gate is in the middle of taking that turn.
+    if (inMailbox() == BATCH_ROWS_MAX / 2) {
+      host.soon(this::fire);
+    }
+  }
+
   /** Takes out a timer whose turn has passed the gate. */
-  void remove(Timer timer) {
+  void remove(Timer timer, boolean appended) {
     firing.remove(timer);
+    atGate -= appended ? 1 : 0;
   }
 
   /** A timer found no thread to spare, so none is tried for a moment. */
@@ -96,7 +109,7 @@ final class Lane {
     }
     // Those that were spilled from the mailbox would only be read, and delivered, again.
     if (!overflow.isEmpty()
-        && due.size() + firing.size() <= (BATCHES - 1) * batchRows()
+        && due.size() + inMailbox() <= (BATCHES - 1) * batchRows()
         && (firing.isEmpty() || !firing.element().isGone())
         && !mustWait()) {
       index.readBack(overflow, (long) batchRows() * ROW_BYTES, this::fire);
@@ -113,7 +126,15 @@ final class Lane {
   }
 
   private boolean mayFire() {
-    return firing.size() < BATCH_ROWS_MAX && host.tenure().hasRoom() && !mustWait();
+    return inMailbox() < BATCH_ROWS_MAX && host.tenure().hasRoom() && !mustWait();
+  }
+
+  /**
+   * Those at the gate have a share of the window to themselves. If they counted, a lane would fire
+   * one batch for each sync, however fast its timers had been set.
+   */
+  private int inMailbox() {
+    return firing.size() - Math.clamp(index.bytesMax() / WINDOW_SHARE / ROW_BYTES, 0, atGate);
   }
 
   private boolean mustWait() {

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.index.Row;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Label;
+import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -100,7 +101,7 @@ final class Timer extends Row implements Event {
   public void postpone(Turn turn) {
     turn.emit(() -> {
       Objects.requireNonNull(lane).rest();
-      finished();
+      finished(false);
     });
   }
 
@@ -113,14 +114,29 @@ final class Timer extends Row implements Event {
   private void withFamily(Turn turn, BiConsumer<TimerFamily, String> action) {
     TimerId id = TimerId.ofRow(key());
     action.accept(timers.family(turn, id.family()), id.name());
-    turn.emit(this::finished);
+    turn.emit(new Ending());
   }
 
-  private void finished() {
+  private void finished(boolean appended) {
     Lane left = Objects.requireNonNull(lane);
     lane = null;
-    left.remove(this);
+    left.remove(this, appended);
     queueIfDue();
     left.fire();
+  }
+
+  private final class Ending implements Output {
+    private boolean appended;
+
+    @Override
+    public void appending() {
+      appended = true;
+      Objects.requireNonNull(lane).onAppending();
+    }
+
+    @Override
+    public void release() {
+      finished(appended);
+    }
   }
 }

@@ -90,6 +90,23 @@ class ManyTimersTest {
   }
 
   @Test
+  void thousandsOfOneObjectsTimersFireInOneWaitAtTheGateButNotAll() {
+    start(Limits.DEFAULTS);
+    for (int i = 0; i < 12; i++) {
+      String prefix = i + "-";
+      rig.turn("x", it -> IntStream.range(0, 1000).forEach(n -> it.timers.set(prefix + n, SECOND)));
+    }
+    rig.log.syncs = false;
+    rig.passMillis(1100);
+    assertThat(fired.size()).isBetween(5000, 8000);
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+
+    assertThat(fired).hasSize(12_000).doesNotHaveDuplicates();
+  }
+
+  @Test
   void dueTimersWaitForRoomInTheLog() {
     start(Limits.DEFAULTS);
     set("x", 200, SECOND);

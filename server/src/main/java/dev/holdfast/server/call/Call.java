@@ -24,6 +24,7 @@ final class Call {
   private final Consumer<Call> onEnd;
   private @Nullable Runnable abort;
   private volatile boolean awaitsConnection = true;
+  private long timedFromNanos = startedAtNanos;
   private int status;
   private byte[] body = EMPTY;
   private int bodyBytes;
@@ -44,7 +45,7 @@ final class Call {
   }
 
   long deadlineNanos() {
-    return startedAtNanos + attempt.destination().timeout().toNanos();
+    return timedFromNanos + attempt.destination().timeout().toNanos();
   }
 
   /** For any thread. */
@@ -52,14 +53,18 @@ final class Call {
     return awaitsConnection;
   }
 
+  /**
+   * With only what is left after a long wait for a connection, the service would do the work and
+   * its answer be cut off, and behind a queue that would befall every call.
+   */
+  void restartTimeout() {
+    timedFromNanos = System.nanoTime();
+  }
+
   /** Notes that a connection carries the call, and how to free that connection of it. */
   void sent(Runnable abort) {
     this.abort = abort;
     awaitsConnection = false;
-  }
-
-  boolean wasSent() {
-    return abort != null;
   }
 
   /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -40,10 +41,10 @@ final class Pool {
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
 
-  /** In the order of their deadlines, since all have the same time-out: one timer serves all. */
-  private final SequencedSet<Call> underWay = new LinkedHashSet<>();
-
+  /** Each is in the order of its deadlines, since all have the same time-out: one timer serves. */
   private final Deque<Call> unsent = new ArrayDeque<>();
+
+  private final SequencedSet<Call> sent = new LinkedHashSet<>();
 
   /** With when each last made room. The latest is used first, so that a surplus falls idle. */
   private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
@@ -75,14 +76,13 @@ final class Pool {
   /** For any thread. */
   void submit(List<Call> calls) {
     thread.execute(() -> {
-      underWay.addAll(calls);
       unsent.addAll(calls);
       settleSoon();
     });
   }
 
   void onEnd(Call call) {
-    underWay.remove(call);
+    sent.remove(call);
     ended.add(call);
     settleSoon();
   }
@@ -117,7 +117,10 @@ final class Pool {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
       Connection connection = withRoom.lastEntry().getKey();
       while (!unsent.isEmpty() && connection.hasRoom()) {
-        connection.send(unsent.remove());
+        Call call = unsent.remove();
+        call.restartTimeout();
+        sent.add(call);
+        connection.send(call);
       }
       connection.flush();
       if (!connection.hasRoom()) {
@@ -197,23 +200,24 @@ final class Pool {
   }
 
   private void setTimer() {
-    if (!timerSet && !underWay.isEmpty()) {
+    if (!timerSet && !(unsent.isEmpty() && sent.isEmpty())) {
       timerSet = true;
-      long delay = underWay.getFirst().deadlineNanos() - System.nanoTime();
+      long delay = Math.min(nanosLeft(unsent), nanosLeft(sent));
       thread.schedule(this::expire, delay, NANOSECONDS);
     }
   }
 
+  private static long nanosLeft(SequencedCollection<Call> calls) {
+    return calls.isEmpty() ? Long.MAX_VALUE : calls.getFirst().deadlineNanos() - System.nanoTime();
+  }
+
   private void expire() {
     timerSet = false;
-    long now = System.nanoTime();
-    while (!underWay.isEmpty() && underWay.getFirst().deadlineNanos() - now <= 0) {
-      Call call = underWay.getFirst();
-      if (call.wasSent()) {
-        call.fail("timed out waiting for the response");
-      } else {
-        unsent.remove().fail("timed out waiting for a connection");
-      }
+    while (nanosLeft(unsent) <= 0) {
+      unsent.remove().fail("timed out waiting for a connection");
+    }
+    while (nanosLeft(sent) <= 0) {
+      sent.removeFirst().fail("timed out waiting for the response");
     }
     setTimer();
   }

@@ -107,6 +107,24 @@ class HttpCallsTest {
   }
 
   @Test
+  void aCallThatWaitedForAConnectionStillHasItsWholeTimeOut() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination destination = provider.destination();
+      var calls = startHeld(caller, destination, 2);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      Thread.sleep(500);
+
+      long beforeItIsWritten = System.nanoTime();
+      provider.held.remove().run();
+
+      assertThat(calls.getLast().join()).isEqualTo("failed: timed out waiting for the response");
+      assertThat(Duration.ofNanos(System.nanoTime() - beforeItIsWritten))
+          .isGreaterThanOrEqualTo(destination.timeout());
+    }
+  }
+
+  @Test
   void callsKeepToTheSocketsThatClientsHaveLeftButAlwaysGetAFew() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {
