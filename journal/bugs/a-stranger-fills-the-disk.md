@@ -1,19 +1,26 @@
 # A stranger can fill the disk with refusals
 
-**This is open. It costs time, and no saved write.** We changed no code. There is no limit for each caller, so [one belongs in front](../../docs/security.md).
+**Nodes now refuse writes before their disks are full, stay up, and take writes again by themselves. That a stranger can bring this about is open.** No saved write was ever affected. There is no limit for each caller, so [one belongs in front](../../docs/security.md).
 
-**What we tried.** Three real nodes each had 60 MB of disk to spare. A stranger sent requests under new keys, whose handler repeated 14 kB of the query in a 404. Such a refusal is kept for an hour.
-After 3,717 of them, all three nodes stopped with "its disk has failed", since every copy fills at once. Started again on the full disks, they stopped again.
+**How it showed.** A review suspected it, and tried it on three real nodes with 60 MB to spare. A stranger sent requests under new keys, whose handler repeated 14 kB of the query in a 404. Such a refusal is kept for an hour.
+After 3,717 of them, all three nodes stopped with "its disk has failed", since every copy fills at once. Started again on the full disks, they stopped again. Once room was made they came back, with every acknowledged write.
 
-Once room was made, they started and the cluster was whole. None set its store aside, and the counts of an honest client had all 679 of its acknowledged writes. This was one run, by hand.
+**The cause.** A node took writes until one failed. Then it could not even run for long enough to let the keys expire.
 
-**A second run.** Three real nodes each had a small file system with 8 MB free. A stranger sent keyed requests that a handler answered with 404, while an honest client counted with keyed writes.
-After about 26,000 refusals all three had stopped. We restarted them with 0, 4, 12 and 16 MB more in turn, with the attack still on. They either refused to start and said why, or served until they were full again.
-With room, all three came back on their own disks, with nothing set aside. Each of the 406 honest writes was there, and a repeat of its key gave the first answer.
+**The fix.** Each second, `Headroom` compares the free space with what the log, a flush and a compaction may need: 256 MB plus the store's size, of which at most 2 GB count. A node with less logs that, and tells the other voters of its shards (`ShortDisks`).
+An owner that has a short voter, and no majority of others in step, answers new writes with 429. A repeat still gets its first answer, and reads, timers, messages and calls go on, so a hold that was granted is still confirmed.
 
-**Why a refusal is still kept.** A refusal that was not kept could succeed when it is repeated, after the client was told that it was final. And any route that writes lets a stranger do the same, so dropping refusals would not close the door.
-A key lasts an hour, which bounds what refusals can take at a given rate. That rate must be limited in front of the cluster, as [security.md](../../docs/security.md) says.
+An idle store never frees what is deleted, since only writes bring checkpoints and compactions. So a node that is short has its store compacted every five minutes, and gets back the room of the keys when they expire, after one to two hours.
 
-**Not tried.** A node could refuse clients' writes while its disk is nearly full, and so stay up for reads and timers. Each owner would have to know of its followers' disks.
+**What we rejected.** An owner could refuse by its own disk alone, with no new frame. But then one node that shares its disk with something else would refuse its shards' writes for ever, where it used to stop and be replaced.
+A refusal that was not kept could succeed when it is repeated, after the client was told that it was final. And any route that writes lets a stranger do the same.
 
-**Test.** `UncontainedTest.whatTheRefusalsOfOneStrangerTakeOnDiskIsBounded` is expected to fail. It shows that all of 10,000 refusals are kept, and does not fill a disk.
+**What failed first.** Only suggesting a compaction to RocksDB freed nothing in the test, so a thread of the store's now demands one.
+
+**The tests.** `ShortOfDiskTest`, `ShortDisksTest` and `HeadroomTest`. On three real nodes with 480 MB free, a flood of 13 kB refusals was stopped after 10,639, with 270 MB left. All three stayed up, one through a restart.
+Writes went on once room was made, and all 298 of an honest client's were there, each with its first answer. That was one run, and it did not wait for the keys to expire.
+
+**The cost.** The link's version is now 5. Up to 2.3 GB of each disk is no longer available to clients' writes, and that includes requests that would delete. A node that is short also spends disk time on compactions, and may be slow to stop during one.
+
+**What is left.** Everybody's writes are refused, and not only the stranger's. `UncontainedTest.whatTheRefusalsOfOneStrangerTakeOnDiskIsBounded` is expected to fail.
+A new owner takes writes for up to a second before it knows. Timers, messages, a repair or another program can still fill a disk, and its node then stops as before.

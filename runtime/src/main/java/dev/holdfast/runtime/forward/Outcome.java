@@ -28,7 +28,7 @@ public sealed interface Outcome {
     NOT_OWNER,
     /** It may or may not take effect. */
     UNKNOWN,
-    /** It was not run, as it might add to a full outbox. The object still has time for reads. */
+    /** It was not run, as it might add to a full outbox or disk. Reads are still answered. */
     BACKLOGGED
   }
 

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -112,6 +113,11 @@ public final class Shards implements Tenant.Factory, Reception {
   /** Returns whether the answer to a call would be lost if the node stopped now. */
   public boolean awaitsAnswers() {
     return dispatchers.awaitAnswers();
+  }
+
+  /** Has these shards, and no others, refuse clients' new writes for want of disk. */
+  public void refuseWritesIn(Set<Integer> shards) {
+    served.forEach((shard, tenant) -> tenant.setShortOfDisk(shards.contains(shard)));
   }
 
   /** Does whatever has come due. */

@@ -18,8 +18,15 @@ public final class RoomProbe implements AutoCloseable {
   private final Thread thread;
   private volatile boolean closed;
 
-  public RoomProbe(Path file, Consumer<Throwable> stopNode) {
-    thread = Thread.ofPlatform().name("room-probe").daemon().start(() -> probe(file, stopNode));
+  /**
+   * @param eachSecond runs on the probe's thread, so it may wait for the disk
+   */
+  public RoomProbe(Path file, Runnable eachSecond, Consumer<Throwable> stopNode) {
+    thread =
+        Thread.ofPlatform()
+            .name("room-probe")
+            .daemon()
+            .start(() -> probe(file, eachSecond, stopNode));
   }
 
   @Override
@@ -33,9 +40,10 @@ public final class RoomProbe implements AutoCloseable {
     }
   }
 
-  private void probe(Path file, Consumer<Throwable> stopNode) {
+  private void probe(Path file, Runnable eachSecond, Consumer<Throwable> stopNode) {
     try {
       while (true) {
+        eachSecond.run();
         Thread.sleep(PERIOD);
         // A new file each time: ext4 flushes one that is truncated and written again.
         Files.deleteIfExists(file);

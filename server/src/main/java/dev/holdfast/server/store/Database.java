@@ -162,6 +162,14 @@ final class Database implements AutoCloseable {
     });
   }
 
+  /** Returns once all earlier writes have reached the last level, a few tables at a time. */
+  void compact() {
+    use(() -> {
+      rocks.compactRange();
+      return rocks;
+    });
+  }
+
   /**
    * Fails if a flush or a compaction has. RocksDB would report corruption only to the next write,
    * and a full disk to nobody: it lets a flush wait for space for ever.

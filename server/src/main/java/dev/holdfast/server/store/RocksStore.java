@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
  * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
- * all who are waiting share one.
+ * all who are waiting share one. A fourth is idle unless the disk is short of room.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /** Replication has a few operations under way for each shard at most. */
@@ -37,6 +38,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Executor loop;
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
+  private final Semaphore untidy = new Semaphore(0);
   private final List<Thread> threads;
   private volatile boolean closed;
 
@@ -56,7 +58,8 @@ public final class RocksStore implements Store, AutoCloseable {
         List.of(
             repeat("store", this::operate, stopNode),
             repeat("store-drain", this::drain, stopNode),
-            repeat("store-flush", this::flush, stopNode));
+            repeat("store-flush", this::flush, stopNode),
+            repeat("store-tidy", this::compact, stopNode));
   }
 
   @Override
@@ -124,6 +127,14 @@ public final class RocksStore implements Store, AutoCloseable {
     return new PinnedStore(database);
   }
 
+  /**
+   * Starts to free the room of what has been deleted, which otherwise only new writes bring about.
+   * Any thread may call it.
+   */
+  public void tidy() {
+    submit(() -> writeBack.filling().whenDrained(untidy::release));
+  }
+
   /** Any thread may ask. */
   public StoreCounters counters() {
     return spaces.counters();
@@ -180,6 +191,12 @@ public final class RocksStore implements Store, AutoCloseable {
     awaitingFlush.drainTo(callbacks);
     database.flush();
     callbacks.forEach(loop::execute);
+  }
+
+  private void compact() throws InterruptedException {
+    untidy.acquire();
+    untidy.drainPermits();
+    database.compact();
   }
 
   private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {

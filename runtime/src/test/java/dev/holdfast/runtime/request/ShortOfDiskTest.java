@@ -1,0 +1,59 @@
+package dev.holdfast.runtime.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Reply;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A shard that is short of disk takes no new write from a client, and goes on with all else. */
+class ShortOfDiskTest {
+  private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+  private final ObjectRequest count = rig.post("x", x -> x.count.next());
+
+  @Test
+  void aStrangersRefusalsAddNothingToTheLog() {
+    ObjectRequest refused = rig.post("x", _ -> Reply.notFound("a".repeat(2000)));
+    beShort(true);
+    long length = rig.log.length();
+
+    for (int i = 0; i < 1000; i++) {
+      assertThat(rig.a.send(refused.withKey("key" + i, true)).status).isEqualTo(429);
+    }
+
+    assertThat(rig.log.length()).isEqualTo(length);
+  }
+
+  @Test
+  void aRepeatGetsItsFirstAnswerAndARefusedWriteRunsOnceThereIsRoom() {
+    assertThat(rig.a.send(count.withKey("before", true)).body).isEqualTo("1");
+    beShort(true);
+    assertThat(rig.a.send(count.withKey("before", true)).body).isEqualTo("1");
+    assertThat(rig.a.send(count.withKey("during", true)).status).isEqualTo(429);
+
+    beShort(false);
+
+    assertThat(rig.a.send(count.withKey("during", true)).body).isEqualTo("2");
+  }
+
+  @Test
+  void readsTimersAndMessagesGoOn() {
+    rig.tenant().messages().hold();
+    rig.turn("x", x -> x.timers.set("due", Duration.ofSeconds(1)));
+    rig.turn("x", x -> x.notes.send("y", "note"));
+    beShort(true);
+    rig.tenant().messages().resume();
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("due");
+    assertThat(rig.diary("y")).containsExactly("note");
+  }
+
+  private void beShort(boolean isShort) {
+    int shard = rig.tenant().objects().tenure().shard();
+    rig.a.shards.refuseWritesIn(isShort ? Set.of(shard) : Set.of());
+  }
+}

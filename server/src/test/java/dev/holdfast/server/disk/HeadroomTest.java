@@ -1,0 +1,64 @@
+package dev.holdfast.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.log.Changes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class HeadroomTest {
+  private static final int KEPT_BYTES = 4 << 20;
+
+  @TempDir Path data;
+
+  @Test
+  void aDiskNeedsRoomForWritingAndForACompaction() throws IOException {
+    try (var run = new Run(data, 1)) {
+      assertThat(isShortWith(Headroom.WRITING_BYTES - 1, run)).isTrue();
+      assertThat(isShortWith(Headroom.WRITING_BYTES + KEPT_BYTES / 2, run)).isFalse();
+
+      keepRows(run);
+
+      assertThat(isShortWith(Headroom.WRITING_BYTES + KEPT_BYTES / 2, run)).isTrue();
+      assertThat(isShortWith(Headroom.WRITING_BYTES + 8 * KEPT_BYTES, run)).isFalse();
+    }
+  }
+
+  /** Nothing is written after the deletion, so no checkpoint comes and nothing else frees it. */
+  @Test
+  void aShortDiskGetsBackTheRoomOfExpiredRows() throws Exception {
+    try (var run = new Run(data, 1)) {
+      keepRows(run);
+      var headroom =
+          new Headroom(() -> Headroom.WRITING_BYTES + KEPT_BYTES / 2, run.folder.store());
+      assertThat(headroom.isShort()).isTrue();
+
+      run.fold(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
+
+      while (headroom.isShort()) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  private static boolean isShortWith(long freeBytes, Run run) {
+    return new Headroom(() -> freeBytes, run.folder.store()).isShort();
+  }
+
+  private static void keepRows(Run run) {
+    var rows = new Changes();
+    var random = new Random(1);
+    for (int i = 0; i < 64; i++) {
+      var value = new byte[KEPT_BYTES / 64];
+      random.nextBytes(value);
+      rows.put(new byte[] {1, (byte) i}, value);
+    }
+    run.fold(3, rows, 10);
+    run.checkpoint();
+  }
+}
