@@ -1,10 +1,14 @@
 # A flood of connections pushes out a member's handshake
 
-**This is open.** A stranger who reaches a port of the coordinator's, and opens 256 connections there in the time of one handshake, has a member's connection closed. On the port that nodes use it takes 512.
-While that pace lasts, elections and sessions can stall. Nothing is lost.
+**Fixed for a flood from a few addresses. It is open for one from hundreds, or from a member's own.** A stranger who reaches a port of the coordinator's, and opens 256 connections there in the time of one handshake, had a member's connection closed. On the port that nodes use it takes 512.
+While that pace lasts, elections and sessions can stall. Nothing is lost. A review of [the bound on handshakes](076-stranger-stops-elections.md) found it.
 
-**Cause.** Unfinished handshakes are [bounded](076-stranger-stops-elections.md), and the oldest makes way. Until it has finished, a member's looks like any other.
+**Cause.** The oldest unfinished handshake made way. Until it has finished, a member's looks like any other but for its address.
 
-**What was tried.** Refusing the newest was worse, since holding connections open was then enough. A share for each address would help only against a stranger with few addresses, and was not attempted. Keep these ports off public networks.
+**Fix.** The address that has most handshakes under way now gives up its oldest (`UnderWay`). Below the bound nothing changes, and neither does it if all come from one address.
 
-**Test.** `StrangersTest.aFloodOfStrangersDoesNotPushOutAMembersHandshake` is expected to fail.
+**What was tried.** Refusing the newest was worse, since holding connections open was then enough. Keep these ports off public networks.
+
+**Tests.** `UnderWayTest`. `StrangersTest.aFloodOfStrangersDoesNotPushOutAMembersHandshake` floods from the member's own address, and is still expected to fail.
+
+**Cost.** At the bound, each new connection looks through up to 512 others. Against a stranger with an address for each connection, a host with two handshakes under way now loses one sooner.

@@ -6,12 +6,11 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.net.InetSocketAddress;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 
 /**
- * Bounds the handshakes under way on the port that nodes use, by closing the oldest. ZooKeeper's
+ * Bounds the handshakes under way on the port that nodes use, by closing one of them. ZooKeeper's
  * own bound is never switched on for a port like this, and would refuse the newest.
  */
 @ChannelHandler.Sharable
@@ -19,7 +18,7 @@ final class ClientPort extends ChannelInboundHandlerAdapter {
   /** More than on the members' ports, since all nodes connect at once after an election. */
   static final int UNDER_WAY_MAX = 512;
 
-  private final SequencedSet<Channel> underWay = new LinkedHashSet<>();
+  private final UnderWay<Channel> underWay = new UnderWay<>(UNDER_WAY_MAX, Channel::close);
 
   static void installIn(NettyServerCnxnFactory factory) {
     var port = new ClientPort();
@@ -37,19 +36,12 @@ final class ClientPort extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    enter(channel);
-    channel.pipeline().get(SslHandler.class).handshakeFuture().addListener(_ -> leave(channel));
+    underWay.enter(channel, ((InetSocketAddress) channel.remoteAddress()).getAddress());
+    channel
+        .pipeline()
+        .get(SslHandler.class)
+        .handshakeFuture()
+        .addListener(_ -> underWay.leave(channel));
     context.fireChannelActive();
-  }
-
-  private synchronized void enter(Channel channel) {
-    if (underWay.size() == UNDER_WAY_MAX) {
-      underWay.removeFirst().close();
-    }
-    underWay.add(channel);
-  }
-
-  private synchronized void leave(Channel channel) {
-    underWay.remove(channel);
   }
 }

@@ -3,8 +3,6 @@ package dev.holdfast.server.coordinator.ensemble;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -21,13 +19,13 @@ import org.slf4j.LoggerFactory;
  * would let a stranger hold a thread for as long as bytes keep dripping. Any thread may use it.
  */
 final class Handshakes {
-  /** At this bound the oldest makes way. A member takes milliseconds, and so is seldom that. */
   static final int UNDER_WAY_MAX = 256;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
 
-  private final SequencedSet<FutureTask<Void>> underWay = new LinkedHashSet<>();
+  private final UnderWay<FutureTask<Void>> underWay =
+      new UnderWay<>(UNDER_WAY_MAX, it -> it.cancel(true));
 
   /**
    * Returns at once. {@code onMember} runs on another thread, and otherwise the socket is closed.
@@ -42,7 +40,7 @@ final class Handshakes {
           tls.getSession().getPeerCertificates();
           return null;
         });
-    enter(handshake);
+    underWay.enter(handshake, accepted.getInetAddress());
     Thread.startVirtualThread(() -> {
       if (succeeds(handshake)) {
         onMember.accept(accepted);
@@ -75,18 +73,7 @@ final class Handshakes {
       handshake.cancel(true);
       return false;
     } finally {
-      leave(handshake);
+      underWay.leave(handshake);
     }
-  }
-
-  private synchronized void enter(FutureTask<Void> handshake) {
-    if (underWay.size() == UNDER_WAY_MAX) {
-      underWay.removeFirst().cancel(true);
-    }
-    underWay.add(handshake);
-  }
-
-  private synchronized void leave(FutureTask<Void> handshake) {
-    underWay.remove(handshake);
   }
 }
