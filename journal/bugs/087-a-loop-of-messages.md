@@ -15,4 +15,6 @@ A new owner charges inherited messages to their senders as it reads them.
 
 **Not chosen.** Suspending the objects would also hit an honest fan-out. Refusing all their messages would deadlock two objects that each wait for the other to drain.
 
-**Review.** The case holds on real processes, and the first test fails without the rest. By reading, a loop that keeps spreading to new objects is not slowed, since no sender in it is ever heavy.
+**Review.** The case holds on real processes, and the first test fails without the rest. A loop that keeps spreading to new objects is not slowed, since no sender in it is ever heavy, and it has every sender in its shard refused.
+`NeighboursTest.aLoopOfMessagesThatSpreadsToNewObjectsLeavesItsNeighboursAlone` is expected to fail. Each of its objects acts once, just as in an honest broadcast through a tree, so resting them would do nothing.
+Slowing the whole shard's messages would hit the neighbours too. A fix needs messages to carry the chain that they belong to, which changes the wire and the stored rows, and was not attempted.

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** An object that fills a bound which it shares is refused, and its neighbours are not. */
@@ -73,6 +74,31 @@ class NeighboursTest {
     Rig.Answer read = rig.a.send(rig.get("z", z -> z.diary().size()));
     syncForMillis(10);
     assertThat(read.body).isEqualTo("1");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aLoopOfMessagesThatSpreadsToNewObjectsLeavesItsNeighboursAlone() {
+    var ping = new Message<>("thing", "ping", String.class);
+    var senders = new ArrayList<Sender<String>>();
+    int[] made = {0};
+    rig.declarations =
+        self -> {
+          Sender<String> sender = self.sender(ping);
+          senders.add(sender);
+          self.on(
+              ping, _ -> IntStream.range(0, 5).forEach(_ -> sender.send("new" + ++made[0], "")));
+        };
+    rig.log.syncs = false;
+    rig.turn("a", _ -> senders.getFirst().send("b", ""));
+    syncForMillis(2000);
+
+    Rig.Answer write = rig.a.send(rig.post("y", y -> y.count.next()));
+    syncForMillis(10);
+
+    assertThat(made[0]).as("the known bug is gone").isGreaterThan(10 * BACKLOG);
+    assertThat(write.status).as("the known bug is gone").isEqualTo(429);
+    Assumptions.abort("known bug: journal/bugs/087-a-loop-of-messages.md");
   }
 
   @Test
