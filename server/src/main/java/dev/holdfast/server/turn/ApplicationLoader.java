@@ -13,6 +13,7 @@ import java.security.CodeSource;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.jar.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +30,28 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  private final Map<String, Set<String>> lockingMethodsByClass = new ConcurrentHashMap<>();
+  private final Map<String, Set<String>> fragileMethodsByClass = new ConcurrentHashMap<>();
+  private final Map<String, Set<String>> refillingMethodsByClass = new ConcurrentHashMap<>();
 
   public ApplicationLoader(URL jar, ClassLoader parent) {
     super("application", new URL[] {jar}, parent);
   }
 
-  /** Returns whether a frame is of an application's method that may hold a lock. */
-  static boolean takesLock(StackFrame frame) {
+  /** Returns whether a frame's method may hold a lock, or be refilling a static field. */
+  static boolean isFragile(StackFrame frame) {
+    return isAmong(frame, loader -> loader.fragileMethodsByClass);
+  }
+
+  /** Returns whether a frame's method may be refilling an object's field. */
+  static boolean isRefilling(StackFrame frame) {
+    return isAmong(frame, loader -> loader.refillingMethodsByClass);
+  }
+
+  private static boolean isAmong(
+      StackFrame frame, Function<ApplicationLoader, Map<String, Set<String>>> methodsByClass) {
     return frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
-        && loader
-            .lockingMethodsByClass
+        && methodsByClass
+            .apply(loader)
             .getOrDefault(frame.getClassName(), Set.of())
             .contains(frame.getMethodName() + frame.getDescriptor());
   }
@@ -55,7 +67,8 @@ public final class ApplicationLoader extends URLClassLoader {
       byte[] rewritten;
       try (InputStream in = connection.getInputStream()) {
         var rewriter = new Rewriter(in.readAllBytes());
-        lockingMethodsByClass.put(name, rewriter.lockingMethods());
+        fragileMethodsByClass.put(name, rewriter.fragileMethods());
+        refillingMethodsByClass.put(name, rewriter.refillingMethods());
         rewritten = rewriter.rewritten();
       } catch (IllegalArgumentException e) {
         log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);

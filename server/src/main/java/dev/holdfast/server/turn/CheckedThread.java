@@ -1,6 +1,7 @@
 package dev.holdfast.server.turn;
 
 import com.sun.management.ThreadMXBean;
+import dev.holdfast.runtime.app.Doorkeeper;
 import java.lang.StackWalker.StackFrame;
 import java.lang.management.ManagementFactory;
 import java.util.function.Predicate;
@@ -34,12 +35,18 @@ abstract class CheckedThread extends Thread {
 
   abstract void beforeAllocating(long bytes);
 
-  /** Whether a throw from here could leave a class unusable, or what a lock guards half changed. */
+  /** Whether a throw from here could leave a class unusable, or shared state half changed. */
   static boolean isSpared() {
     return isWithin(frame ->
         initializesClass(frame)
-            || ApplicationLoader.takesLock(frame)
-            || isSynchronizedCollection(frame));
+            || ApplicationLoader.isFragile(frame)
+            || isSynchronizedCollection(frame))
+        || (isWithin(CheckedThread::authenticates) && isWithin(ApplicationLoader::isRefilling));
+  }
+
+  /** An object or a feed's copy is dropped once it has thrown, but an authenticator is not. */
+  private static boolean authenticates(StackFrame frame) {
+    return frame.getDeclaringClass() == Doorkeeper.class;
   }
 
   /** These hold their lock while they run a lambda, as in {@code removeIf}. */

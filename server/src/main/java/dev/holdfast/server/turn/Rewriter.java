@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 import static java.util.Map.entry;
 import static java.util.stream.Collectors.toUnmodifiableSet;
@@ -16,6 +17,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -44,6 +46,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /** Puts {@link Checkpoints} into one class file. */
 final class Rewriter {
@@ -103,10 +106,20 @@ final class Rewriter {
     original = CLASS_FILES.parse(classFile);
   }
 
-  /** Returns the name and descriptor of each method that takes a lock anywhere in its body. */
-  Set<String> lockingMethods() {
+  /** Returns each method that must never be stopped half way, by its name and descriptor. */
+  Set<String> fragileMethods() {
+    return methods(it -> takesLock(it) || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC));
+  }
+
+  /** Returns each method that must not be stopped half way if its object is shared. */
+  Set<String> refillingMethods() {
+    return methods(it ->
+        !it.methodName().equalsString(INIT_NAME) && empties(it, Opcode.GETFIELD, Opcode.PUTFIELD));
+  }
+
+  private Set<String> methods(Predicate<MethodModel> kind) {
     return original.methods().stream()
-        .filter(Rewriter::takesLock)
+        .filter(kind)
         .map(it -> it.methodName().stringValue() + it.methodType().stringValue())
         .collect(toUnmodifiableSet());
   }
@@ -120,6 +133,23 @@ final class Rewriter {
         || calls(code, it -> nameOf(it).equals("java/util/concurrent/Semaphore.release"))
         || (calls(code, it -> it.name().equalsString("close"))
             && calls(code, it -> OF_A_LOCK.matcher(it.name().stringValue()).find()));
+  }
+
+  /** Whether it clears a field's collection, or puts a new one there, as before filling it. */
+  private static boolean empties(MethodModel method, Opcode read, Opcode write) {
+    return method.code().map(CodeModel::elementList).orElse(List.of()).stream()
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .gather(Gatherers.windowSliding(2))
+        .anyMatch(pair ->
+            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), "clear"))
+                || (isOfJavaUtil(pair.getFirst(), INIT_NAME) && pair.getLast().opcode() == write));
+  }
+
+  private static boolean isOfJavaUtil(CodeElement element, String method) {
+    return element instanceof InvokeInstruction call
+        && call.name().equalsString(method)
+        && call.owner().asInternalName().startsWith("java/util/");
   }
 
   private static boolean calls(List<CodeElement> code, Predicate<InvokeInstruction> method) {

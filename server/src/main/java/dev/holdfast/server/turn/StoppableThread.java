@@ -6,8 +6,8 @@ import java.lang.management.ManagementFactory;
 /**
  * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
  * checkpoint} once it has been given up, or if it is about to exhaust the heap. Code that may hold
- * a lock is left to go on, even if that costs the node a restart: a throw would hand what the lock
- * guards to the next caller half changed.
+ * a lock or be refilling a field is left to go on, even if that costs the node a restart: a throw
+ * would hand that state to the next caller half changed.
  */
 final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;

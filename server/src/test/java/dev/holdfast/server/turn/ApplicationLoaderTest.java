@@ -3,6 +3,10 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +16,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.net.JarURLConnection;
 import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +25,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -87,6 +93,22 @@ class ApplicationLoaderTest {
     assertThat(failureOnceGivenUp(load(Careful.class), lock)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cleared", "replaced"})
+  void anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay(String way) throws Exception {
+    Consumer<String> code = load(Careful.class);
+
+    authenticateOnceGivenUp(code, way);
+
+    code.accept("check");
+    assertThat(failureOnceGivenUp(code, way)).as("as a feed").hasMessageContaining("longer");
+  }
+
+  @Test
+  void codeThatRefillsAStaticFieldIsNotStoppedHalfWay() throws Exception {
+    assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
+  }
+
   @Test
   void aHugeArrayOfArraysIsRefused() throws Exception {
     assertThat(failureOnAHelper(load(Careless.class), "grid")).hasMessageContaining("an eighth");
@@ -121,7 +143,7 @@ class ApplicationLoaderTest {
     Consumer<String> code = load(Careful.class);
     code.accept("unlocked");
 
-    assertThat(failureOnceGivenUp(code, "unlocked")).hasMessageContaining("longer");
+    authenticateOnceGivenUp(code, "unlocked");
 
     assertThat(catchThrowable(() -> code.accept("check")))
         .as("the known bug is gone")
@@ -168,6 +190,18 @@ class ApplicationLoaderTest {
     assertThat(catchThrowable(() -> code.accept(mistake))).hasMessageContaining("may not end");
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aClassThatTheApplicationLoadsItselfCannotEndTheProcess() throws Exception {
+    assertThat(catchThrowable(() -> load(Careless.class).accept("haltNothing")))
+        .hasMessageContaining("may not end");
+
+    assertThat(catchThrowable(() -> load(Careless.class).accept("ownLoader")))
+        .as("the known bug is gone")
+        .hasRootCauseInstanceOf(NullPointerException.class);
+    Assumptions.abort("known bug: journal/bugs/085-handler-exits.md");
+  }
+
   @Test
   void everyClassOfALargeLibraryStillPassesTheVerifier() throws Exception {
     var jar =
@@ -196,6 +230,18 @@ class ApplicationLoaderTest {
   private static @Nullable Throwable failureOnceGivenUp(Consumer<String> code, String work)
       throws Exception {
     return failureOf(() -> code.accept(work), true);
+  }
+
+  private static void authenticateOnceGivenUp(Consumer<String> code, String work) throws Exception {
+    var doorkeeper =
+        new Doorkeeper(_ -> {
+          code.accept(work);
+          return Optional.empty();
+        });
+    var read =
+        new ObjectRequest(new ObjectAddress("thing", "x"), "GET", "/", new byte[0], null, false);
+    var routed = new Routed.ToObject(read);
+    assertThat(failureOf(() -> doorkeeper.admit(routed, "GET", "/", _ -> null), true)).isNull();
   }
 
   private static @Nullable Throwable failureOf(ThrowingCallable code, boolean givenUp)
@@ -237,7 +283,9 @@ class ApplicationLoaderTest {
   }
 
   public static final class Careful implements Consumer<String> {
-    private final Set<Integer> revoked = new HashSet<>();
+    private static final Set<Integer> KNOWN = new HashSet<>();
+
+    private Set<Integer> revoked = new HashSet<>();
     private final Lock lock = new ReentrantLock();
 
     @Override
@@ -246,6 +294,9 @@ class ApplicationLoaderTest {
         case "method" -> refillInAMethod();
         case "block" -> refillInABlock();
         case "lock" -> refillUnderALock();
+        case "cleared" -> refillAfterClearing();
+        case "replaced" -> refillANewSet();
+        case "static" -> refillAStaticField();
         case "check" -> assertThat(revoked.size()).isEqualTo(10_000);
         case "wrapper" -> refillUnderAWrapper();
         case "semaphore" -> refillUnderASemaphore();
@@ -272,7 +323,7 @@ class ApplicationLoaderTest {
     }
 
     private void refillInABlock() {
-      synchronized (revoked) {
+      synchronized (this) {
         refill();
       }
     }
@@ -324,8 +375,34 @@ class ApplicationLoaderTest {
       return "exit " + status;
     }
 
-    private void refill() {
+    private void refillAfterClearing() {
       revoked.clear();
+      fill();
+    }
+
+    private static void refillAStaticField() {
+      KNOWN.clear();
+      for (int token = 0; token < 10_000; token++) {
+        KNOWN.add(token);
+      }
+    }
+
+    private void refillANewSet() {
+      revoked = new HashSet<>();
+      fill();
+    }
+
+    /** Nothing in this method shows that the set is shared. */
+    private void refill() {
+      empty(revoked);
+      fill();
+    }
+
+    private static void empty(Set<Integer> set) {
+      set.clear();
+    }
+
+    private void fill() {
       for (int token = 0; token < 10_000; token++) {
         revoked.add(token);
       }
@@ -365,7 +442,8 @@ class ApplicationLoaderTest {
         case "reference" -> IntStream.of(1).forEach(System::exit);
         case "bound" -> IntStream.of(1).forEach(Runtime.getRuntime()::halt);
         case "unbound" -> Map.of(Runtime.getRuntime(), 1).forEach(Runtime::exit);
-        case "reflected", "reflectedHalt", "handle" -> exitByName(mistake);
+        case "reflected", "reflectedHalt", "handle", "haltNothing", "ownLoader" ->
+            exitByName(mistake);
         case "grid" -> {
           var _ = new long[1][Integer.MAX_VALUE];
         }
@@ -399,6 +477,9 @@ class ApplicationLoaderTest {
           case "reflected" -> System.class.getMethod("exit", int.class).invoke(null, 1);
           case "reflectedHalt" ->
               Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+          // With no receiver, a call that gets through throws, and the tests' own process lives.
+          case "haltNothing" -> Runtime.class.getMethod("halt", int.class).invoke(null, 1);
+          case "ownLoader" -> inALoaderOfItsOwn("haltNothing");
           default ->
               MethodHandles.lookup()
                   .findStatic(System.class, "exit", MethodType.methodType(void.class, int.class))
@@ -406,6 +487,15 @@ class ApplicationLoaderTest {
         }
       } catch (Throwable e) {
         throw new IllegalStateException(e.getMessage(), e);
+      }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static void inALoaderOfItsOwn(String mistake) throws Exception {
+      URL classes = Careless.class.getProtectionDomain().getCodeSource().getLocation();
+      try (var own = new URLClassLoader(new URL[] {classes}, null)) {
+        Object copy = own.loadClass(Careless.class.getName()).getConstructor().newInstance();
+        ((Consumer<String>) copy).accept(mistake);
       }
     }
 
