@@ -1,6 +1,6 @@
 # A node that was stopping took shards back
 
-**Fixed.** A node that is leaving ignores an invitation to claim. It still claims a shard whose owner is gone, after the other voters have had their turn.
+**Fixed.** A node that is leaving ignores an owner's invitation to claim. It still claims a shard whose owner is gone, after the other voters have had their turn.
 
 **How it showed.** On an overloaded machine, a node got SIGTERM and handed its shards over. The others handed three of them back, five times in 2.5 s, and 23 requests in hand were closed unanswered when it stopped.
 
@@ -10,4 +10,6 @@
 
 **Cost.** An owner that invites such a node pauses for up to 70 ms in vain. Nodes that are all stopped at once each wait out the three seconds of their handover.
 
-**Review.** It held with two nodes leaving, and with a dead owner. It has one more cost: a lender that is leaving ignores a stranded claimant's invitation, so with a stalled snapshot the shard was shut for 2 s and not 10 ms.
+**Review.** It held with two nodes leaving, and with a dead owner. It had one more cost: a lender that was leaving ignored a stranded claimant's invitation too, so with a stalled snapshot the shard was shut for 2 s and not 10 ms.
+A leaving node now accepts an invitation in an epoch from which it has had no append, since only a claimant sends one then (`Follower`). It hands the shard on afterwards, as it does any other.
+The test is `HandoverStoriesTest.butItTakesOneFromAClaimantThatIsWaitingForItsSnapshot`.

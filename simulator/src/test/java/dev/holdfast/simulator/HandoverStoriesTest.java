@@ -381,6 +381,23 @@ class HandoverStoriesTest extends Stories {
     hold(b, 14);
   }
 
+  @Test
+  void butItTakesOneFromAClaimantThatIsWaitingForItsSnapshot() {
+    List<String> holds =
+        bClaimsLateAndFarBehind(() -> {
+          withhold(any(Message.SnapshotPart.class));
+          withhold(any(Message.HandOver.class));
+        });
+    for (Machine lender : List.of(a, c)) {
+      lender.node().orElseThrow().post(node -> node.replicator().handOverAll());
+    }
+    awaitNext(Moment.SNAPSHOT_STARTED);
+
+    assertThat(world.scheduler.runUntil(() -> status(owner()).serving(), millis(100))).isTrue();
+    itEndsWell();
+    assertThat(holders(holds.size())).isEqualTo(holds);
+  }
+
   /** Returns the holds that b has missed, and that no voter has in memory any more. */
   private List<String> bClaimsLateAndFarBehind() {
     return bClaimsLateAndFarBehind(() -> {});

@@ -49,13 +49,23 @@ final class Follower implements Role {
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.Doubt doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
-      case Message.Invite _ when !host.isLeaving() -> watch.claim();
+      case Message.Invite _ -> onInvite();
       default -> {}
     }
   }
 
   boolean hearsOwner() {
     return watch.hearsOwner();
+  }
+
+  /**
+   * A node that is leaving takes nothing from an owner, who can go on without it. But if this epoch
+   * has had no owner, the invitation is from a claimant that is stuck, and the shard is shut.
+   */
+  private void onInvite() {
+    if (!host.isLeaving() || owner == null) {
+      watch.claim();
+    }
   }
 
   /** T2. The promise was made on learning the record; what is left is to report the log. */
