@@ -58,4 +58,5 @@ to hold an accusation. A share of the backlog of messages for each sender would 
 
 After two quick takeovers, an object's first turns wait until their accusations are durable. With both followers paused that never happens, the mailbox stood still, and
 later requests got 429 where they should have waited. `TakeoverIT` showed it in two runs of two. We first took it for the bug above and expected that mend to cure it, which it did not.
-An object that waits only for the log now forecasts no queue (`Supervisor.awaitsLog`), and the bounds on bytes still hold.
+The wait for the log that an object is in now adds nothing to the forecast of its queue (`Supervisor.awaitsLog`), and the bounds on bytes still hold.
+At first such an object forecast no queue at all, which [hid a real overload](bugs/careful-turns-hid-an-overload.md).

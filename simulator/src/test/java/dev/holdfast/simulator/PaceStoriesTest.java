@@ -10,6 +10,7 @@ import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,6 +93,31 @@ class PaceStoriesTest extends Stories {
 
     assertThat(holds).allMatch(hold -> world.provider.hasCharged("gala", hold));
     itEndsWell();
+  }
+
+  @Test
+  void aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway() {
+    givenReplicas(3);
+    // After so many brief tenures, hundreds of turns are accused before they run.
+    for (int i = 0; i < 8; i++) {
+      Machine from = owner();
+      Machine to = from == a ? b : a;
+      from.node().orElseThrow().post(node -> node.replicator().handOver(0, to.id()));
+      awaitOwnerOtherThan(from);
+      pass(millis(200));
+    }
+    machines().forEach(machine -> machine.drive().slowDown(300));
+
+    var reads = new ArrayList<Errand>();
+    for (int i = 0; i < 1000; i++) {
+      reads.add(read(a, 0));
+      pass(millis(15));
+    }
+    pass(limits.deadlineNanos());
+
+    assertThat(reads.stream().filter(read -> read.latest().orElseThrow().status() == 503).count())
+        .as("requests that were left to run out of time")
+        .isLessThan(100);
   }
 
   /** Each reader asks again as soon as it is answered, so the mailbox is never empty. */

@@ -1,0 +1,14 @@
+# A show whose turns all waited for the log refused nobody
+
+**Fixed.** The waits for the log that an object has already made now count in the forecast of its queue. Only the one that it is in does not.
+
+**How it showed.** Found by the simulator, with seed 27157169 at 124aef8. A show answered nearly every request with 503 for five seconds, through its owner too. The link that had been cut had nothing to do with it.
+
+**The cause.** After several brief tenures, up to 256 of an object's turns wait until their accusations are durable (`CrashLoop`), so each takes a round trip. An object that was in such a wait forecast no queue at all,
+[so that paused followers would not look like an overload](../quarantine-needs-a-cause-of-death.md#a-wait-for-the-log-looked-like-overload). This one nearly always was in one. It admitted a hundred requests, and ran each long after its deadline.
+
+**The fix.** During such a wait the forecast is made as of its beginning (`Resident.admits`). A majority that is away still adds nothing to it.
+
+**The test.** In `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway`, 571 of 1,000 reads ran out of time without the fix.
+
+**The cost.** Such an object now answers 429 where it used to answer 503 later.
