@@ -4,9 +4,15 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,37 @@ class LostAnswerStoriesTest extends Stories {
     restart(a); // Or the buyer might try only a dead node until the backlog is gone.
 
     new Reckoning(world).requireTimelyExpiry(brief);
+  }
+
+  @Test
+  void theBalancerDoesNotMoveAShardWhoseTimerIsWaitingForAnInheritedCall() {
+    givenReplicas(3);
+    brief = world.addShow("brief", 10, 0, 100);
+    answer(brief.create(() -> {}).persist());
+    world.provider.setFailureRate(1);
+    var request = brief.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(b);
+    hold = answer(request).json().required("hold").stringValue();
+    long due = world.scheduler.now() + millis(100);
+    proposeHandoverTo(b);
+    awaitOwnerOtherThan(a);
+    pass(millis(600));
+
+    proposeHandoverTo(c);
+
+    pass(due + millis(850) - world.scheduler.now());
+    assertThat(state()).isEqualTo("expired");
+    proposeHandoverTo(c);
+    assertThat(awaitOwnerOtherThan(b)).isSameAs(c);
+  }
+
+  /** As the balancer would, if it ran on the successor's node. */
+  private void proposeHandoverTo(Machine successor) {
+    byte[] proposal = MessageCodec.encode(new Message.HandOver(record(), successor.id()));
+    Peer from = successor.node().orElseThrow().replicator().self();
+    world
+        .cluster
+        .network()
+        .deliver(new Frame(from, owner().id(), Lane.LIVE, proposal, world.scheduler.now()));
   }
 
   private void givenAnApprovalThatNoNodeHas() {
