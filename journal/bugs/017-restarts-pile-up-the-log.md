@@ -1,6 +1,6 @@
 # Plain restarts piled up the log until no node could start
 
-**Fixed,** but for one case in which the log still grows (see the cost). A node now folds what its log shows to be durable before it starts (D8), reads the log as a stream, and puts what it cannot hold in a scratch file.
+**Fixed.** A node now folds what its log shows to be durable before it starts (D8), reads the log as a stream, and puts what it cannot hold in a scratch file.
 
 **How it showed.** Runs that each overwrote 55 MB never reached a checkpoint. The tenth restart left all three nodes dying at every start, and with 256 MB it was the third.
 
@@ -17,13 +17,17 @@
 **The tests.** `LogStoriesTest.restartsDoNotPileUpTheLog`, `RefoldTest`, `CopiesTest`, and `LongLogTest`, which recovers 100 MB of either kind of log in a heap of 48 MB.
 
 **The cost.** About 25 bytes of log for each shard in each fold, and a start reads the log nine times, mostly from the page cache. Old logs are read, but an older build stops at the new
-record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back. While more shelved entries
-are undecided than one shard may hold unfolded, the node takes no checkpoint, so the log of its other shards grows on disk until those shards have owners again.
-That is open, and `LogStoriesTest.shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed` shows it. It takes a restart with undecided entries of over an eighth of the heap, in shards that then stay shut.
-Nothing is lost, but the disk can fill. To copy the shelf forward a window at a time would write all of it again for each checkpoint, and would have to start over whenever such a shard woke up.
+record, so a node cannot go back to one on the same disk. A shelved entry still takes 12 to 32 bytes of heap, and the loop blocks to read it back.
 
 **What we did not do.** Counting the copied bytes towards the next checkpoint stops the pile, but starts no node that already has one. To presume that old entries are durable would be a guess.
 
 **Review.** `InterruptedRefoldTest` cuts the folding short at random points of 2,000 random logs, with branches, repeats and a tiny shelf, and found nothing. On real processes, the build from before this fix left
 over 100 MB of log on each node. This build then started on it in 256 MB, had its power cut eight times while its shelf was in use, and lost no write. Two things did break. One shelved entry of a shut shard held up the node's checkpoints
 for good, which now takes more than a shard's bound (`CopiesTest`). And the replay had an older fault: [a deleted copy could come back](a-deleted-copy-came-back-trusted.md).
+
+**Shut shards with a large shelf.** That review left a case open. While more shelved entries were undecided than one shard may hold, the node took no checkpoint, so the log of its other shards could fill the disk.
+Every checkpoint now copies such a shelf forward as the first does, one window for each sync (`CarryOver`). If one of those shards changes before its turn is over, the checkpoint is called off, since a restart from it would find a gap.
+The next one comes as usual. The tests are `LogStoriesTest.shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed`, the story after it, and two in `CopiesTest`. They replace one which asserted that checkpoints were put off.
+
+The cost is that each checkpoint writes the shelf again, and live writes share their syncs with those windows. So a checkpoint also waits until the log has grown by half of the shelf. The log can then reach two and a half times the shelf,
+and the disk writes up to three times what the live shards do.

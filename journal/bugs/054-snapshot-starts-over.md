@@ -1,6 +1,6 @@
 # Re-seeding did not finish under load
 
-**Fixed for a slow install,** of up to about 32 s. A receiver that always stages more slowly than the shard writes still starts over, as `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` shows.
+**Fixed.** An install may take up to about 32 s, and a shard's writes yield to a new replica that is slower than they are (see the end).
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 
@@ -12,7 +12,7 @@
 
 **The cost.** If the owner's memory is full, the shard's writes may be refused for that long.
 
-**What we did not do.** We did not pin for a receiver that is slower than the shard. Writes would take up all the room that it makes, so no part would ever carry keys, and it would slow the shard for good.
+**What we did not do at first.** We did not pin for a receiver that is slower than the shard. Writes would take up all the room that it makes, so no part would ever carry keys, and it would slow the shard for good.
 Nor did we trace why an overloaded show once stayed a replica short until its crowd had gone.
 
 **Review.** Seed 5102259 of `simulate --losses` still failed, and its followers were no slower than the others. The shard wrote all that one window let through, and a member that was catching up had the same window,
@@ -22,3 +22,18 @@ Twice the window was not enough: two seeds still failed with it. The test is `Se
 A second review ran the 3,000 seeds from 5100001, and 5100968 failed from a sibling. That shard wrote all that its folds made room for, and the follower that was behind took only as much,
 since it too folded once a period. A follower that turns entries away for want of room now folds at once (`Follower`). The test is
 `SeedingStoriesTest.aFollowerCatchesUpWithAShardThatWritesAllThatItsFoldsMakeRoomFor`. We also tried keeping the pin for as long as a receiver gains, and left that out, since the wider window made it needless.
+
+**A newcomer that is slower than its shard.** That case stayed open, and the simulator found a sibling with seed 27022191 of `--losses`, at 124aef8. Its receiver was as quick as any, but one fold was more than a pipeline,
+so the pin lapsed at the first large fold, and 94 snapshots began in two minutes. With other bounds the pin holds, and writes take all the room that the receiver makes.
+
+Writes now yield to a newcomer, which is a learner or a copy that is not trusted (`Pacer`). They do so from its third snapshot, or once the shard has outrun the keys by more than a node retains, until it is close behind.
+The shard may then write a third of what the newcomer takes, and the snapshot needs no credit. So the entries dwindle, and the keys go twice as fast as the shard can grow.
+The tests are `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` and the four after it.
+
+**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the rest, reads included. It takes only a window of writes during the install. If that newcomer hangs, or dies during its install, the shard waits for up to 32 s.
+A newcomer with a failing disk is best drained or stopped.
+
+**What we chose not to do.** Writes never yield to a trusted voter, which keeps its old copy meanwhile. Otherwise one bad disk could slow a shard that has a sound majority. One that is always slower than its shard stays behind until the load falls.
+
+**What was tried and failed.** We first allowed a window of writes and half of the keys sent, and only from the third snapshot. Where the pin held, the first two lasted so long that the shard had grown out of reach.
+And a patience of one second lost a nearly finished copy to one slow sync.

@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
@@ -114,8 +115,45 @@ class LogStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("017-restarts-pile-up-the-log")
   void shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed() {
+    givenShutShardsWithShelvedEntries();
+    long bytes = logBytes(a);
+
+    for (int seat = 0; seat < 500; seat++) {
+      hold(a, seat);
+      pass(millis(20));
+    }
+
+    assertThat(logBytes(a)).isLessThan(2 * bytes);
+  }
+
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {0, 3, 6, 9, 12, 20, 30, 50})
+  void andTheyLoseNothingIfTheyWakeAndAllNodesDieWhileTheShelfIsCopiedForward(int delayMillis) {
+    settings = Tuning.with(Tuning.with(settings, "windowBytes", 512L), "batchBytes", 256);
+    Withheld acks = givenShutShardsWithShelvedEntries();
+    long grownBytes = 0;
+    for (int seat = 0; grownBytes < 3000; seat++) {
+      assertThat(seat).as("holds before the shelf is copied").isLessThan(500);
+      long bytes = logBytes(a);
+      ask(a, seat);
+      pass(millis(10));
+      grownBytes = logBytes(a) - bytes;
+    }
+
+    acks.release();
+    pass(millis(delayMillis));
+    machines().forEach(Machine::kill);
+    machines().forEach(Machine::start);
+    await(() -> machines().stream().allMatch(machine -> machine.node().isPresent()));
+
+    for (int shard = 0; shard < shards; shard++) {
+      assertThat(a.status(shard).orElseThrow().trust()).isEqualTo(Trust.TRUSTED);
+    }
+    itEndsWell();
+  }
+
+  private Withheld givenShutShardsWithShelvedEntries() {
     shards = 4;
     settings = Tuning.with(settings.withMemory(32 << 10, 4 << 10), "checkpointBytes", 4096L);
     givenNodes(3, 3, 0);
@@ -123,7 +161,7 @@ class LogStoriesTest extends Stories {
     List<BoxOffice> others =
         IntStream.range(0, 12).mapToObj(i -> world.addShow("show" + i, 100, 0, 3_600_000)).toList();
     others.forEach(other -> answer(other.create(() -> {}).persist()));
-    withhold(acks(ack -> ack.shard() != open));
+    Withheld acks = withhold(acks(ack -> ack.shard() != open));
     for (int seat = 0; seat < 20; seat++) {
       for (BoxOffice other : others) {
         other.hold(Provider.APPROVED + seat, List.of(seat), null, true).sendTo(a);
@@ -133,14 +171,7 @@ class LogStoriesTest extends Stories {
     machines().forEach(Machine::kill);
     machines().forEach(Machine::start);
     await(() -> world.cluster.service(open).isPresent() && a.node().isPresent());
-    long bytes = logBytes(a);
-
-    for (int seat = 0; seat < 500; seat++) {
-      hold(a, seat);
-      pass(millis(20));
-    }
-
-    assertThat(logBytes(a)).isLessThan(2 * bytes);
+    return acks;
   }
 
   private int shardOf(BoxOffice office) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty disk is filled while its shards take writes, and harms nobody meanwhile. */
 class SeedingStoriesTest extends Stories {
@@ -81,7 +82,6 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("054-snapshot-starts-over")
   void aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame() {
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -96,6 +96,75 @@ class SeedingStoriesTest extends Stories {
     }
 
     assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
+  }
+
+  @Test
+  void andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites() {
+    BoxOffice busy = givenASlowSpareThatWritesWaitFor();
+    long version = busy.show().newest();
+
+    writeTo(busy, () -> record().voters().contains(d.replica()));
+
+    assertThat(record().voters()).contains(d.replica());
+    assertThat(busy.show().newest()).isGreaterThan(version + 20);
+    d.drive().slowDown(1);
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "it dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void writesDoNotWaitForItForEverOnceItHangs(boolean dies) {
+    BoxOffice busy = givenASlowSpareThatWritesWaitFor();
+
+    d.drive().stall();
+    if (dies) {
+      d.kill();
+    }
+    long until = world.scheduler.now() + seconds(dies ? 1 : 33);
+    writeTo(busy, () -> world.scheduler.now() > until);
+
+    for (int seat = 0; seat < 100; seat++) {
+      hold(a, seat);
+      pass(millis(20));
+    }
+  }
+
+  @Test
+  void writesNeverYieldToASlowVoterThatAlreadyCounts() {
+    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.pause();
+    writeTo(busy, () -> seats == 200);
+    c.drive().slowDown(600);
+    c.resume();
+    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == 4);
+    long version = busy.show().newest();
+    int end = seats + 1000;
+
+    writeTo(busy, () -> seats == end);
+
+    // Each hold and each payment is a version.
+    assertThat(busy.show().newest() - version).isGreaterThan(1500);
+  }
+
+  @Test
+  void aNewcomerIsFilledThoughEachFoldIsMoreThanItsPipelineHolds() {
+    settings = Tuning.with(settings.withMemory(1 << 20, 256), "foldNanos", millis(300));
+    settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    writeTo(busy, () -> seats == 1000);
+    c.wipeDisk();
+    restart(c);
+    world.cluster.network().throttle(a.id(), c.id(), 100 << 10);
+
+    writeTo(busy, () -> status(c).trust() == Trust.TRUSTED || seats == 6000);
+
+    assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
+    itEndsWell();
   }
 
   @Test
@@ -169,6 +238,27 @@ class SeedingStoriesTest extends Stories {
     holdSeats(100);
 
     itEndsWell();
+  }
+
+  private BoxOffice givenASlowSpareThatWritesWaitFor() {
+    // As with the usual bounds, the shard has room to leave a slow member far behind.
+    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    givenReplicasAndSpares(3, 1);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    writeTo(busy, () -> seats == 100);
+    d.drive().slowDown(600);
+    beginMove(a, b, d);
+    writeTo(busy, () -> seats == 600);
+    assertThat(busy.show().newest()).as("writes so far").isLessThan(600);
+    return busy;
+  }
+
+  private void writeTo(BoxOffice busy, BooleanSupplier until) {
+    while (!until.getAsBoolean() && seats < 12_000) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(millis(10));
+    }
   }
 
   private void saturate(BoxOffice busy, BooleanSupplier until) {

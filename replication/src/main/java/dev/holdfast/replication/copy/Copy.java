@@ -21,6 +21,9 @@ public final class Copy {
   /** What {@link #pinAfter} is given when no entry need be pinned. */
   public static final long NO_PIN = Long.MAX_VALUE;
 
+  /** What {@link #limitWrites} is given when writes need yield to nobody. */
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
   private final int shard;
   private final ShardLog log;
   private final Ledger ledger;
@@ -37,7 +40,9 @@ public final class Copy {
   private long folded;
   private long retainAfter;
   private long pinAfter = NO_PIN;
+  private long writableBytes = NO_LIMIT;
   private long truncations;
+  private long revision;
   private boolean installing;
   private boolean dropped;
 
@@ -114,11 +119,14 @@ public final class Copy {
 
   public void append(Entry entry) {
     Invariant.check(!installing, "append during an install");
+    revision++;
     log.append(entry);
+    writableBytes -= entry.weight();
   }
 
   public void truncateAfter(long position) {
     Invariant.check(position >= durable, "a durable entry would be cut off");
+    revision++;
     log.truncateAfter(position);
     if (written > position) {
       ledger.append(new LogRecord.Truncated(shard, position));
@@ -144,6 +152,11 @@ public final class Copy {
    */
   public void pinAfter(long position) {
     pinAfter = position;
+  }
+
+  /** Has an owner's writes wait once they have added {@code bytes} to the log as it is now. */
+  public void limitWrites(long bytes) {
+    writableBytes = bytes;
   }
 
   /**
@@ -201,6 +214,7 @@ public final class Copy {
   }
 
   private void installed(LogPoint point, Runnable done) {
+    revision++;
     log.restartAt(point);
     written = point.position();
     synced = written;
@@ -227,6 +241,7 @@ public final class Copy {
       return null;
     }
     List<Entry> entries = log.slice(folding, Math.min(durable, synced), bytesMax);
+    revision++;
     folding += entries.size();
     ledger.append(new LogRecord.Durable(shard, log.pointAt(folding)));
     return new Store.Fold(
@@ -242,8 +257,17 @@ public final class Copy {
     unlessDropped(onProgress).run();
   }
 
+  /** Grows whenever the entries that a checkpoint would have to copy forward change. */
+  long revision() {
+    return revision;
+  }
+
   long shelvedBytesToFold() {
     return log.weight(folding, log.shelvedThrough());
+  }
+
+  boolean isWithinWriteLimit() {
+    return writableBytes > 0;
   }
 
   long pinnedBytes() {
@@ -284,6 +308,7 @@ public final class Copy {
   }
 
   void drop(Runnable done) {
+    revision++;
     dropped = true;
     ledger.append(new LogRecord.Dropped(shard));
     // In this order, a crash cannot leave a trusted copy with nothing in it.

@@ -43,7 +43,7 @@ final class Lender {
     if (snapshot != null) {
       snapshot.repeatOverdue();
     } else if (!copy.isInstalling()) {
-      snapshot = new SnapshotSender(replica, claimant, fetch.to(), this::stop);
+      snapshot = new SnapshotSender(replica, claimant, fetch.to(), () -> false, this::stop);
       copy.retainAfter(snapshot.position());
       snapshot.start();
     }

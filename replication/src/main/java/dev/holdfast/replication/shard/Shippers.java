@@ -66,6 +66,7 @@ final class Shippers {
   void stop() {
     byNode.values().forEach(Shipper::stopSnapshot);
     replica.copy.pinAfter(Copy.NO_PIN);
+    replica.copy.limitWrites(Copy.NO_LIMIT);
   }
 
   void ship(long round) {
@@ -78,8 +79,10 @@ final class Shippers {
     Copy copy = replica.copy;
     long retainAfter = copy.durable();
     long pinAfter = Copy.NO_PIN;
+    long writableBytes = Copy.NO_LIMIT;
     for (Shipper shipper : byNode.values()) {
       shipper.tick();
+      writableBytes = Math.min(writableBytes, shipper.pace());
       // Once part of what a follower needs is gone, the rest is of no use to it.
       if (shipper.needsAfter() >= copy.log().base().position()) {
         retainAfter = Math.min(retainAfter, shipper.needsAfter());
@@ -90,6 +93,7 @@ final class Shippers {
     }
     copy.retainAfter(retainAfter);
     copy.pinAfter(pinAfter);
+    copy.limitWrites(writableBytes);
   }
 
   /** The highest value that a majority of each electorate has reached, given this node's own. */

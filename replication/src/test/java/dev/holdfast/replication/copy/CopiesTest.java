@@ -12,13 +12,15 @@ import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.WriteAheadLog;
 import dev.holdfast.replication.recovery.Recovery;
 import dev.holdfast.replication.recovery.Trust;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiesTest {
   private static final long SHARD_BYTES_MAX = Settings.DEFAULTS.unfoldedBytesMax();
@@ -107,21 +109,81 @@ class CopiesTest {
   }
 
   @ParameterizedTest(name = "{0} entries")
-  @CsvSource({"1, true", "100, false"})
-  void aShutShardsShelvedEntriesPutOffCheckpointsOnlyIfMemoryCannotTakeThem(
-      int entries, boolean copiedForward) {
-    var log = new SlowLog();
-    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
-    var node =
-        new Copies(ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(4 << 20, 0), () -> 0);
-    Recovery.Recovered shut = recovered(entries);
-    shut.log().shelve(new ListShelf(0));
-    node.open(0, shut, () -> {});
-    log.end = Settings.DEFAULTS.checkpointBytes();
+  @ValueSource(ints = {1, 100, 600})
+  void aShutShardsShelvedEntriesAreCopiedForwardAWindowAtATime(int entries) {
+    var node = new ShelvingNode(entries);
 
-    node.tick();
+    node.copies.tick();
+    node.syncAll();
 
-    assertThat(ledger.entriesWritten()).isEqualTo(copiedForward ? entries : 0);
+    assertThat(node.ledger.entriesWritten()).isEqualTo(entries);
+    assertThat(node.checkpoints).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "truncate", "fold", "drop"})
+  void andTheCheckpointIsCalledOffIfThatShardWakesMeanwhile(String change) {
+    var node = new ShelvingNode(600);
+    node.copies.tick();
+
+    switch (change) {
+      case "append" -> node.shut.append(ENTRY);
+      case "truncate" -> node.shut.truncateAfter(599);
+      case "drop" -> node.copies.drop(node.shut, () -> {});
+      default -> {
+        node.shut.advanceDurable(1);
+        node.copies.foldSoon();
+      }
+    }
+    node.syncAll();
+    assertThat(node.checkpoints).isEmpty();
+
+    node.growLog();
+    node.copies.tick();
+    node.syncAll();
+    assertThat(node.checkpoints).hasSize(1);
+  }
+
+  /** A node that is due a checkpoint, with one copy whose entries are all shelved. */
+  private static final class ShelvingNode {
+    final SlowLog log = new SlowLog();
+    final Ledger ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    final List<Object> checkpoints = new ArrayList<>();
+    final Copies copies;
+    final Copy shut;
+    private long synced;
+
+    ShelvingNode(int entries) {
+      InvocationHandler notingCheckpoints =
+          (_, method, arguments) -> {
+            if (method.getName().equals("checkpoint")) {
+              checkpoints.add(arguments[0]);
+            }
+            return null;
+          };
+      var store =
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(), new Class<?>[] {Store.class}, notingCheckpoints);
+      copies = new Copies(ledger, store, Settings.DEFAULTS.withMemory(4 << 20, 0), () -> 0);
+      Recovery.Recovered recovered = recovered(entries);
+      recovered.log().shelve(new ListShelf(0));
+      shut = copies.open(0, recovered, () -> {});
+      growLog();
+    }
+
+    void growLog() {
+      log.end += Settings.DEFAULTS.checkpointBytes();
+      synced = log.end;
+    }
+
+    void syncAll() {
+      for (ledger.flush(); !log.syncs.isEmpty(); ledger.flush()) {
+        assertThat(log.end() - synced).isLessThan(Settings.DEFAULTS.windowBytes() * 5 / 4);
+        synced = log.end();
+        log.syncs.remove().run();
+      }
+    }
   }
 
   private static Recovery.Recovered recovered(int entries) {

@@ -1,0 +1,56 @@
+package dev.holdfast.replication.copy;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Copies undecided entries forward for a checkpoint, one window for each sync, so that memory need
+ * not hold them all. It is of no use if a copy changes before its turn is over: a restart from that
+ * checkpoint would meet the change ahead of the entries that it follows, and take those for lost.
+ */
+final class CarryOver {
+  enum State {
+    UNFINISHED,
+    FINISHED,
+    /** What has been written only repeats what the log had, and does no harm. */
+    OVERTAKEN
+  }
+
+  private record Waiting(Copy copy, long revision) {}
+
+  private final Ledger ledger;
+  private final long windowBytes;
+  private final ArrayDeque<Waiting> left = new ArrayDeque<>();
+
+  /** How far the first of those that are left has been written. */
+  private long reached;
+
+  /** All that the copies hold must have been written before the checkpoint's offset. */
+  CarryOver(Ledger ledger, long windowBytes, List<Copy> copies) {
+    this.ledger = ledger;
+    this.windowBytes = windowBytes;
+    for (Copy copy : copies) {
+      copy.writeTrust();
+      left.add(new Waiting(copy, copy.revision()));
+    }
+  }
+
+  State writeWindow() {
+    if (left.stream().anyMatch(it -> it.copy.revision() != it.revision)) {
+      return State.OVERTAKEN;
+    }
+    long windowEnd = ledger.here().offset() + windowBytes;
+    for (; !left.isEmpty(); left.remove()) {
+      Copy copy = left.element().copy;
+      reached = Math.max(reached, copy.folding());
+      while (reached < copy.log().end()) {
+        if (ledger.here().offset() >= windowEnd) {
+          return State.UNFINISHED;
+        }
+        reached = copy.writeBatchAfter(reached);
+      }
+      reached = 0;
+    }
+    return State.FINISHED;
+  }
+}
