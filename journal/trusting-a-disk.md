@@ -24,8 +24,8 @@ Three details mattered.
 - **Each run writes a log of its own, and starts with a checkpoint** that carries the verdict for
   each shard. Recovery never reads across two runs, and the first mark waits for that checkpoint.
 - **The mark must be from the run that the coordinator counted last.** Otherwise a disk that went to
-  another machine and came back old would find its old mark waiting. The price: a node that is
-  killed between registering and its first checkpoint is unproven until it has caught up.
+  another machine and came back old would find its old mark waiting. Runs that began under the
+  mark and never moved it [do not count](bugs/a-kill-while-starting-cost-the-vote.md).
 - **A new disk takes its predecessor's seat with one compare-and-set,** once it has caught up, and
   not by the joint step C2. The joint step needs a majority of the old disks, which a live owner
   with two emptied followers does not have. It is safe because the owner counts nothing from a

@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +82,29 @@ class OldDiskStoriesTest extends Stories {
 
     itEndsWell();
     assertThat(holder(a, 14)).isEqualTo(hold);
+  }
+
+  @Test
+  void aNodeKeepsItsVoteWheneverItIsKilledWhileItStarts() {
+    givenReplicas(3);
+    String hold = hold(a, 14);
+    pass(seconds(1));
+    b.kill();
+    partition(b);
+
+    boolean started = false;
+    for (long lifeNanos = 0; !started; lifeNanos += micros(50)) {
+      b.start();
+      pass(lifeNanos);
+      started = b.node().isPresent();
+      b.kill();
+    }
+    a.kill();
+    healLinks();
+    b.start();
+
+    assertThat(holder(awaitOwnerOtherThan(a), 14)).isEqualTo(hold);
+    itEndsWell();
   }
 
   @Test

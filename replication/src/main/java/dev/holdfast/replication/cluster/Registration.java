@@ -6,6 +6,7 @@ import java.util.List;
  * What a starting node learns from the coordinator, before it answers any peer.
  *
  * @param previousRun the run that registered before this one, or 0 if this is the name's first
+ * @param markedRun the run whose mark may prove the disk, as no later one has answered a peer, or 0
  * @param isNew no earlier run of this name has answered a peer, however many have registered
  * @param records read fresh after registering (D1): of every shard that has this node among its
  *     members, and of every shard that its disk holds
@@ -13,6 +14,7 @@ import java.util.List;
 public record Registration(
     Peer self,
     long previousRun,
+    long markedRun,
     boolean isNew,
     int shardCount,
     Roster roster,

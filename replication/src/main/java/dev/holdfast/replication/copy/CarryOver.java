@@ -29,10 +29,7 @@ final class CarryOver {
   CarryOver(Ledger ledger, long windowBytes, List<Copy> copies) {
     this.ledger = ledger;
     this.windowBytes = windowBytes;
-    for (Copy copy : copies) {
-      copy.writeTrust();
-      left.add(new Waiting(copy, copy.revision()));
-    }
+    copies.forEach(copy -> left.add(new Waiting(copy, copy.revision())));
   }
 
   State writeWindow() {
@@ -49,6 +46,7 @@ final class CarryOver {
         }
         reached = copy.writeBatchAfter(reached);
       }
+      copy.writeTrust(); // Last, so that a log which has lost its end vouches for nothing (D2).
       reached = 0;
     }
     return State.FINISHED;

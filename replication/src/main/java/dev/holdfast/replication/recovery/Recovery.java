@@ -29,7 +29,7 @@ public final class Recovery {
 
   public Recovery(Registration registration, FoundDisk disk, Optional<Mark> mark) {
     this.isNew = registration.isNew();
-    this.diskTrust = judge(disk, mark, registration.previousRun());
+    this.diskTrust = judge(disk, mark, registration.markedRun());
     shards = Replay.of(disk, (_, _, _) -> {});
     Remembered.on(disk).records().forEach(record -> remembered.put(record.shard(), record));
   }
@@ -52,7 +52,7 @@ public final class Recovery {
     return new Recovered(replay.log, record.epoch() == 0 ? Trust.TRUSTED : trust);
   }
 
-  private static Trust judge(FoundDisk disk, Optional<Mark> proof, long previousRun) {
+  private static Trust judge(FoundDisk disk, Optional<Mark> proof, long markedRun) {
     Store.Checkpoint checkpoint = disk.checkpoint();
     if (checkpoint == null || disk.damaged()) {
       return Trust.LOST;
@@ -61,11 +61,11 @@ public final class Recovery {
       return Trust.UNPROVEN;
     }
     Mark mark = proof.get();
-    boolean sameRun = checkpoint.run() == mark.run();
     if (disk.isBehind(mark.run(), mark.syncedEnd())) {
       return Trust.LOST;
     }
-    // A mark says nothing of a later run, which may have used this disk on another machine.
-    return mark.vouches() && sameRun && mark.run() == previousRun ? Trust.TRUSTED : Trust.UNPROVEN;
+    // The checkpoint may be of a later run that died before it moved the mark. Then no mark says
+    // how long its log was, but each shard's verdict follows that shard's entries there.
+    return mark.vouches() && mark.run() == markedRun ? Trust.TRUSTED : Trust.UNPROVEN;
   }
 }

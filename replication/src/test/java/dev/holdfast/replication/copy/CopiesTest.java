@@ -10,6 +10,7 @@ import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.port.MarkFile;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.WriteAheadLog;
+import dev.holdfast.replication.recovery.LogRecord;
 import dev.holdfast.replication.recovery.Recovery;
 import dev.holdfast.replication.recovery.Trust;
 import java.lang.reflect.InvocationHandler;
@@ -108,6 +109,21 @@ class CopiesTest {
     assertThat(ledger.entriesWritten()).isEqualTo(600);
   }
 
+  @Test
+  void andWritesAShardsVerdictOnlyAfterThem() {
+    var log = new SlowLog();
+    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS, () -> 0);
+    node.open(0, recovered(10), () -> {});
+
+    node.start(() -> {});
+
+    assertThat(log.records.stream().map(LogRecord::decode))
+        .containsOnlyOnce(new LogRecord.TrustChanged(0, Trust.TRUSTED))
+        .last()
+        .isInstanceOf(LogRecord.TrustChanged.class);
+  }
+
   @ParameterizedTest(name = "{0} entries")
   @ValueSource(ints = {1, 100, 600})
   void aShutShardsShelvedEntriesAreCopiedForwardAWindowAtATime(int entries) {
@@ -195,10 +211,12 @@ class CopiesTest {
   /** A log whose syncs end when the test says. */
   private static final class SlowLog implements WriteAheadLog {
     final ArrayDeque<Runnable> syncs = new ArrayDeque<>();
+    final List<byte[]> records = new ArrayList<>();
     private long end;
 
     @Override
     public void append(byte[] record) {
+      records.add(record);
       end += record.length;
     }
 

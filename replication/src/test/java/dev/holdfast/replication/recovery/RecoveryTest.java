@@ -122,7 +122,8 @@ class RecoveryTest {
 
   private static Recovery recovery(long previousRun, FoundDisk disk, Optional<Mark> mark) {
     var registration =
-        new Registration(SELF, previousRun, previousRun == 0, 1, Roster.of(List.of()), List.of());
+        new Registration(
+            SELF, previousRun, previousRun, previousRun == 0, 1, Roster.of(List.of()), List.of());
     return new Recovery(registration, disk, mark);
   }
 

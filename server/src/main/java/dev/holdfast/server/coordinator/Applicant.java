@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
  *
  * @param capacity how much it can do, in cores
  * @param lastRun the latest run that its disk shows, or 0
+ * @param markedRun the run for which its mark vouches (D2), or 0
  * @param shardsHeld the shards that its store holds
  * @param remembered the records on its disk (R1)
  */
@@ -20,6 +21,7 @@ public record Applicant(
     int capacity,
     long disk,
     long lastRun,
+    long markedRun,
     Addresses addresses,
     Set<Integer> shardsHeld,
     List<ShardRecord> remembered) {

@@ -12,6 +12,7 @@ import java.util.List;
  * /holdfast/ID/barrier       written only to make the next read fresh
  *             /nodes/NAME    each node's registration
  *             /progress-NAME how far each node's log was lately synced (D9)
+ *             /start-NAME    the mark under which each node's last run began (D2)
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
  *             /unstarted-NAME empty; until a run of the node is about to answer peers (D3)
@@ -55,6 +56,10 @@ record Layout(ClusterSettings settings) {
 
   String progress(NodeId node) {
     return base() + "/progress-" + node;
+  }
+
+  String start(NodeId node) {
+    return base() + "/start-" + node;
   }
 
   String founders() {

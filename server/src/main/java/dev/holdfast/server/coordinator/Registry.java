@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.recovery.Rollback;
+import dev.holdfast.replication.recovery.StartNote;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -72,6 +73,7 @@ record Registry(Layout layout) {
       long run = Math.max(lastRun, generation().floor()) + 1;
       var self = new Registrant(member, applicant.addresses(), run, version, token);
       var writes = new ArrayList<>(writesOf(self));
+      writes.add(startNoteOf(znodes, applicant, lastRun, run));
       if (found.isEmpty()) {
         writes.add(Znodes.createEmpty(layout.unstarted(applicant.node())));
       }
@@ -79,6 +81,16 @@ record Registry(Layout layout) {
         return new Admitted(self);
       }
     }
+  }
+
+  /** The run whose mark may prove the disk of a run that has just been counted, or 0. */
+  long markedRunOf(Znodes znodes, Peer self) throws KeeperException, InterruptedException {
+    znodes.barrier(layout);
+    return znodes
+        .find(layout.start(self.node()), StartNote::read)
+        .filter(note -> note.run() == self.run())
+        .map(StartNote::markedRun)
+        .orElse(0L);
   }
 
   /**
@@ -177,6 +189,17 @@ record Registry(Layout layout) {
   private static boolean isRestartOf(Registrant last, Applicant applicant) {
     return last.member().replica().disk() == applicant.disk()
         && last.addresses().isSameAs(applicant.addresses());
+  }
+
+  /** It changes only together with the registration, whose version therefore guards both. */
+  private Op startNoteOf(Znodes znodes, Applicant applicant, long lastRun, long run)
+      throws KeeperException, InterruptedException {
+    String path = layout.start(applicant.node());
+    Optional<StartNote> last = znodes.find(path, StartNote::read);
+    StartNote note = StartNote.of(run, applicant.markedRun(), lastRun, last);
+    return last.isEmpty()
+        ? Znodes.create(path, note::write)
+        : Znodes.replace(path, Znodes.ANY_VERSION, note::write);
   }
 
   private Verdict whyBehind(Applicant applicant, long runsCounted) {

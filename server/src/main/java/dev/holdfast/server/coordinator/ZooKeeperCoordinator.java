@@ -220,8 +220,10 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
     records.forEach(guard::remember);
     boolean isNew = connection.retry(znodes -> registry.isNew(znodes, self.node()));
+    long markedRun = connection.retry(znodes -> registry.markedRunOf(znodes, self));
     joined = self;
-    return new Registration(self, run - 1, isNew, settings().shards(), directory.roster(), records);
+    return new Registration(
+        self, run - 1, markedRun, isNew, settings().shards(), directory.roster(), records);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.RunNote;
+import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -139,7 +140,8 @@ final class Assembly {
         MappedMarkFile.open(
             config.runFolder(), cluster, new ReplicaId(config.name(), folder.disk()));
     FoundDisk found = noteRun(folder, folder.refold(folder.takeFound()), membership);
-    Registration registration = membership.join(applicant(folder.disk(), found));
+    Registration registration =
+        membership.join(applicant(folder.disk(), found, StartNote.markedRunOf(mark)));
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
     instruments.watch(folder.store());
@@ -239,13 +241,14 @@ final class Assembly {
     return found;
   }
 
-  private Applicant applicant(long disk, FoundDisk found) {
+  private Applicant applicant(long disk, FoundDisk found, long markedRun) {
     return new Applicant(
         config.name(),
         config.zone(),
         config.capacity(),
         disk,
         found.lastRun(),
+        markedRun,
         config.addresses(),
         found.shardsHeld(),
         Remembered.on(found).records());

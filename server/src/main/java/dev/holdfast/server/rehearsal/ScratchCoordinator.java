@@ -124,7 +124,7 @@ public final class ScratchCoordinator {
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
       List<ShardRecord> first = placed.join();
       var self = new Peer(applicant.node(), applicant.disk(), 1);
-      return new Registration(self, 0, true, SHARDS, Roster.of(everyone()), first);
+      return new Registration(self, 0, 0, true, SHARDS, Roster.of(everyone()), first);
     }
 
     @Override

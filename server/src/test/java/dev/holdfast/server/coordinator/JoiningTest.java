@@ -86,6 +86,18 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void aMarkProvesADiskUntilSomeRunBeginsWithoutIt() throws Exception {
+    form(8, 3).getFirst().close();
+
+    assertThat(markedRunAtAStartUnder(1)).isEqualTo(1);
+    assertThat(markedRunAtAStartUnder(1)).isEqualTo(1);
+    assertThat(markedRunAtAStartUnder(0)).isZero();
+    assertThat(markedRunAtAStartUnder(1)).isZero();
+    assertThat(markedRunAtAStartUnder(1)).isZero();
+    assertThat(markedRunAtAStartUnder(6)).isEqualTo(6);
+  }
+
+  @Test
   void aStartingNodeReadsTheShardsThatItIsAMemberOfAndThoseThatItHolds() throws Exception {
     TestNode owner = form(8, 3).getFirst();
     TestNode spare = join("spare");
@@ -315,9 +327,27 @@ class JoiningTest extends CoordinatorFixture {
     assertThat(join("n0").coordinator.isEveryShardOwned()).isFalse();
   }
 
+  private long markedRunAtAStartUnder(long markedRun) throws Exception {
+    Applicant usual = TestNode.applicant("n0", 0, Set.of());
+    var applicant =
+        new Applicant(
+            usual.node(),
+            "z",
+            1,
+            usual.disk(),
+            0,
+            markedRun,
+            usual.addresses(),
+            Set.of(),
+            List.of());
+    try (TestNode node = join(ensemble.connectString(), applicant)) {
+      return node.registration.markedRun();
+    }
+  }
+
   private static Applicant onAnotherDisk(String name) {
     Applicant usual = TestNode.applicant(name, 0, Set.of());
     return new Applicant(
-        usual.node(), "z", 1, usual.disk() + 1, 0, usual.addresses(), Set.of(), List.of());
+        usual.node(), "z", 1, usual.disk() + 1, 0, 0, usual.addresses(), Set.of(), List.of());
   }
 }

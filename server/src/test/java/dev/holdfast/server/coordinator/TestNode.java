@@ -50,6 +50,7 @@ final class TestNode implements AutoCloseable {
         1,
         name.hashCode() * 0x9E3779B97F4A7C15L,
         lastRun,
+        0,
         new Addresses(address, address, address),
         shardsHeld,
         List.of(remembered));

@@ -59,7 +59,7 @@ class LongLogTest {
     try (var run = new Run(Path.of(arguments[0]), 2)) {
       FoundDisk found = run.folder.refold(run.found);
       var self = new Peer(Run.NODE, run.folder.disk(), 2);
-      var registration = new Registration(self, 1, false, 1, Roster.of(List.of()), List.of());
+      var registration = new Registration(self, 1, 1, false, 1, Roster.of(List.of()), List.of());
       var record = ShardRecord.initial(0, List.of(self.replica())).claimedBy(self);
       ShardLog log = new Recovery(registration, found, Optional.empty()).recover(record).log();
       for (long after = log.base().position(); after < log.end(); after++) {

@@ -12,6 +12,7 @@ import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.RunNote;
+import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -139,6 +140,7 @@ public final class Machine {
       coordinator.register(
           replica(),
           zone,
+          StartNote.markedRunOf(mark()),
           found.shardsHeld(),
           started,
           registration ->
