@@ -16,16 +16,19 @@ import java.util.Set;
  */
 final class PostponedAnswers {
   /** Any beyond these are only in {@linkplain Doubts doubt}. */
-  private static final int CALLS_MAX = 16_384;
+  static final int CALLS_MAX = 16_384;
 
   private final Map<ObjectAddress, Set<Key>> byCaller = new HashMap<>();
 
   /** Nearly always 0, and then no turn takes the lock. */
   private volatile int size;
 
-  synchronized void add(PendingCall call) {
-    if (size < CALLS_MAX
-        && byCaller.computeIfAbsent(call.caller(), _ -> new HashSet<>()).add(call.key())) {
+  void add(PendingCall call) {
+    add(call.caller(), call.key());
+  }
+
+  synchronized void add(ObjectAddress caller, Key call) {
+    if (size < CALLS_MAX && byCaller.computeIfAbsent(caller, _ -> new HashSet<>()).add(call)) {
       size++;
     }
   }

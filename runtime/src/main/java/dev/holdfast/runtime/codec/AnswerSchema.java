@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -65,9 +66,26 @@ public final class AnswerSchema {
       return Set.of();
     }
     schema.requireReadable(expected, name);
-    var gains = new Gains();
-    gains.compare(expected.type(), type);
-    return gains.found;
+    return differencesFrom(expected).gained;
+  }
+
+  /**
+   * For an answer that could not be read, which the maker of the call might have understood.
+   *
+   * @throws SchemaConflictException if the maker had a constant that this version does not know
+   */
+  public void requireConstantsOf(Schema expected) {
+    Set<String> unknown = differencesFrom(expected).unknownConstants;
+    if (!unknown.isEmpty()) {
+      throw new SchemaConflictException(
+          "an answer may hold %s, which this jar's %s lacks".formatted(unknown, name));
+    }
+  }
+
+  private Differences differencesFrom(Schema expected) {
+    var differences = new Differences();
+    differences.compare(expected.type(), type);
+    return differences;
   }
 
   private ValueType deriveOther(Type other) {
@@ -101,8 +119,9 @@ public final class AnswerSchema {
         || (type.getName().startsWith("java.") && Comparable.class.isAssignableFrom(type));
   }
 
-  private static final class Gains {
-    final Set<Parameter> found = new HashSet<>();
+  private static final class Differences {
+    final Set<Parameter> gained = new HashSet<>();
+    final Set<String> unknownConstants = new TreeSet<>();
 
     /** A record may contain itself. */
     private final Set<List<RecordType>> compared = new HashSet<>();
@@ -117,7 +136,12 @@ public final class AnswerSchema {
       } else if (earlier instanceof ListOf was && later instanceof ListOf is) {
         compare(was.element(), is.element());
       } else if (earlier instanceof MapOf was && later instanceof MapOf is) {
+        compare(was.key(), is.key());
         compare(was.value(), is.value());
+      } else if (earlier instanceof EnumType was && later instanceof EnumType is) {
+        was.names().stream()
+            .filter(it -> !is.names().contains(it) && !is.retired().contains(it))
+            .forEach(unknownConstants::add);
       }
     }
 
@@ -126,7 +150,7 @@ public final class AnswerSchema {
         Component component = is.components().get(i);
         Component known = was.component(component.name());
         if (known == null) {
-          found.add(is.javaClass().parameter(i));
+          gained.add(is.javaClass().parameter(i));
         } else {
           compare(known.type(), component.type());
         }

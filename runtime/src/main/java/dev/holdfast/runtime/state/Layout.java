@@ -14,6 +14,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * 5 messages       tenure, number                      the envelope
  * 6 parked         object, name of the event           what an operator sees
  * 7 restrictions   object                              why it is suspect or stopped
+ * 8 answered       only in the head: a call's key      that key, and the caller
  * </pre>
  *
  * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
@@ -26,6 +27,7 @@ public final class Layout {
   public static final Key MESSAGES = space(5);
   public static final Key PARKED = space(6);
   public static final Key RESTRICTIONS = space(7);
+  public static final Key ANSWERED = space(8);
   public static final Key OBJECTS = space(1);
 
   /** Is above every key of a shard. */

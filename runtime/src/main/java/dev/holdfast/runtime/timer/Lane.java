@@ -5,8 +5,8 @@ import dev.holdfast.runtime.index.PagedIndex;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.turn.ObjectHost;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One object's due timers. Only the first few hundred are in memory, and the rest overflow to disk,
@@ -25,7 +25,8 @@ final class Lane {
   /** What a slow lane has in its mailbox is charged to no window, so only this many make way. */
   private static final int SLOW_LANES_MAX = 256;
 
-  private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** One that is held back has nothing there, and after a rollback a shard may have many. */
+  private static final int HELD_LANES_MAX = 65_536;
 
   private final ObjectHost host;
   private final PagedIndex<Timer> index;
@@ -80,9 +81,9 @@ final class Lane {
     atGate -= appended ? 1 : 0;
   }
 
-  /** A timer found no thread to spare, so none is tried for a moment. */
-  void rest() {
-    restsUntilNanos = host.ports().clock().nanos() + REST_NANOS;
+  /** A timer found no thread to spare, or needs another jar, so none is tried for a while. */
+  void rest(Duration time) {
+    restsUntilNanos = host.ports().clock().nanos() + time.toNanos();
   }
 
   void tick(long nowNanos) {
@@ -139,8 +140,12 @@ final class Lane {
 
   private boolean mustWait() {
     long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
-    return host.ports().clock().nanos() - restsUntilNanos < 0
+    return isResting()
         || timers.mustWait(object, nextDueMillis, !due.isEmpty() && due.element().isBrief());
+  }
+
+  private boolean isResting() {
+    return host.ports().clock().nanos() - restsUntilNanos < 0;
   }
 
   private boolean isSlow(long nowNanos) {
@@ -148,8 +153,10 @@ final class Lane {
         firing.isEmpty()
             ? mustWait()
             : nowNanos - firing.element().deliveredAtNanos() > host.limits().burstNanos() / 4;
+    boolean held = firing.isEmpty() && (isResting() || timers.isHeld(object));
+    int lanesMax = held ? HELD_LANES_MAX : SLOW_LANES_MAX;
     return host.isStuck(object)
-        || (slow && (!overflow.isEmpty() || index.overflowCount() < SLOW_LANES_MAX));
+        || (slow && (!overflow.isEmpty() || index.overflowCount() < lanesMax));
   }
 
   private int batchRows() {

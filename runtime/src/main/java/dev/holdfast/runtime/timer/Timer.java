@@ -7,12 +7,16 @@ import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A timer's row in memory: not yet due, or in its object's {@link Lane}. */
 final class Timer extends Row implements Event {
+  private static final Duration THREAD_REST = Duration.ofMillis(200);
+  private static final Duration JAR_REST = Duration.ofSeconds(2);
+
   private final ShardTimers timers;
   private final long dueMillis;
   private final boolean brief;
@@ -99,16 +103,20 @@ final class Timer extends Row implements Event {
   /** A3: the row stays as it is, so requests go on waiting for it. */
   @Override
   public void postpone(Turn turn) {
-    turn.emit(() -> {
-      Objects.requireNonNull(lane).rest();
-      finished(false);
-    });
+    restFor(turn, THREAD_REST);
   }
 
-  /** The jar may never come, so the timer is moved, and requests do not wait for it. */
+  /** A timer that was moved would not look late to the next owner, whose requests would pass it. */
   @Override
   public void awaitAnotherJar(Turn turn, ApplicationException failure) {
-    withFamily(turn, (family, name) -> family.postpone(name, dueMillis));
+    restFor(turn, JAR_REST);
+  }
+
+  private void restFor(Turn turn, Duration time) {
+    turn.emit(() -> {
+      Objects.requireNonNull(lane).rest(time);
+      finished(false);
+    });
   }
 
   private void withFamily(Turn turn, BiConsumer<TimerFamily, String> action) {

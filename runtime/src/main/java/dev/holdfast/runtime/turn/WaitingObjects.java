@@ -16,7 +16,9 @@ import java.util.stream.Stream;
  * loop only, but where a method says otherwise.
  */
 public final class WaitingObjects {
-  private static final int OBJECTS_MAX = 64;
+  /** Only so many of a shard's are listed. */
+  public static final int OBJECTS_MAX = 64;
+
   private static final int REASON_LENGTH_MAX = 300;
 
   /** Far longer than a message, a timer or an answer waits between its attempts. */
@@ -51,7 +53,8 @@ public final class WaitingObjects {
     return forWorkers.contains(object);
   }
 
-  void add(ObjectAddress object, SchemaConflictException conflict) {
+  /** Lists an object for the next minute. */
+  public void add(ObjectAddress object, SchemaConflictException conflict) {
     long now = clock.nanos();
     String reason = String.valueOf(conflict.getMessage());
     reason = reason.substring(0, Math.min(reason.length(), REASON_LENGTH_MAX));

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -236,6 +239,40 @@ class JsonCoercionTest {
     All all = Json.read(json("'shape':{'side':0.10,'area':0.01,'is':'square'}"), All.class);
 
     assertThat(all.shape()).isEqualTo(new Square(new BigDecimal("0.10"), 0.01));
+  }
+
+  @Test
+  void blankTextIsNotNull() {
+    List<Class<?>> types =
+        List.of(
+            Long.class,
+            Integer.class,
+            Short.class,
+            Boolean.class,
+            BigInteger.class,
+            OptionalLong.class,
+            OptionalInt.class,
+            Year.class,
+            Month.class,
+            Sku.class,
+            List.class);
+    for (Class<?> type : types) {
+      for (String blank : List.of("\"\"", "\" \"", "\"\\t\"")) {
+        assertThatThrownBy(() -> Json.read(blank.getBytes(UTF_8), type), "%s as %s", blank, type)
+            .isInstanceOf(IllegalArgumentException.class);
+      }
+    }
+    for (String field : List.of("ints", "year", "month", "status")) {
+      assertThatThrownBy(() -> Json.read(json("'" + field + "':' '"), All.class), field)
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+    record Boxes(Long number, Boolean flag, List<Integer> numbers) {}
+    for (String field : List.of("'number':' '", "'flag':' '", "'numbers':[' ']")) {
+      assertThatThrownBy(() -> Json.read(json(field), Boxes.class), field)
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThat(Json.read("\" \"".getBytes(UTF_8), String.class)).isEqualTo(" ");
+    assertThat(Json.read("\" \"".getBytes(UTF_8), Character.class)).isEqualTo(' ');
   }
 
   @Test

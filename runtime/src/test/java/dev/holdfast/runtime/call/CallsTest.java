@@ -206,9 +206,11 @@ class CallsTest {
     rig.takeOver(rig.b);
     rig.passMillis(10);
 
-    var firstTenure = Layout.CALLS.name("service").number(1);
+    var service = Layout.CALLS.name("service");
+    var firstTenure = service.number(1);
     assertThat(rig.store.scannedFrom)
-        .filteredOn(key -> key.isIn(Layout.CALLS, Layout.CALLS.end()))
+        .filteredOn(key -> key.isBelow(service.end()))
+        .filteredOn(key -> service.isBelow(rig.store.scannedTo.get(key)))
         .singleElement()
         .matches(key -> firstTenure.number(3000).isBelow(key));
   }

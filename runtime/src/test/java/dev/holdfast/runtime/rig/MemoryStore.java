@@ -4,6 +4,7 @@ import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.state.Key;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +13,10 @@ import java.util.function.Consumer;
 /** One shard's store, which records how it is read. */
 public final class MemoryStore implements StoreReader, Changes.Visitor {
   public final List<Key> scannedFrom = new ArrayList<>();
+
+  /** Where each of those scans would have ended. */
+  public final Map<Key, Key> scannedTo = new HashMap<>();
+
   public int gets;
   public int rowsScanned;
 
@@ -53,6 +58,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
     scannedFrom.add(new Key(from));
+    scannedTo.merge(new Key(from), new Key(to), (a, b) -> a.isBelow(b) ? b : a);
     long bytes = 0;
     for (Map.Entry<Key, byte[]> row : rows.subMap(new Key(from), new Key(to)).entrySet()) {
       rowsScanned++;

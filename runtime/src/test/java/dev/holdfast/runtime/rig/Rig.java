@@ -114,7 +114,7 @@ public final class Rig implements Clock {
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
   public final Site a;
-  public final Site b;
+  public Site b;
   public Site outsider;
 
   private final Blueprint application;
@@ -168,7 +168,7 @@ public final class Rig implements Clock {
     this.shardCount = shardCount;
     this.limits = limits;
     application =
-        Blueprint.of(app -> define(app, destination), Map.of())
+        Blueprint.of(app -> define(app, true).destination(destination), Map.of())
             .withCheckedState(_ -> isStateChecked);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
@@ -299,6 +299,14 @@ public final class Rig implements Clock {
     outsider.map.learn(record);
   }
 
+  /** Restarts {@code b} with a jar that makes no calls, and gives it the shard. */
+  public void restartWithoutDestination(Consumer<Definition> more) {
+    sites.remove(b);
+    Blueprint jar = Blueprint.of(app -> more.accept(define(app, false)), Map.of());
+    b = new Site("b", b.self.run() + 1, jar);
+    takeOver(b);
+  }
+
   public void deliver(Frame frame) {
     site(frame.to).shards.forwarder().onFrame(frame.from.self, frame.bytes);
   }
@@ -375,18 +383,18 @@ public final class Rig implements Clock {
         new ObjectAddress("thing", id), method, target, new byte[0], null, false);
   }
 
-  private void define(Definition app, Destination destination) {
-    app.destination(destination);
-    app.type("thing", this::construct)
+  private Definition define(Definition app, boolean makesCalls) {
+    app.type("thing", self -> construct(self, makesCalls))
         .get("/things/{id}/{script}", this::run)
         .put("/things/{id}", Long.class, (thing, count) -> Reply.ok(thing.count.add(count)))
         .post("/things/{id}/{script}", this::run);
+    return app;
   }
 
-  private Thing construct(Context self) {
+  private Thing construct(Context self, boolean makesCalls) {
     constructed++;
     declarations.accept(self);
-    return new Thing(self, this::written);
+    return new Thing(self, this::written, makesCalls);
   }
 
   private void written(String line) {
@@ -410,6 +418,10 @@ public final class Rig implements Clock {
     private final FrontDesk desk;
 
     private Site(String name, long run) {
+      this(name, run, application);
+    }
+
+    private Site(String name, long run, Blueprint application) {
       self = new Peer(new NodeId(name), 1, run);
       var ports =
           new RuntimePorts(

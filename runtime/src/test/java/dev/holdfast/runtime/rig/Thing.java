@@ -37,7 +37,7 @@ public final class Thing {
   private final OrderedMap<Long, String> diary;
   private final Consumer<String> onLine;
 
-  Thing(Context self, Consumer<String> onLine) {
+  Thing(Context self, Consumer<String> onLine, boolean makesCalls) {
     this.self = self;
     this.onLine = onLine;
     count = self.counter("count");
@@ -46,7 +46,11 @@ public final class Thing {
     lines = self.counter("lines");
     diary = self.map("diary", Long.class, String.class);
     timers = self.timers("alarm", this::write);
-    calls = self.calls("call", "service", String.class, String.class, (q, a) -> write(q + "=" + a));
+    calls =
+        makesCalls
+            ? self.calls(
+                "call", "service", String.class, String.class, (q, a) -> write(q + "=" + a))
+            : null;
     notes = self.sender(NOTE);
     lengths = self.asker("measured", LENGTH, (q, a) -> write(q + "=" + a));
     self.on(NOTE, this::write);

@@ -315,6 +315,86 @@ class RollbackTest {
   }
 
   @Test
+  void norOnceTheJarHasComeAndTheServiceIsSlowToRepeatIt() {
+    rig.onLine = handled::add;
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    rig.passMillis(5000);
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(30_000);
+    rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    rig.passMillis(100);
+    assertThat(handled).containsExactly(ALICE, "expiry");
+
+    rig.turn("x", thing -> thing.timers.set("later", Duration.ofSeconds(1)));
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(1100);
+    assertThat(handled).as("the next owner waits for nothing").endsWith("later");
+  }
+
+  @Test
+  void aTimeOutDoesNotPassAnAnswerWithAConstantThatThisJarLacks() {
+    enum Old {
+      APPROVED
+    }
+    enum New {
+      APPROVED,
+      PARTLY
+    }
+    rig.onLine = handled::add;
+    Map<String, Calls<Long>> calls =
+        install(self -> self.calls("pay", "service", Long.class, New.class, (_, _) -> {}));
+    rig.turn("x", _ -> calls.get("x").post("/", 1L));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.service = call -> call.answer(200, "PARTLY");
+
+    install(self -> self.calls("pay", "service", Long.class, Old.class, (_, a) -> handled.add(a)));
+    rig.passMillis(60_000);
+    install(self -> self.calls("pay", "service", Long.class, New.class, (_, a) -> handled.add(a)));
+    rig.passMillis(100);
+
+    assertThat(handled).containsExactly(New.PARTLY, "expiry");
+  }
+
+  @Test
+  void noRequestPassesATimerThatHasWaitedForItsJar() {
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.served.set(ALICE);
+          shop.timers.set("soon", Duration.ofSeconds(1));
+        });
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(10_000);
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.turn("x", _ -> handled.add("a request"));
+    rig.passMillis(3000);
+
+    assertThat(handled).containsExactly(ALICE, "a request");
+  }
+
+  @Test
+  void manyObjectsWhoseTimersWaitDoNotStopTheirNeighboursTimers() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    rig.onLine = handled::add;
+    Map<String, Timers> timers = install(self -> self.timers("new", _ -> {}));
+    for (int i = 0; i < 400; i++) {
+      String id = "x" + i;
+      rig.turn(id, _ -> timers.get(id).set("soon", Duration.ofSeconds(1)));
+    }
+    rig.turn("y", thing -> thing.timers.set("neighbour", Duration.ofSeconds(5)));
+
+    install(self -> self);
+    rig.passMillis(5900);
+
+    assertThat(handled).containsExactly("neighbour");
+  }
+
+  @Test
   void workForAHandlerThatThisJarLacksWaitsUnparked() {
     runHoldingMessages(shop -> shop.messages.send("y", ALICE));
 

@@ -1,0 +1,13 @@
+# A jar that lacked a call's destination let the call's time-out fire
+
+A release added a payment provider. When its shards went to nodes of the earlier release, as in any rolling upgrade, holds expired although the provider had approved them after half a second. `status` showed nothing.
+
+**Found by** a tester of the operator's tools, on real processes at 59f0a8b.
+
+**Cause.** An owner opened outboxes only for its own jar's destinations, so it did not see the other calls. It even acknowledged, and dropped, the answers that its predecessor passed on.
+
+**Fix.** Before it serves, an owner reads the calls to destinations that it lacks and has not retired (`ForeignCalls`). Their callers' timers wait, and those objects are listed as waiting. An answer that is passed on [is recorded](a-waiting-answer-was-forgotten.md) for the owner that can ask again.
+
+**Test.** Two of `ForeignCallsTest`'s tests fail without the fix. `CallsTest.aNewOwnerDoesNotScanTheKeysOfCallsAnsweredLongAgo` allowed one scan among all calls. It now allows one that overlaps the service's keys, since the gaps beside them are read too.
+
+**Cost.** Each takeover makes one more scan for each destination and retired name, and one besides, of ranges that are normally empty. After such a rollback it reads all those calls first. With over 65,536 callers, all the shard's timers wait.

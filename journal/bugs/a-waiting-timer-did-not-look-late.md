@@ -1,0 +1,13 @@
+# Requests passed a timer that had waited for another jar
+
+An auction's closing timer came due under a jar that could not run it. When the new jar returned, three of six auctions took a bid 12 s after their closing time.
+
+**Found by** a tester of the operator's tools, on real processes at 59f0a8b.
+
+**Cause.** Such a timer was moved two seconds ahead at each attempt, so to the next owner it was not yet due.
+
+**Fix.** Its row stays as it is, and its lane rests for two seconds. Up to 65,536 lanes that are held back may leave the shard's window, so that they do not keep other objects' timers out.
+
+**Test.** `RollbackTest.noRequestPassesATimerThatHasWaitedForItsJar` fails without the fix. `manyObjectsWhoseTimersWaitDoNotStopTheirNeighboursTimers` guards the neighbours.
+
+**Cost.** While a timer waits for another jar, all its object's requests get 503 or 429, even those that this jar could run. They used to be answered, from a state that the timer should have changed.

@@ -1,0 +1,13 @@
+# Blank text was read as null
+
+`"holdMillis": " "` was accepted, and the show got the default time. Any other text there got 400.
+
+**Found by** a tester of the clients and connectors, on real processes at 59f0a8b.
+
+**Cause.** Jackson has a rule of its own for text that is only white space, which [the first fix](004-json-is-coerced.md) did not switch off.
+
+**Fix.** It is switched off for every type.
+
+**Test.** `JsonCoercionTest.blankTextIsNotNull` fails without the fix.
+
+**Cost.** None.
