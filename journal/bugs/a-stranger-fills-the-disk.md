@@ -18,7 +18,7 @@ A refusal that was not kept could succeed when it is repeated, after the client 
 **What failed first.** Only suggesting a compaction to RocksDB freed nothing in the test, so a thread of the store's now demands one.
 
 **The tests.** `ShortOfDiskTest`, `ShortDisksTest` and `HeadroomTest`. On three real nodes with 480 MB free, a flood of 13 kB refusals was stopped after 10,639, with 270 MB left. All three stayed up, one through a restart.
-Writes went on once room was made, and all 298 of an honest client's were there, each with its first answer. That was one run, and it did not wait for the keys to expire.
+Writes went on once room was made, and all 298 of an honest client's were there, each with its first answer. A second run gave the same. Neither waited for the keys to expire.
 
 **The cost.** The link's version is now 5. Up to 2.3 GB of each disk is no longer available to clients' writes, and that includes requests that would delete. A node that is short also spends disk time on compactions, and may be slow to stop during one.
 

@@ -22,5 +22,8 @@ while nodes kept doubting each other. So on such a machine the minute is not kep
 **The test.** `LateReturnStoryTest` has the same cluster and the same 39 s in the simulator. Every shard has three trusted voters all through the return, no replica moves twice, and all is at rest within ten seconds.
 It passed from the start.
 
+`faults/outside/open/a-minute-is-not-enough.py` shows the broken promise on real processes, and is only reported. It restarts one of three nodes while they all share a core with 24 busy loops.
+The cluster was still short after 60 s, and whole after 9 s without the loops, in one run each. With three nodes no shard moves, so it shows the slow return and not the balancer's part.
+
 **What we did not do.** `/cluster` could count a shard as whole while a fourth replica is being filled. But the contract allows 0 only when all replicas have caught up, and the check would then
 pass by seeing less. More replicas at a time would only share the same repair credit.
