@@ -49,6 +49,9 @@ final class Doubts {
     /** Those of {@link #sent} whose attempt has neither failed nor been answered. */
     final Set<Key> underWay = new HashSet<>();
 
+    /** Those of {@link #underWay} that have only met a stall. They stand in no crowd. */
+    final Set<Key> unbroken = new HashSet<>();
+
     long sinceNanos;
 
     /** A timer is waiting, so the calls in {@link #unsent} do not queue behind their shard's. */
@@ -64,8 +67,13 @@ final class Doubts {
       patientUntilNanos = sinceNanos;
     }
 
+    int inCrowd() {
+      return sent.size() - unbroken.size();
+    }
+
     void await(PendingCall call, long untilNanos) {
       sent.add(call.key());
+      unbroken.remove(call.key());
       if (call.isUnderWay()) {
         underWay.add(call.key());
         handedOverAtNanos = OptionalLong.empty();
@@ -118,6 +126,18 @@ final class Doubts {
     caller.await(call, nowNanos + PATIENCE_NANOS);
   }
 
+  /** The node has stood still during an attempt, which may have ended since. */
+  void suspectAfterStall(PendingCall call, long nowNanos) {
+    Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
+    boolean unbroken =
+        call.isUnderWay()
+            && (!caller.sent.contains(call.key()) || caller.unbroken.contains(call.key()));
+    suspect(call, nowNanos);
+    if (unbroken) {
+      caller.unbroken.add(call.key());
+    }
+  }
+
   /**
    * Attempts are written in order, and none of those that were started so long ago or later may
    * have been. A whole tick that is spent so is not the service's time.
@@ -147,6 +167,7 @@ final class Doubts {
     Caller caller = callers.get(call.caller());
     if (caller != null) {
       caller.underWay.remove(call.key());
+      caller.unbroken.remove(call.key());
     }
   }
 
@@ -156,6 +177,7 @@ final class Doubts {
     if (caller != null) {
       caller.unsent.remove(call.key());
       caller.underWay.remove(call.key());
+      caller.unbroken.remove(call.key());
       if (caller.sent.remove(call.key())) {
         crowd.onAnswer(nowNanos + PATIENCE_NANOS);
       }
@@ -207,7 +229,7 @@ final class Doubts {
         caller.handedOverAtNanos = OptionalLong.of(nowNanos);
       }
     }
-    countSent(callers.values().stream().mapToInt(it -> it.sent.size()).sum());
+    countSent(callers.values().stream().mapToInt(Caller::inCrowd).sum());
   }
 
   void fence() {
@@ -228,7 +250,7 @@ final class Doubts {
     return !caller.sent.isEmpty()
         && tickedAtNanos - caller.sinceNanos < longestNanos
         && (tickedAtNanos - caller.patientUntilNanos < 0
-            || crowd.isMoving(tickedAtNanos)
+            || (caller.inCrowd() > 0 && crowd.isMoving(tickedAtNanos))
             || (!caller.underWay.isEmpty() && lateMillis < PATIENCE_MILLIS));
   }
 }

@@ -345,6 +345,42 @@ class TimeOutsTest {
     assertThat(rig.diary("x")).containsExactly("expiry");
   }
 
+  @Test
+  void aStallDoesNotMakeATimerWaitForItsNeighboursSlowCalls() {
+    var fired = new ArrayList<String>();
+    rig.onLine = fired::add;
+    backlog(600);
+    charge();
+    rig.leap(Duration.ofMillis(350));
+    for (int millis = 350; millis < 1900; millis += 10) {
+      rig.calls.removeFirst().answer(200, "approved");
+      rig.passMillis(10);
+    }
+
+    assertThat(fired).contains("expiry");
+  }
+
+  @Test
+  void butACrowdThatTimedOutInTheStallIsAwaited() {
+    backlog(600);
+    charge();
+    rig.leap(Duration.ofSeconds(15));
+    rig.calls.forEach(call -> call.done().accept(new CallTransport.Failed("timed out")));
+    rig.calls.clear();
+    rig.passMillis(100);
+    Rig.Call last =
+        rig.calls.stream().filter(it -> it.request().equals("charge")).findAny().orElseThrow();
+    rig.calls.remove(last);
+    for (int i = 0; i < 300; i++) {
+      rig.calls.removeFirst().answer(200, "approved");
+      rig.passMillis(10);
+    }
+    last.answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
   private void charge() {
     rig.turn(
         "x",
