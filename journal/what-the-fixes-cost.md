@@ -33,6 +33,7 @@ At a4cb282 the sale with the kill had a p99 of 4.0 to 5.4 s. That was [a bug of 
 | when | what now waits, or is refused |
 |---|---|
 | After a takeover or a stall | An object's timers wait for calls that may have been answered, and its requests for its overdue timers ([001](bugs/001-approved-hold-expires.md)) |
+| After a takeover with a backlog of calls that were sent and not answered | That wait lasts until they have been repeated, [however long that takes](bugs/expiry-behind-a-backlog.md) |
 | On SIGTERM | A node with calls under way takes up to three seconds longer to stop |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |

@@ -9,7 +9,7 @@
 later. An owner that woke from a pause fired timers before it had read its sockets.
 
 **The fix.** `Doubts` keeps, for each object, the calls whose answer may have been missed, and a `Lane` fires nothing while there is one. The wait ends with the
-answer, or 800 ms after the attempt. Inherited calls that have had no attempt, or are in a crowd of attempts, count while the queue moves and the service is not down, for ten seconds at most.
+answer, or 800 ms after the attempt. Inherited calls that have had no attempt, or are in a crowd of attempts, count while the queue moves and the service is not down.
 `Courier` takes unsaved answers to the next owner, for up to a minute. Requests wait meanwhile ([002](002-overdue-holds.md)), so none sees a late hold.
 
 **The tests.** `TimeOutsTest`. `PAYMENTS` now reports such an expiry (`EffectsTest`).
@@ -20,15 +20,15 @@ the hold's deadline, whichever is later. The hold expires, and the buyer is refu
 No fix is possible. Take two runs that differ only in whether the provider said 200 to the dead owner. Every node that is left sees the same in both, until the provider answers again.
 In one the contract has the hold expire within a second, and in the other never. Saving the answer sooner only narrows the gap, since the owner can die while the answer is on the wire.
 
-The same happens if the new owner needs over ten seconds to reach the call, or to find room for a large answer. The calls of objects whose timers are due go first, so it takes a backlog of such objects' own,
-or one that leaves the call on disk (some 50,000 calls in a shard). `InheritedCallsTest` shows it as a known bug.
+The same happens if the new owner needs over ten seconds to find room for a large answer, and a failing call that has been set aside on disk gets no last chance. Neither has a test of its own.
 
-Removing that bound was tried. No timer then passed an answer behind any backlog, but the show refused every request for as long as the backlog lasted, and seed 17 of the simulator broke `SERVICE_GOES_ON`.
-Letting requests in meanwhile would show them late holds. So an owner that cannot ask about all its calls in time must give up one of three promises, and the bound decides which. Saving how far the attempts have gone
-would [narrow this](expiry-behind-a-backlog.md), and has not been tried.
+**The bound of ten seconds on reaching a call is gone.** A timer waits for its object's calls in doubt for as long as their queue moves (`InheritedCallsTest.aTimerWaitsForItsCallHoweverLongItsOwnObjectsBacklog`).
+When that was first tried, a show refused every request for as long as any backlog lasted, and seed 17 of the simulator broke `SERVICE_GOES_ON`. Owners now [save how far their attempts have gone](expiry-behind-a-backlog.md),
+so a backlog that nobody has sent is not in doubt. An owner that cannot repeat the rest in time must still give up one of three promises. It now gives up service, and never an approved hold.
+`TimeOutStormTest` no longer excuses a backlog, nor a refusal from before the timer's time, and 1,000 storms pass.
 
-**The cost.** After a takeover or a stall of 300 ms, an object with an open call has its timers up to 800 ms late. Behind a backlog that is draining they may be ten seconds
-late, for the objects that have calls in it. No answer shows that, since requests wait, but a watcher may notice. `Errand.Answer` is new on the wire.
+**The cost.** After a takeover or a stall of 300 ms, an object with an open call has its timers up to 800 ms late. Behind a backlog of calls in doubt they are late
+for as long as it takes to repeat it, for the objects that have calls in it. No answer shows that, since requests wait, but a watcher may notice. `Errand.Answer` is new on the wire.
 
 **Review.** A review found ten more ways past an answer. Each has a test that failed first.
 

@@ -1,6 +1,6 @@
 # An expiry is late behind a backlog of inherited calls
 
-**Open, and narrowed.** After a change of owner, a show's holds may expire up to ten seconds late while the new owner works through that show's inherited calls. Requests to those shows wait meanwhile,
+**Open, and narrowed.** After a change of owner, a show's holds expire late while the new owner repeats those of the show's calls that were sent and not answered. Calls that nobody had sent no longer count. Requests to those shows wait meanwhile,
 so no answer shows a late hold, but a watcher can see one.
 
 **How it showed.** Once `Reckoning` timed the answer that shows an expiry, one seed in 500 failed. A hand-over had left about a hundred calls to an outbox that held two at a time.
@@ -12,8 +12,16 @@ A new owner that cannot ask about every call within a second must either be late
 **What narrowed it.** Calls on disk used to hold up every timer of their shard. `UnreadCalls` now surveys them, and frees the objects that have none there, unless over 16,384 have. And the calls in memory of an object
 whose timer is due no longer queue behind its neighbours'. The survey costs one more scan of the calls that do not fit in memory. An object whose own call is on disk still waits for the window to reach it.
 
-**What might narrow it further.** An owner could save how far its attempts have gone, before it goes further, and its successor would doubt no later call. That adds a write to the path of a call, and changes what is stored.
-It has not been tried. It would not help where more calls were attempted than the provider can repeat in a second.
+**What narrowed it further.** While there is a backlog, `UntriedCalls` keeps a mark in the shard's head: the number of a tenure's first call that has had no attempt. No owner sends a call from the mark on until a majority has
+a higher one, so a successor need not doubt those calls. The mark is moved ahead of the attempts, by about a fifth of a second's worth, or more if the log is slow. Marks are ignored after a restore or an accepted loss.
+The tests are in `UntriedCallsTest`. With that, the bound of ten seconds could go, which had [expired approved holds](001-approved-hold-expires.md).
 
-**The test.** `InheritedCallsTest.anObjectsOwnBacklogMakesNoTimerASecondLate` is expected to fail. `LostAnswerStoriesTest.theSearchForSuchApprovalsMakesNoOtherHoldExpireLate` now passes. In every seed, `Reckoning` requires that no read finds a late hold, whatever the backlog,
+**The cost.** With no backlog nothing is written. During one, a shard logs a small entry ten or more times a second, and a call that reaches the mark waits for the log. The head has one new record for each destination, which
+needs no new format: without it, every call is in doubt. A backlog gets its mark only after 100 to 200 ms. And what is left of this bug now has no bound: a show with 30,000 calls in doubt, at a provider that takes
+a thousand a second, is shut for half a minute if one of its timers is overdue.
+
+**What remains has no fix that keeps every promise.** If more calls have lost their answers than the provider can repeat in a second, the owner cannot know in time which holds expire. Calls that were refused count too, since
+a refusal is not saved. Saving each would narrow this again, at two writes for each failed attempt. We have not tried that.
+
+**The test.** `InheritedCallsTest.anObjectsOwnBacklogMakesNoTimerASecondLate` is expected to fail. It now lets each call have its attempt before the takeover, so that it shows what remains. `LostAnswerStoriesTest.theSearchForSuchApprovalsMakesNoOtherHoldExpireLate` now passes. In every seed, `Reckoning` requires that no read finds a late hold, whatever the backlog,
 and that an expiry with no backlog is seen within a second.

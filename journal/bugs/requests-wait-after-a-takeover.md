@@ -27,3 +27,6 @@ At 124aef8 the same sale had a p99 of 177, 643 and 114 ms in three runs.
 **Rejected.** To stop waiting for an attempt that has hung for long would expire holds whose slow repeat is still answered in time, which is the worse bug.
 
 **Review.** In 1,000 storms, no request that came over 900 ms late passed a timer. One that is let in just before can be answered later: behind a worker that stalled for 250 ms, a request that came at 890 ms was told "held" at 1.14 s.
+
+**That is open, and no fix is possible.** The answer was true when the request came, within the contract's second. Looking again when the turn begins would only narrow the gap, since the answer then waits at the gate and on the
+network, for any length of time. Refusing it at the gate would leave the network. `RequestsBehindDoubtsTest.noAnswerThatLeavesASecondAfterATimersTimeIsFromBeforeIt` is expected to fail.

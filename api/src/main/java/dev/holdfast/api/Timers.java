@@ -12,8 +12,8 @@ import java.time.Duration;
  *
  * <p>A timer may be the time-out of a {@linkplain Calls call}. It does not pass an answer that has
  * come. After a change of owner or a stall it also waits for the object's open calls to be answered
- * again: for most of a second, or for up to ten behind a backlog of calls. A request never passes a
- * timer that was over 900 ms late when the request came.
+ * again: for most of a second, or for as long as it takes to repeat a backlog of calls. A request
+ * never passes a timer that was over 900 ms late when the request came.
  */
 public interface Timers {
   /**

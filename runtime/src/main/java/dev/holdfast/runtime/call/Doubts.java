@@ -18,9 +18,9 @@ import java.util.concurrent.TimeUnit;
  * the service has had a fair chance to say it again. For the loop only.
  *
  * <p>That chance is a little under a second from the call's attempt, and while that attempt lasts,
- * until the timer is as late. Calls that are still waiting for theirs, or are in a {@link Crowd},
- * count for as long as the queue moves, but never beyond {@code longestNanos}. Time for which the
- * node has stood still does not count.
+ * until the timer is as late. Calls that are still waiting for theirs count for as long as the
+ * queue moves. So do those in a {@link Crowd}, but not beyond {@code longestNanos} from the
+ * attempt. Time for which the node has stood still does not count.
  */
 final class Doubts {
   /** Enough for a slow service, or a few quick failures, and leaves a timer under a second late. */
@@ -34,8 +34,6 @@ final class Doubts {
 
   /** Waits are judged as of the last tick, so that none runs out in a stall not yet noticed. */
   private long tickedAtNanos;
-
-  private long openedAtNanos;
 
   /** When the queue of inherited calls last moved, at a service that was not down. */
   private long movedAtNanos;
@@ -88,15 +86,12 @@ final class Doubts {
     this.crowd = crowd;
     this.longestNanos = longestNanos;
     tickedAtNanos = nowNanos;
-    openedAtNanos = nowNanos;
     movedAtNanos = nowNanos;
   }
 
   /** An earlier owner's call has been read from the store. */
   void inherit(PendingCall call) {
-    if (isInheriting()) {
-      callers.computeIfAbsent(call.caller(), _ -> new Caller(openedAtNanos)).unsent.add(call.key());
-    }
+    callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos)).unsent.add(call.key());
   }
 
   /** Inherited calls wait for this node and not for the service, which is as good as moving. */
@@ -110,6 +105,7 @@ final class Doubts {
     if (caller != null && caller.unsent.remove(call.key())) {
       if (!serviceIsDown) {
         movedAtNanos = nowNanos;
+        caller.sinceNanos = tickedAtNanos;
         crowd.onFirstAttempt(nowNanos + PATIENCE_NANOS);
       }
       caller.await(call, movedAtNanos + PATIENCE_NANOS);
@@ -158,7 +154,6 @@ final class Doubts {
   /** The node has stood still since the last tick. */
   void onStall(long nowNanos) {
     long stallNanos = nowNanos - tickedAtNanos;
-    openedAtNanos += stallNanos;
     movedAtNanos = nowNanos;
     callers.values().forEach(caller -> caller.sinceNanos += stallNanos);
   }
@@ -181,6 +176,14 @@ final class Doubts {
       if (caller.sent.remove(call.key())) {
         crowd.onAnswer(nowNanos + PATIENCE_NANOS);
       }
+    }
+  }
+
+  /** A call may come into memory while an earlier owner's answer to it is being handled. */
+  void onHandled(PendingCall call) {
+    Caller caller = callers.isEmpty() ? null : callers.get(call.caller());
+    if (caller != null) {
+      caller.unsent.remove(call.key());
     }
   }
 
@@ -207,10 +210,9 @@ final class Doubts {
 
   /** Returns whether inherited calls that have had no attempt yet are still worth waiting for. */
   boolean awaitsUnsent() {
-    return isInheriting()
-        && (tickedAtNanos - movedAtNanos < PATIENCE_NANOS
-            || crowd.isQueueMoving(tickedAtNanos)
-            || crowd.isMoving(tickedAtNanos));
+    return tickedAtNanos - movedAtNanos < PATIENCE_NANOS
+        || crowd.isQueueMoving(tickedAtNanos)
+        || crowd.isMoving(tickedAtNanos);
   }
 
   /** Returns whether a timer that is so late must wait for one of the calls that are known here. */
@@ -223,7 +225,7 @@ final class Doubts {
   /** Forgets the callers for whom nothing can be gained by waiting. */
   void tick(long nowNanos) {
     tickedAtNanos = nowNanos;
-    callers.values().removeIf(it -> !awaitsSent(it, 0) && (it.unsent.isEmpty() || !isInheriting()));
+    callers.values().removeIf(it -> !awaitsSent(it, 0) && it.unsent.isEmpty());
     for (Caller caller : callers.values()) {
       if (caller.handedOverAtNanos.isEmpty()) {
         caller.handedOverAtNanos = OptionalLong.of(nowNanos);
@@ -240,10 +242,6 @@ final class Doubts {
   private void countSent(int sent) {
     crowd.grow(sent - sentAtLastTick);
     sentAtLastTick = sent;
-  }
-
-  private boolean isInheriting() {
-    return tickedAtNanos - openedAtNanos < longestNanos;
   }
 
   private boolean awaitsSent(Caller caller, long lateMillis) {

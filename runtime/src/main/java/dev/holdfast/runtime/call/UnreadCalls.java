@@ -7,6 +7,7 @@ import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The inherited calls of one outbox that have not been in memory yet. They may be anyone's, so all
@@ -23,6 +24,7 @@ final class UnreadCalls {
   private final ObjectHost host;
   private final PagedIndex<?> index;
   private final Key end;
+  private final Predicate<Key> inDoubt;
   private final Map<ObjectAddress, Key> lastOfCaller = new HashMap<>();
 
   /** It never comes down, though the window's horizon may. */
@@ -33,10 +35,11 @@ final class UnreadCalls {
 
   private record Step(Map<ObjectAddress, Key> lastOfCaller, Key next) {}
 
-  UnreadCalls(ObjectHost host, PagedIndex<?> index, Key from, Key end) {
+  UnreadCalls(ObjectHost host, PagedIndex<?> index, Key from, Key end, Predicate<Key> inDoubt) {
     this.host = host;
     this.index = index;
     this.end = end;
+    this.inDoubt = inDoubt;
     readBelow = from;
   }
 
@@ -101,7 +104,9 @@ final class UnreadCalls {
             return false;
           }
           bytes[0] += ROW_BYTES + value.length;
-          found.put(StoredCall.decode(value).caller(), key);
+          if (inDoubt.test(key)) {
+            found.put(StoredCall.decode(value).caller(), key);
+          }
           return true;
         });
     return new Step(found, next[0]);

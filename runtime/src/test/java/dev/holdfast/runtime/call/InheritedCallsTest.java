@@ -26,15 +26,16 @@ class InheritedCallsTest {
     takeOverAfterAnOutage();
     rig.passMillis(40_000);
 
-    assertThat(lines).as("the bug still shows").containsSubsequence("expiry", "charge=approved");
-    abort("known bug: journal/bugs/001-approved-hold-expires.md");
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
   }
 
   @Test
   void anObjectsOwnBacklogMakesNoTimerASecondLate() {
     start(Limits.DEFAULTS);
     backlog("x", 300);
-    charge(Duration.ofSeconds(1));
+    charge(Duration.ofSeconds(5));
+    // Each call has an attempt, whose answer is lost.
+    rig.passMillis(3100);
     takeOverAfterAnOutage();
     rig.passMillis(1000);
 

@@ -38,7 +38,6 @@ class TimeOutStormTest {
   private final Map<String, Long> confirmedAtMillis = new HashMap<>();
   private final Map<String, Long> firedAtMillis = new HashMap<>();
   private final TreeSet<Long> refusedAtMillis = new TreeSet<>();
-  private final TreeSet<Long> takenOverAtMillis = new TreeSet<>();
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
   private final List<Delayed> work = new ArrayList<>();
@@ -199,7 +198,6 @@ class TimeOutStormTest {
     if (hasOutages && random.nextBoolean()) {
       outageUntilMillis = rig.wallMillis() + random.nextInt(3000);
     }
-    takenOverAtMillis.add(rig.wallMillis());
     rig.takeOver(pick(rig.a, rig.b));
   }
 
@@ -249,15 +247,11 @@ class TimeOutStormTest {
     }
   }
 
-  /** The service refused the repeats, or the backlog of a later owner took over ten seconds. */
+  /** The service refused a repeat after the timer's time. */
   private boolean isKnownBug(String name) {
-    long firedAt = firedAtMillis.get(name);
-    Long takenOverAt = takenOverAtMillis.floor(firedAt);
-    return !refusedAtMillis.subSet(holds.get(name).dueMillis - 1000, firedAt + 1).isEmpty()
-        || (!hasOutages
-            && takenOverAt != null
-            && takenOverAt > answeredAtMillis.get(name) - LATENCY_MILLIS_MAX
-            && firedAt - takenOverAt >= 10_000);
+    return !refusedAtMillis
+        .subSet(holds.get(name).dueMillis, firedAtMillis.get(name) + 1)
+        .isEmpty();
   }
 
   private <T> T pick(T one, T other) {
