@@ -1,6 +1,6 @@
 # Four seeds of the simulator failed
 
-**All four are traced, and three of the causes are mended.** At 124aef8, three of the 100,000 seeds from 27100001 failed, and one of the 3,000 from 27020001 with `--losses`. Each was a wait that lasted too long, and none lost a write.
+**All four are traced, and their causes are mended.** At 124aef8, three of the 100,000 seeds from 27100001 failed, and one of the 3,000 from 27020001 with `--losses`. Each was a wait that lasted too long, and none lost a write.
 Any change shifts the draws, so each cause has a test of its own that depends on no seed.
 
 | seed | what broke | cause |
@@ -12,4 +12,4 @@ Any change shifts the draws, so each cause has a test of its own that depends on
 
 We had guessed at the causes from the ends of the traces, and were wrong about the first two.
 
-`faults/outside/open/four-seeds-fail.py` stays until the last cause is mended. That it passes on a later commit proves nothing.
+The third seed's calls had never been sent, and such calls are no longer in doubt (`UntriedCallsTest`). A backlog of calls that were sent is still [open](expiry-behind-a-backlog.md), and could fail a seed in the same way.
