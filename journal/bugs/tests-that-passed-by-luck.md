@@ -35,3 +35,21 @@ Every story and every test of the test kit was run under twenty salts, and `Lost
 | The detour's story says that the watcher falls behind once the lease ends, which also held if it had merely not looked. | It looks. |
 | `theHoldIsPaidThoughItsTimePassesWithNoOwner` failed with salt 8. One answer in 64 takes the simulated provider ten times as long, and past 800 ms the story is [the open bug](001-approved-hold-expires.md), which has its own. | The provider takes 700 ms, which is longer than it nearly ever did. |
 | The known bug `expiry-behind-a-backlog` did not show with salt 105. The buyer needed seven attempts and six seconds, with one node of three dead, and by then the backlog was gone. | The dead node is started again. |
+
+## A search for tests that depend on timing
+
+After two builds had failed by chance, the tests with real threads and processes were repeated on a machine with three times more work than cores. Those of one process were also run
+on a starved core, in shuffled order, and with an agent that put random sleeps of up to 160 ms before calls. Three things were mended.
+
+| what | cause | mend |
+|---|---|---|
+| Every test that pauses a node, and `holdfast check` | `kill -STOP` returns before the process has stopped. In a trial on the busy machine, a JVM still answered after 10 of 1,000 such signals. A "paused" follower could so have confirmed a write, and a disk could have been copied while it changed. No test was seen to fail for it. | `Member.pause` waits until Linux shows the process as stopped. `MemberTest` fails without that. |
+| `WorkersTest.slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor` | Its tasks "computed" by calling `Thread.yield`, which is native and gets almost no time on a busy core. The watchdog rightly took them for blocked. Beside eight busy loops on one core it failed 12 times of 12. | They spin in Java, and it passed 12 of 12 there. Its assertions are unchanged. |
+| The tests that use a browser | Selenium picked its driver's port at random, among those that other tests had reserved for their nodes. This was found by reading. | It gets a reserved port. |
+
+Two stories still fail under a few salts. They are deterministic, so they cannot fail one build of a commit and pass another, but a change that shifts the dice may meet them. Their limits were left alone.
+
+| story | salts | what happens |
+|---|---|---|
+| `HandoverStoriesTest.theOwnerGoesOnIfTheCoordinatorDiesBeforeTheClaim` | 311, 406, and 4 of the 1,000 from 1000 | The hold takes 100.1 to 103.5 ms, where 100 are allowed. The owner may pause for 70 ms and two ticks; we suppose that a slow sync adds the rest. |
+| `LateReturnStoryTest` | 442, of about 75 | While the returning node has its four copies arriving, the balancer evens out two other nodes, and later moves that replica again. It costs one needless copy. |
