@@ -9,6 +9,6 @@
 
 **The fix.** During such a wait the forecast is made as of its beginning (`Resident.admits`). A majority that is away still adds nothing to it.
 
-**The test.** In `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway`, 571 of 1,000 reads ran out of time without the fix.
+**The test.** In `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway`, 571 of 1,000 reads ran out of time without the fix. Its disks were [made steady](tests-that-passed-by-luck.md#a-search-for-tests-that-depend-on-timing) afterwards.
 
 **The cost.** Such an object now answers 429 where it used to answer 503 later.

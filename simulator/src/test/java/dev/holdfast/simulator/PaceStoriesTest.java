@@ -106,7 +106,8 @@ class PaceStoriesTest extends Stories {
       awaitOwnerOtherThan(from);
       pass(millis(200));
     }
-    machines().forEach(machine -> machine.drive().slowDown(300));
+    // Steadily, since one far slower sync would bring a new owner, who admits a burst of its own.
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(130)));
 
     var reads = new ArrayList<Errand>();
     for (int i = 0; i < 1000; i++) {

@@ -15,6 +15,7 @@ public final class Drive {
   private boolean stalled;
   private boolean tablesStalled;
   private long tableNanos;
+  private long extraSyncNanos;
 
   public Drive(Dice dice, long syncNanos) {
     this.dice = dice;
@@ -23,6 +24,13 @@ public final class Drive {
 
   public void slowDown(int factor) {
     slowdown = factor;
+  }
+
+  /**
+   * Each sync takes this much longer, with none of the outliers that {@link #slowDown} magnifies.
+   */
+  public void slowSyncs(long nanos) {
+    extraSyncNanos = nanos;
   }
 
   /** Nothing completes until {@link #carryOn}. */
@@ -75,7 +83,8 @@ public final class Drive {
     }
 
     private void begin() {
-      long nanos = dice.around(syncNanos * slowdown * jobs.element().syncs());
+      int syncs = jobs.element().syncs();
+      long nanos = dice.around(syncNanos * slowdown * syncs) + extraSyncNanos * syncs;
       loop.offLoop(nanos + (writesTables ? tableNanos : 0), this::finish);
     }
 
