@@ -8,7 +8,7 @@ cluster never saw.
 **Cause.** Nothing in a request or a map said which cluster it was of.
 
 **Fix.** `Doorstep` checks `Holdfast-Cluster` before the authenticator is asked. The client never takes a map of another cluster. The address may also
-pass to a server that is no node at all. Its 2xx has no mark, and its 4xx is not believed unless it has its own `status`, a `code` and a `detail`, as every node's does.
+pass to a server that is no node at all. Its 2xx has no mark, and its error is not believed unless it names the cluster in `Holdfast-Answered-By`, as a node's does.
 
 **Test.** `GuideTest.aChangeDoesNotGoToAnotherClusterThatHasTheOwnersAddress`, the test after it, and
 `GatewayTest.aRequestForAnotherClusterIsNeitherRunNorSettled`.
@@ -19,5 +19,10 @@ the first map, and always with `onlyTheseNodes()` or in TypeScript.
 
 **Review.** The outside script passes. We read it for a mapped address that is used before its cluster's id, and for a map of another cluster that replaces the first, and found neither.
 
-A second review gave the owner's address to a server whose errors have a `code`, as many do. Its 404 passed for the answer to a read. The client now asks for all three fields
-(`GuideTest.notEvenIfThatServersErrorsHaveACodeToo`). A server that happens to use the very same form would still be believed about a read or a watch, though never about a change.
+A second review gave the owner's address to a server whose errors have a `code`, as many do. Its 404 passed for the answer to a read. The client then asked for all three fields of a node's error
+(`GuideTest.notEvenIfThatServersErrorsHaveACodeToo`).
+
+That still let a server with the very same form answer a read or end a watch, and any WebSocket server feed one. So the form no longer counts. A node names its cluster in each error to a request that named it,
+in a header of another name, so that an echo does not pass. A watch at an address from the map also needs the subprotocol `holdfast`.
+The tests are `GuideTest.notEvenIfItCopiesANodesError`, the one after it, and `GatewayTest.anErrorNamesTheClusterToThoseWhoHaveNamedIt`.
+Against nodes of an earlier build, this client takes errors and watches only from the addresses that it was given. None of this stops a server that means to pass for a node, which takes TLS.

@@ -37,17 +37,6 @@ public abstract sealed class HoldfastException extends RuntimeException {
       }
     }
 
-    /** Many servers give their errors a {@code code}, but few have all that a node's have. */
-    boolean isInANodesForm() {
-      try {
-        JsonNode problem = Holdfast.JSON.readTree(body);
-        return problem.path("status").intValue(0) == status
-            && problem.path("code").isString()
-            && problem.path("detail").isString();
-      } catch (JacksonException notOurs) {
-        return false;
-      }
-    }
 
     /**
      * Reads the whole problem, with whatever fields the application added.

@@ -116,10 +116,14 @@ public final class Watch implements AutoCloseable {
 
   private void follow(URI node, Map<String, String> headers) throws InterruptedException {
     var connection = new Connection();
+    boolean needsProof = guide.mustProveItself(node);
     CompletableFuture<WebSocket> opening =
-        wire.open(node.resolve(path), headers, HANDSHAKE, connection);
+        wire.open(node.resolve(path), headers, HANDSHAKE, needsProof, connection);
     try {
-      read(opening.get(), connection.events);
+      WebSocket socket = opening.get();
+      if (!needsProof || socket.getSubprotocol().equals(Wire.PROTOCOL)) {
+        read(socket, connection.events);
+      }
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof WebSocketHandshakeException refusal) {
         int status = refusal.getResponse().statusCode();
@@ -129,7 +133,7 @@ public final class Watch implements AutoCloseable {
         if (status / 100 == 4
             && status != 429
             && status != 408
-            && !guide.isStranger(node, refused)) {
+            && !guide.isStranger(node, refusal.getResponse())) {
           throw refused;
         }
       }

@@ -1,6 +1,20 @@
 package dev.holdfast.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.TreeMap;
+import java.util.Base64;
+import java.security.MessageDigest;
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.SocketException;
+import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +59,7 @@ class GuideTest {
     client = Holdfast.at(seed.url()).build();
     sendUntilAnsweredBy("owner", READ);
 
+    owner.isNode = false;
     owner.status = 404;
 
     assertThat(client.send(READ)).isEqualTo("seed");
@@ -55,10 +70,84 @@ class GuideTest {
     client = Holdfast.at(seed.url()).build();
     sendUntilAnsweredBy("owner", READ);
 
+    owner.isNode = false;
     owner.body = "{'code':'no_route','message':'There is no such route.'}";
     owner.status = 404;
 
     assertThat(client.send(READ)).isEqualTo("seed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notEvenIfItCopiesANodesError(boolean withItsMark) {
+    client = Holdfast.at(seed.url()).build();
+    sendUntilAnsweredBy("owner", READ);
+
+    owner.isNode = false;
+    owner.marksRefusals = withItsMark;
+    owner.body = "{'status':404,'code':'not_found','detail':'There is no such thing.'}";
+    owner.status = 404;
+
+    assertThat(client.send(READ)).isEqualTo("seed");
+  }
+
+  /** Each attempt goes to either at random, and the seed never upgrades. */
+  @ParameterizedTest
+  @ValueSource(ints = {101, 404})
+  void aWatchIsNeitherEndedNorFedByAServerThatIsNoNode(int status) throws Exception {
+    try (var stranger = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      ownersAddress = "127.0.0.1:" + stranger.getLocalPort();
+      client = Holdfast.at(seed.url()).build();
+      var heard = new ConcurrentLinkedQueue<byte[]>();
+      var watches = Stream.generate(() -> client.watch("/things/a", heard::add)).limit(20).toList();
+
+      for (boolean wasTried = false; !wasTried; ) {
+        try (Socket socket = stranger.accept()) {
+          wasTried = answerAWatch(socket, status);
+          while (wasTried && status == 101 && heard.isEmpty() && socket.getInputStream().read() >= 0) {
+            // Closing first could take the message back. A client that is fooled pings in the end.
+          }
+        } catch (SocketException | UncheckedIOException _) {
+          // The client had given that attempt up.
+        }
+      }
+      // The seed is asked again and again, if only because the stranger is shunned.
+      int calls = seed.calls.get();
+      while (seed.calls.get() < calls + 20 && heard.isEmpty()) {
+        Thread.sleep(10);
+      }
+
+      assertThat(heard).isEmpty();
+      assertThat(watches).noneMatch(watch -> watch.ended().isDone());
+    }
+  }
+
+  /** Like many servers, it agrees to the first protocol on offer. Returns if it was a watch. */
+  private static boolean answerAWatch(Socket socket, int status) throws Exception {
+    var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+        .lines()
+        .takeWhile(line -> !line.isEmpty())
+        .map(line -> line.split(": ", 2))
+        .forEach(parts -> headers.put(parts[0], parts[parts.length - 1]));
+    String key = headers.get("Sec-WebSocket-Key");
+    if (key == null) {
+      return false;
+    }
+    byte[] digest =
+        MessageDigest.getInstance("SHA-1")
+            .digest((key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(UTF_8));
+    String offer = headers.get("Sec-WebSocket-Protocol");
+    String error = "{\"status\":404,\"code\":\"not_found\",\"detail\":\"Nothing.\"}";
+    String answer =
+        status == 404
+            ? "HTTP/1.1 404 No\r\nContent-Length: " + error.length() + "\r\n\r\n" + error
+            : "HTTP/1.1 101 Yes\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                + (offer == null ? "" : "Sec-WebSocket-Protocol: " + offer.split(",", 2)[0] + "\r\n")
+                + ("Sec-WebSocket-Accept: " + Base64.getEncoder().encodeToString(digest))
+                + "\r\n\r\n\u0082\u0001x";
+    socket.getOutputStream().write(answer.getBytes(ISO_8859_1));
+    return true;
   }
 
   @Test
@@ -121,6 +210,8 @@ class GuideTest {
     final AtomicInteger calls = new AtomicInteger();
     final HttpServer server;
     volatile String cluster = "ours";
+    volatile boolean isNode = true;
+    volatile boolean marksRefusals;
     volatile int status = 200;
     volatile String body;
 
@@ -156,6 +247,12 @@ class GuideTest {
         count.incrementAndGet();
         String meant = exchange.getRequestHeaders().getFirst("Holdfast-Cluster");
         exchange.getResponseHeaders().set("Holdfast-Success", "final");
+        if (isNode && status >= 400 && cluster.equals(meant)) {
+          exchange.getResponseHeaders().set("Holdfast-Answered-By", cluster);
+        }
+        if (marksRefusals) {
+          exchange.getResponseHeaders().set("Holdfast-Refusal", "final");
+        }
         exchange.sendResponseHeaders(meant == null || meant.equals(cluster) ? status : 503, 0);
         exchange.getResponseBody().write(json.replace('\'', '"').getBytes(UTF_8));
       }

@@ -1,5 +1,7 @@
 package dev.holdfast.server.feed;
 
+import dev.holdfast.server.http.Exchange;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.runtime.app.Problems;
@@ -24,15 +26,19 @@ import java.util.regex.Pattern;
  *
  * @param proof the digest of the client's key. The key is not kept, as it may be of any length.
  * @param wantsHeartbeats whether its query has {@code heartbeat=true}
+ * @param offersProtocol whether it offers ours, to tell a node from any other server
+ * @param signer the cluster that a refusal is to name, if any
  */
-record Handshake(String proof, boolean wantsHeartbeats) {
+record Handshake(String proof, boolean wantsHeartbeats, boolean offersProtocol, @Nullable String signer) {
   static final Response REQUIRED =
       Problems.badRequest("This path is watched over a WebSocket, version 13.");
 
+  private static final String PROTOCOL = "holdfast";
   private static final String GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   private static final Pattern HEARTBEAT = Pattern.compile("[?&]heartbeat=true(&|$)");
 
-  static Optional<Handshake> of(HttpRequest request) {
+  static Optional<Handshake> of(Exchange exchange) {
+    HttpRequest request = exchange.head();
     HttpHeaders headers = request.headers();
     boolean upgrades =
         request.method().equals(HttpMethod.GET)
@@ -40,20 +46,21 @@ record Handshake(String proof, boolean wantsHeartbeats) {
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false);
     return Optional.ofNullable(upgrades ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null)
-        .map(key -> new Handshake(proofOf(key), HEARTBEAT.matcher(request.uri()).find()));
+        .map(key -> new Handshake(proofOf(key), HEARTBEAT.matcher(request.uri()).find(), headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, PROTOCOL, false), exchange.signer()));
   }
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */
   ChannelFuture accept(Channel channel) {
     String head =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            + (offersProtocol ? "Sec-WebSocket-Protocol: " + PROTOCOL + "\r\n" : "")
             + ("Sec-WebSocket-Accept: " + proof + "\r\n\r\n");
     return channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
   }
 
   /** It does not wait for room to write, or a client that never reads would keep its socket. */
-  static void refuse(Channel channel, Response problem) {
-    channel.writeAndFlush(Answer.of(problem).encodeAsLast(channel.alloc()));
+  void refuse(Channel channel, Response problem) {
+    channel.writeAndFlush(Answer.of(problem).signedBy(signer).encodeAsLast(channel.alloc()));
     channel.close();
   }
 

@@ -76,7 +76,7 @@ final class Pusher implements AutoCloseable {
 
           @Override
           public void refused(Response response) {
-            loop.execute(() -> refuse(channel, response));
+            loop.execute(() -> refuse(channel, handshake, response));
           }
         };
     loop.eventLoop().register(channel).addListener(_ -> relay.accept(joiner));
@@ -92,8 +92,8 @@ final class Pusher implements AutoCloseable {
     loop.close();
   }
 
-  private void refuse(Channel channel, Response response) {
-    Handshake.refuse(channel, response);
+  private void refuse(Channel channel, Handshake handshake, Response response) {
+    handshake.refuse(channel, response);
     places.release();
   }
 

@@ -65,7 +65,7 @@ public final class Watchers implements AutoCloseable {
 
   /** Answers a request to watch a feed. Call it on the exchange's thread. */
   public void accept(Exchange exchange, Routed.ToFeed feed) {
-    Handshake.of(exchange.head())
+    Handshake.of(exchange)
         .ifPresentOrElse(
             handshake -> exchange.upgrade(channel -> take(channel, handshake, feed)),
             () -> exchange.respond(Handshake.REQUIRED));
@@ -99,7 +99,7 @@ public final class Watchers implements AutoCloseable {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);
-      Handshake.refuse(channel, Problems.OVERLOADED);
+      handshake.refuse(channel, Problems.OVERLOADED);
       return;
     }
     Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));

@@ -31,6 +31,11 @@ public record Doorstep(String cluster, Origins origins) {
           "A page of another origin may not use the visitor's cookies. If the page is yours, start"
               + " the nodes with --allow-origin and its origin.");
 
+  /** Returns the cluster's id if the request has it already, so that it is told to nobody new. */
+  @Nullable String signerFor(HttpHeaders headers) {
+    return cluster.equals(headers.get(CLUSTER)) ? cluster : null;
+  }
+
   /** Returns the refusal, if any. Cookies matter only if the request {@code isAuthenticated}. */
   @Nullable Response refusalOf(HttpHeaders headers, boolean isAuthenticated) {
     String meant = headers.get(CLUSTER);

@@ -28,6 +28,7 @@ public final class Exchange {
   private HttpRequest head;
   private byte[] body;
   private @Nullable Answer answer;
+  private @Nullable String signer;
   private @Nullable Consumer<Channel> successor;
 
   Exchange(HttpConnection connection, HttpRequest head, byte[] body, int weightBytes) {
@@ -65,13 +66,22 @@ public final class Exchange {
     return body;
   }
 
+  /** The cluster that an error is to name, if any. */
+  public @Nullable String signer() {
+    return signer;
+  }
+
+  void signAs(@Nullable String cluster) {
+    signer = cluster;
+  }
+
   public void respond(Response response) {
     respond(Answer.of(response));
   }
 
   public void respond(Answer given) {
     if (connection != null) {
-      answer = connection.onAnswered(given);
+      answer = connection.onAnswered(given.signedBy(signer));
     }
   }
 

@@ -63,6 +63,7 @@ public final class Gateway implements Service {
 
   @Override
   public void serve(Exchange exchange) {
+    exchange.signAs(doorstep.signerFor(exchange.head().headers()));
     Routed routed =
         router.route(exchange.method(), exchange.target(), exchange.body(), keyOf(exchange));
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);

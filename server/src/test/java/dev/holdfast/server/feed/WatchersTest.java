@@ -83,6 +83,14 @@ class WatchersTest {
     assertThat(new Client(UPGRADE).head).contains(" 101 ", "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
   }
 
+  @Test
+  void aNodeAgreesToItsOwnProtocolAlone() throws Exception {
+    start();
+    assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other\r\n").head).doesNotContain("-Protocol");
+    assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other, holdfast\r\n").head)
+        .contains(" 101 ", "Sec-WebSocket-Protocol: holdfast\r\n");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 200, 70_000, 900_000})
   void everyWatcherGetsTheViewAndThenEachChange(int length) throws Exception {

@@ -50,6 +50,17 @@ class GatewayTest {
   }
 
   @Test
+  void anErrorNamesTheClusterToThoseWhoHaveNamedIt() throws IOException {
+    for (String request : List.of("GET /things/410", "GET /no/route")) {
+      assertThat(ask(request, "Holdfast-Cluster: ours").headers())
+          .containsEntry("holdfast-answered-by", "ours");
+      for (String header : List.of("", "Holdfast-Cluster: theirs")) {
+        assertThat(ask(request, header).headers()).doesNotContainKey("holdfast-answered-by");
+      }
+    }
+  }
+
+  @Test
   void aRequestForAnotherClusterIsNeitherRunNorSettled() throws IOException {
     RawClient.Reply reply = ask("POST /things/200", "Holdfast-Cluster: theirs");
 
