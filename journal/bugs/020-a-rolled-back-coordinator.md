@@ -22,11 +22,16 @@ knows better starts. No fix is possible for that. The machines that run are then
 To tell the two apart, every shard would have to wait for every node that ever joined, and even that misses a node which joined later.
 `LostWitnessStoriesTest.aShardDoesNotServeOldDataWhileEveryNodeThatKnowsBetterIsDown` shows it, and is expected to fail. The argument is not in the model, and no seed rolls the coordinator back.
 
-**A second history that overtakes the true one** in both numbers passed for its continuation, so the nodes that knew better deleted their copies and said nothing. That is fixed for a node that starts.
+**A second history that overtakes the true one** in both numbers passed for its continuation, so the nodes that knew better deleted their copies and said nothing. That is fixed.
 Only the node itself writes its notes of progress (D9), so other nodes cannot make up for lost ones. It keeps their count in the file `receipt`. If the coordinator has fewer, and any record
 differs from the one that the node remembers, it leaves the notice and keeps its copies. We chose not to stop on lost notes alone, which would have made a harmless rollback cost a rebuild.
 The tests are `LostWitnessStoriesTest` and `JoiningTest`. It costs a small synced file every five seconds on a node that writes, off the loop.
-It does not cover a node that noted nothing after the coordinator's copy was made, nor one that was cut off and never restarted. A rebuild cannot see such a fork either, so the notice says to copy the folder first.
+It does not cover a node that noted nothing after the coordinator's copy was made. A rebuild cannot see such a fork either, so the notice says to copy the folder first.
+
+**A node that was cut off and never restarted** did not look at its receipt. Looking once after each break would not do: hints, claims and the next note run on other threads, and could take the second history's records,
+or make up for the lost notes, before the look. So the node compares the count after every read of records and before it uses them, and writes a note only onto a count that it has compared (`RollbackGuard.vouchForReads`).
+The tests are `JoiningTest.soDoesOneThatWasCutOffAndItTakesNoRecordOfThatHistory` and the one after it. It costs one more small read in each claim and each batch of hints, which we did not time.
+A rollback that lost only notes now also stops the cluster if one of a running node's records changes before that node has looked.
 
 **Tests.** Three stories in `RebuildStoriesTest` that roll the coordinator back; `EnsembleMemberTest` for disks that went back; `JoiningTest`, `RecoveryTest`, `ShardMapTest` and `RebuildTest`.
 

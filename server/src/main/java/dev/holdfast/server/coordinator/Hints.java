@@ -1,5 +1,7 @@
 package dev.holdfast.server.coordinator;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
@@ -18,23 +20,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hints {
   private final Layout layout;
+  private final RollbackGuard guard;
   private final Directory directory;
   private final Executor loop;
   private final Consumer<ShardRecord> onRecord;
   private final Consumer<Roster> onRoster;
 
-  // Only the thread that follows the bulletins uses these two.
+  // Only the thread that follows the bulletins uses these.
+  private final Map<Integer, ShardRecord> unvouched = new LinkedHashMap<>();
   private final Subscriber subscriber;
   private @Nullable Roster roster;
 
   Hints(
       Layout layout,
+      RollbackGuard guard,
       Subscriber subscriber,
       Directory directory,
       Executor loop,
       Consumer<ShardRecord> onRecord,
       Consumer<Roster> onRoster) {
     this.layout = layout;
+    this.guard = guard;
     this.subscriber = subscriber;
     this.directory = directory;
     this.loop = loop;
@@ -45,6 +51,11 @@ final class Hints {
   void followBulletins(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
     while (true) {
       subscriber.catchUp(znodes, watch, this::take);
+      if (!unvouched.isEmpty()) {
+        guard.vouchForReads(znodes);
+        offer(List.copyOf(unvouched.values()));
+        unvouched.clear();
+      }
       Roster latest = directory.roster();
       if (!latest.equals(roster)) {
         roster = latest;
@@ -77,13 +88,16 @@ final class Hints {
         Watch next = own.contains(shard) ? watch : null;
         records.add(znodes.read(layout.shard(shard), ShardRecord::read, next));
       }
+      guard.vouchForReads(znodes);
       offer(records);
     }
   }
 
   private void take(Bulletin bulletin) {
     bulletin.nodes().forEach(directory::learn);
-    offer(bulletin.shards());
+    for (ShardRecord record : bulletin.shards()) {
+      unvouched.merge(record.shard(), record, (a, b) -> a.mayFollow(b) ? a : b);
+    }
   }
 
   void offer(List<ShardRecord> records) {

@@ -22,6 +22,7 @@ final class Petitions {
 
   private final Connection connection;
   private final ShardRecords shardRecords;
+  private final RollbackGuard guard;
   private final BlockingQueue<Petition> waiting = new LinkedBlockingQueue<>();
 
   private sealed interface Petition {}
@@ -32,7 +33,8 @@ final class Petitions {
 
   private record Answers(Map<Integer, ShardRecord> changed, List<ShardRecord> read) {}
 
-  Petitions(Connection connection, ShardRecords shardRecords) {
+  Petitions(Connection connection, ShardRecords shardRecords, RollbackGuard guard) {
+    this.guard = guard;
     this.connection = connection;
     this.shardRecords = shardRecords;
     connection.spawn(this::run);
@@ -75,8 +77,16 @@ final class Petitions {
     if (!reads.isEmpty()) {
       znodes.barrier(shardRecords.layout());
     }
-    return new Answers(
-        changed, shardRecords.readAll(znodes, reads.stream().map(Read::shard).toList()));
+    var read = shardRecords.readAll(znodes, reads.stream().map(Read::shard).toList());
+    guard.vouchForReads(znodes);
+    return new Answers(changed, read);
+  }
+
+  private ShardRecord askAlone(Znodes znodes, ShardRecord proposed)
+      throws KeeperException, InterruptedException {
+    ShardRecord found = shardRecords.compareAndSet(znodes, proposed);
+    guard.vouchForReads(znodes);
+    return found;
   }
 
   /** A record that is behind may stay so (D6), so it is seen to apart from the other shards. */
@@ -86,7 +96,7 @@ final class Petitions {
       change.settled().accept(found);
     } else {
       connection.spawn(() ->
-          change.settled().accept(connection.hurry(z -> shardRecords.compareAndSet(z, proposed))));
+          change.settled().accept(connection.hurry(z -> askAlone(z, proposed))));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.holdfast.server.coordinator;
 
+import org.apache.zookeeper.Op;
+import java.util.List;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.Optional;
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class ProgressNotes {
   private final Connection connection;
   private final Layout layout;
+  private final RollbackGuard guard;
   private final AtomicBoolean writing = new AtomicBoolean();
   private volatile @Nullable Progress written;
   private volatile LongConsumer keepReceipt = _ -> {};
 
-  ProgressNotes(Connection connection, Layout layout) {
+  ProgressNotes(Connection connection, Layout layout, RollbackGuard guard) {
+    this.guard = guard;
     this.connection = connection;
     this.layout = layout;
   }
@@ -50,9 +54,18 @@ final class ProgressNotes {
         connection
             .ask(znodes -> {
               NodeId node = progress.run().node();
-              znodes.put(layout.progress(node), progress::write);
-              keepReceipt.accept(count(znodes, layout, node));
-              written = progress;
+              // A note on top of too few would make up for the lost ones, which are the evidence.
+              long notes = guard.vouchedNotes(znodes, node);
+              String path = layout.progress(node);
+              Op write =
+                  notes == 0
+                      ? Znodes.create(path, progress::write)
+                      : Znodes.replace(path, (int) (notes - 1), progress::write);
+              if (znodes.commit(List.of(write))) {
+                guard.expectNotes(notes + 1);
+                keepReceipt.accept(notes + 1);
+                written = progress;
+              }
               return progress;
             })
             .whenComplete((_, _) -> writing.set(false));

@@ -1,5 +1,7 @@
 package dev.holdfast.server.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.recovery.Rollback;
@@ -23,8 +25,41 @@ final class RollbackGuard {
   /** The newest record of each shard that this node has or had a part in. */
   private final Map<Integer, ShardRecord> seen = new ConcurrentHashMap<>();
 
+  /** How many notes of this node's progress the coordinator must have. */
+  private final AtomicLong receipt = new AtomicLong();
+
+  private volatile @Nullable NodeId witness;
+
   RollbackGuard(Layout layout) {
     this.layout = layout;
+  }
+
+  /** Takes the count of its notes that the coordinator last confirmed to this node. */
+  void expectNotes(long count) {
+    receipt.set(count);
+  }
+
+  /**
+   * Call it after reading records, and before using them. A second history may have overtaken the
+   * true one while this node was cut off, and its records would have the node delete its copies.
+   * The watch in {@link #await} finds that too, but not always first.
+   */
+  void vouchForReads(Znodes znodes) throws KeeperException, InterruptedException {
+    NodeId self = witness;
+    if (self != null && receipt.get() > 0) {
+      vouchedNotes(znodes, self);
+    }
+  }
+
+  /** Returns the count of a node's notes, and throws if that leads to a rollback. */
+  long vouchedNotes(Znodes znodes, NodeId self) throws KeeperException, InterruptedException {
+    long owed = receipt.get();
+    long notes = ProgressNotes.count(znodes, layout, self);
+    // The member that answered may only be lagging, so it takes a fresh look to be sure.
+    if (notes < owed && check(znodes, self).isPresent()) {
+      throw new KeeperException.DataInconsistencyException();
+    }
+    return notes;
   }
 
   /** Takes a record of this generation, which the coordinator must never fall behind. */
@@ -39,17 +74,15 @@ final class RollbackGuard {
     }
   }
 
-  /**
-   * Returns a rollback that some node has reported, or that this one now finds and reports.
-   *
-   * @param receipt how many notes of this node's progress the coordinator must have, or 0
-   */
-  Optional<Rollback> check(Znodes znodes, NodeId self, long receipt)
+  /** Returns a rollback that some node has reported, or that this one now finds and reports. */
+  Optional<Rollback> check(Znodes znodes, NodeId self)
       throws KeeperException, InterruptedException {
+    witness = self;
     // Copied before the barrier, so that a sound coordinator's answers are at least as new.
     List<ShardRecord> known = List.copyOf(seen.values());
+    long owed = receipt.get();
     znodes.barrier(layout);
-    Optional<Rollback> found = compare(znodes, self, known, receipt);
+    Optional<Rollback> found = compare(znodes, self, known, owed);
     if (found.isPresent()) {
       report(znodes, found.get());
       return found;
@@ -65,7 +98,7 @@ final class RollbackGuard {
       throws KeeperException, InterruptedException {
     while (true) {
       znodes.exists(layout.rollback(), watch);
-      Optional<Rollback> found = check(znodes, self, 0);
+      Optional<Rollback> found = check(znodes, self);
       if (found.isPresent()) {
         return found.get();
       }
@@ -79,7 +112,7 @@ final class RollbackGuard {
   }
 
   private Optional<Rollback> compare(
-      Znodes znodes, NodeId self, List<ShardRecord> known, long receipt)
+      Znodes znodes, NodeId self, List<ShardRecord> known, long owed)
       throws KeeperException, InterruptedException {
     var fresh = new HashMap<Integer, ShardRecord>();
     try {
@@ -90,8 +123,13 @@ final class RollbackGuard {
       return Optional.of(new Rollback("it lacks a shard that node %s has seen".formatted(self)));
     }
     IntFunction<ShardRecord> held = shard -> Objects.requireNonNull(fresh.get(shard));
-    boolean hasLostNotes = receipt > 0 && ProgressNotes.count(znodes, layout, self) < receipt;
-    return Rollback.find(self, known, held)
-        .or(() -> Rollback.findOvertaken(self, known, held, hasLostNotes));
+    long notes = owed == 0 ? 0 : ProgressNotes.count(znodes, layout, self);
+    Optional<Rollback> found =
+        Rollback.find(self, known, held)
+            .or(() -> Rollback.findOvertaken(self, known, held, notes < owed));
+    if (found.isEmpty() && notes < owed) {
+      receipt.compareAndSet(owed, notes); // Nothing else was lost, so the records may change again.
+    }
+    return found;
   }
 }

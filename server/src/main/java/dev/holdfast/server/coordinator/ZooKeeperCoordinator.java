@@ -62,7 +62,6 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   private volatile @Nullable Peer joined;
   private volatile boolean holdsCluster = true;
-  private volatile long receiptAtStart;
 
   /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
   public interface Reporter {
@@ -75,10 +74,10 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     layout = new Layout(connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read)));
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
-    petitions = new Petitions(connection, shardRecords);
-    subscriber = new Subscriber(layout);
-    progressNotes = new ProgressNotes(connection, layout);
     guard = new RollbackGuard(layout);
+    petitions = new Petitions(connection, shardRecords, guard);
+    subscriber = new Subscriber(layout);
+    progressNotes = new ProgressNotes(connection, layout, guard);
   }
 
   /**
@@ -193,7 +192,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    * {@code last} that was kept, and gives each later count to {@code keep}, off the loop.
    */
   public void keepReceipts(long last, LongConsumer keep) {
-    receiptAtStart = last;
+    guard.expectNotes(last);
     progressNotes.onWritten(keep);
   }
 
@@ -201,7 +200,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
     Optional<Rollback> found =
-        connection.retry(znodes -> guard.check(znodes, applicant.node(), receiptAtStart));
+        connection.retry(znodes -> guard.check(znodes, applicant.node()));
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }
@@ -231,7 +230,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     NodeId node = Objects.requireNonNull(joined, "join comes first").node();
     Consumer<ShardRecord> remember = record -> guard.rememberIfOf(node, record);
     var hints =
-        new Hints(layout, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
+        new Hints(layout, guard, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
     hints.offer(List.copyOf(mapAtStart));
     mapAtStart.clear();
     connection.keep(hints::followBulletins);

@@ -1,5 +1,6 @@
 package dev.holdfast.server.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -280,6 +281,66 @@ class JoiningTest extends CoordinatorFixture {
     assertThatThrownBy(() -> new TestNode(servers, again, receipt))
         .hasMessageContaining("may be two histories");
     assertThatThrownBy(() -> join("n1")).hasMessageContaining("may be two histories");
+  }
+
+  /** The witness does not watch for a rollback, so each of its other ways must notice for itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasCutOffAndItTakesNoRecordOfThatHistory(boolean isBusy) throws Exception {
+    List<TestNode> founders = form(1, 3);
+    ShardRecord first = founders.getFirst().firstRecord();
+    var receipt = new AtomicLong();
+    Applicant applicant = TestNode.applicant("n0", 1, Set.of());
+    try (var witness = new TestNode(relay.connectString(), applicant, receipt)) {
+      ensemble.backUp(1);
+      ShardRecord seen = witness.claim(first).get();
+      noteProgress(witness, receipt);
+      eventually().until(() -> seen.equals(witness.map.get(0)));
+      relay.cut(true);
+      rollBack();
+      TestNode other = founders.getLast();
+      other.claim(other.claim(first).get()).get();
+      var stopped = new CompletableFuture<Rollback>();
+      other.coordinator.onRollback(stopped::complete);
+      var read = new CompletableFuture<ShardRecord>();
+      if (isBusy) {
+        witness.coordinator.readFresh(0, read::complete);
+      }
+
+      relay.cut(false);
+      eventually()
+          .until(() -> {
+            if (isBusy) {
+              witness.coordinator.noteProgress(new Progress(witness.registration.self(), 2));
+            }
+            return stopped.isDone() || !seen.equals(witness.map.get(0));
+          });
+
+      staysUndone(read);
+      assertThat(witness.map).containsEntry(0, seen);
+      assertThat(stopped.get().evidence()).contains("may be two histories");
+    }
+  }
+
+  @Test
+  void aRunningNodeGoesOnIfOnlyItsNotesOfProgressWereLost() throws Exception {
+    ShardRecord first = form(1, 3).getFirst().firstRecord();
+    var receipt = new AtomicLong();
+    Applicant applicant = TestNode.applicant("n0", 1, Set.of());
+    try (var node = new TestNode(ensemble.connectString(), applicant, receipt)) {
+      var stopped = new CompletableFuture<Rollback>();
+      node.coordinator.onRollback(stopped::complete);
+      ensemble.backUp(1);
+      noteProgress(node, receipt);
+      rollBack();
+
+      var read = new CompletableFuture<ShardRecord>();
+      node.coordinator.readFresh(0, read::complete);
+      assertThat(read.get()).isEqualTo(first);
+
+      assertThat(node.claim(first).get().owner()).isEqualTo(node.registration.self());
+      staysUndone(stopped);
+    }
   }
 
   @Test
