@@ -15,5 +15,7 @@ for each megabyte. The copy then weighs twice that message, if that is more than
 
 **Review.** The outside script passes. A second review showed that views which never change were counted far too low: 100,000 strings of one letter counted as an eighth of their memory,
 and a whole message was not counted until a change came. The mirror now weighs the decoded view with `Footprint`, at each fetch and, for a JSON feed, whenever it weighs its message.
-`MirrorTest` has these cases, from `aViewThatIsFetchedWeighsWhatItDecodesTo` on. They cost one more walk of the view, which we did not time. A view is still let in by its encoded size,
-so the bound acts only at the next sweep after it was decoded, within a tenth of a second.
+`MirrorTest` has these cases, from `aViewThatIsFetchedWeighsWhatItDecodesTo` on. They cost one more walk of the view, which we did not time.
+
+**A burst of such views** was still let in by their encoded size, and all were decoded before the next sweep could act. The owner now sends the decoded weight with each view, and the relay counts that from the moment that it arrives
+(`HeavyViewsTest`). It costs the owner one walk of each view that it sends, which we did not time, and it raised the link's version to 5.

@@ -14,9 +14,12 @@ A node tries each second to save the history, until it succeeds.
 
 **Cost.** The handshake has one more field. A node that is cut off from the coordinator cannot speak to a peer that starts a jar which has never run, until it hears of it, so their shards may be unavailable meanwhile.
 
-**What is left.** A replica can get a write later from a third node, without meeting the jar. If it also never hears from the coordinator, and then the coordinator and every disk that knew the jar are lost,
-`accept-loss` goes on without that jar's history.
+**Two ways were left,** both found by a review of the fix, and both now closed.
+
+- A replica could get a write later from a third node, without meeting the jar. Now a connection carries the sender's history before its first frame, and again after each change. A receiver that lacks one of those jars stops reading until it has saved them (`Histories`).
+  So every disk that has a write has its jar. The tests are `LinksTest.norIsAFrameTakenUntilAllThatItsSenderRemembersIsSaved` and `SchemaRecordTest.whatAPeerRemembersIsSavedAndPassedOn`.
+  It costs the history's bytes on each connection, and may stop a link for one synced write when a new jar first runs. It is part of link version 5. Hanging up instead would have broken links at every upgrade.
+- A coordinator that was put back with no shard's record changed stopped nothing, and lacked the jar, so a new node refused the peers that ran it. Now each running node puts back the jars that the coordinator lacks
+  (`SchemaRecordTest.aRunningNodePutsBackAJarThatTheCoordinatorHasForgotten`). Until one has reconnected, a jar is checked against less, as after [any rollback with no witness](020-a-rolled-back-coordinator.md).
 
 **Not taken.** A start that waits until other nodes have saved the history would not know whom to wait for, and would hold up a cluster that starts one node at a time.
-
-**Open, from a review.** If a jar is admitted, and the coordinator is then put back with no shard's record changed, nothing stops and the history lacks the jar. By reading, a new node then refuses a peer on that jar until a node that remembers it restarts. This has no test.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** Why a call has no answer to return. Which of the four it is says what you may do next. */
 public abstract sealed class HoldfastException extends RuntimeException {
@@ -36,7 +35,6 @@ public abstract sealed class HoldfastException extends RuntimeException {
         return "";
       }
     }
-
 
     /**
      * Reads the whole problem, with whatever fields the application added.

@@ -1,34 +1,34 @@
 package dev.holdfast.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.TreeMap;
-import java.util.Base64;
-import java.security.MessageDigest;
-import java.net.Socket;
-import java.net.ServerSocket;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.net.SocketException;
-import java.io.BufferedReader;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where calls go, among scripted nodes. Each answers with its own name. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -104,7 +104,10 @@ class GuideTest {
       for (boolean wasTried = false; !wasTried; ) {
         try (Socket socket = stranger.accept()) {
           wasTried = answerAWatch(socket, status);
-          while (wasTried && status == 101 && heard.isEmpty() && socket.getInputStream().read() >= 0) {
+          while (wasTried
+              && status == 101
+              && heard.isEmpty()
+              && socket.getInputStream().read() >= 0) {
             // Closing first could take the message back. A client that is fooled pings in the end.
           }
         } catch (SocketException | UncheckedIOException _) {
@@ -143,7 +146,9 @@ class GuideTest {
         status == 404
             ? "HTTP/1.1 404 No\r\nContent-Length: " + error.length() + "\r\n\r\n" + error
             : "HTTP/1.1 101 Yes\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                + (offer == null ? "" : "Sec-WebSocket-Protocol: " + offer.split(",", 2)[0] + "\r\n")
+                + (offer == null
+                    ? ""
+                    : "Sec-WebSocket-Protocol: " + offer.split(",", 2)[0] + "\r\n")
                 + ("Sec-WebSocket-Accept: " + Base64.getEncoder().encodeToString(digest))
                 + "\r\n\r\n\u0082\u0001x";
     socket.getOutputStream().write(answer.getBytes(ISO_8859_1));

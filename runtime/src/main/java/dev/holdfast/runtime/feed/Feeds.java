@@ -168,7 +168,7 @@ public final class Feeds {
   private void takeAnswer(Subscription subscription, Response response) {
     Mirror mirror = subscription.mirror();
     long bytesBefore = subscription.weightBytes();
-    if (mirror.viewBytes() == 0 && !hasRoomFor(response.body().length)) {
+    if (mirror.viewBytes() == 0 && !hasRoomFor(sizeOf(response))) {
       subscription.onAnswer(Problems.OVERLOADED, clock.nanos());
       mirror.end();
     } else {
@@ -177,8 +177,15 @@ public final class Feeds {
     }
   }
 
+  /** A view that is small as it is sent may be large once it is decoded. */
+  private static long sizeOf(Response response) {
+    long decodedBytes =
+        response.status() == Probe.Answer.STATUS ? Probe.Answer.read(response).decodedBytes() : 0;
+    return Math.max(response.body().length, decodedBytes / Mirror.HELD_BYTES_PER_VIEW_BYTE);
+  }
+
   /** Small views have a reserve, so that a few watchers of large ones cannot shut out the rest. */
-  private boolean hasRoomFor(int bytes) {
+  private boolean hasRoomFor(long bytes) {
     return viewBytes <= viewBytesMax + (bytes <= SMALL_VIEW_BYTES ? viewBytesMax / 2 : 0);
   }
 

@@ -50,9 +50,15 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
    * @param pauseNanos if there is a view, how long the relay is to wait before it fetches another
    * @param changes those after the relay's version
    * @param view the whole view, encoded
+   * @param decodedBytes the memory that the view takes once it is decoded
    */
   record Answer(
-      Stamp stamp, long version, long pauseNanos, @Nullable Push changes, byte @Nullable [] view) {
+      Stamp stamp,
+      long version,
+      long pauseNanos,
+      @Nullable Push changes,
+      byte @Nullable [] view,
+      long decodedBytes) {
     static final int STATUS = 200;
 
     static Answer read(Response response) {
@@ -62,7 +68,8 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
           in.number(),
           in.number(),
           in.flag() ? Push.read(in.bytes()) : null,
-          in.flag() ? in.bytes() : null);
+          in.flag() ? in.bytes() : null,
+          in.number());
     }
 
     Response toResponse() {
@@ -75,7 +82,7 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
       if (view != null) {
         out.bytes(view);
       }
-      return new Response(STATUS, out.toBytes());
+      return new Response(STATUS, out.number(decodedBytes).toBytes());
     }
   }
 }

@@ -70,6 +70,11 @@ public final class SchemaHistory {
     return merge(own).merge(new SchemaHistory(List.of(), jar.droppedFrom(declarations)));
   }
 
+  /** Returns the fingerprints of the jars that have been admitted. */
+  public List<String> jars() {
+    return List.copyOf(jars);
+  }
+
   /** Returns whether the jar with this fingerprint has been admitted. */
   public boolean has(String fingerprint) {
     return jars.contains(fingerprint);

@@ -265,7 +265,7 @@ final class Newsroom implements Clock, Network {
     return word.equals("erase") ? "" : words + word;
   }
 
-  private static ObjectFeed.Stored nothingStored() {
+  static ObjectFeed.Stored nothingStored() {
     return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
   }
 

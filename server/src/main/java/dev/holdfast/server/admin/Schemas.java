@@ -5,6 +5,7 @@ import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.coordinator.SchemaRecord;
 import dev.holdfast.server.disk.SchemaFile;
+import dev.holdfast.server.link.Jars;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,8 +19,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The coordinator has the history, so that of two jars that start at once, one sees the other.
  * Every node follows it, and keeps a copy on its disk, which must have a peer's jar before the two
- * may speak. So a jar is remembered even if the only node that ran it is lost, and it gets into a
- * backup or a rebuilt coordinator without the old one.
+ * may speak. Peers pass their copies on, ahead of anything else that they say. So a jar is
+ * remembered even if the only node that ran it is lost, and it gets into a backup or a rebuilt
+ * coordinator without the old one.
  *
  * <p>A cluster that is made for a backup begins with the backup's history, so it never admits a jar
  * that could not have followed it.
@@ -32,6 +34,7 @@ public final class Schemas {
   private final SchemaFile own;
   private volatile SchemaHistory known;
   private volatile SchemaHistory saved = SchemaHistory.EMPTY;
+  private volatile Jars.History forPeers = Jars.History.NONE;
 
   /** The history as text, for the admin port and a backup's manifest. */
   public record Encoded(String base64) {
@@ -87,15 +90,18 @@ public final class Schemas {
     return known.hasChecked(state);
   }
 
-  /** Returns whether the node's own disk remembers a jar. Any thread may ask. */
-  public boolean hasSaved(String fingerprint) {
-    return saved.has(fingerprint);
+  /** Returns what the links need, for a node that runs {@code jar}. */
+  public Jars jars(JarSchema jar) {
+    return new Jars(
+        jar.fingerprint(),
+        fingerprint -> saved.has(fingerprint),
+        () -> forPeers,
+        encoded -> save(SchemaHistory.decode(encoded)));
   }
 
   /** Writes the node's copy, and keeps it up to date. The node must hold its data folder. */
   public void follow() throws IOException {
-    own.write(known);
-    saved = known;
+    save(known);
     shared.follow(this::keep);
   }
 
@@ -115,20 +121,26 @@ public final class Schemas {
   }
 
   /** It keeps trying, since the node cannot speak to a peer with a new jar until it succeeds. */
-  private synchronized void keep(SchemaHistory more) {
-    known = known.merge(more);
-    try {
-      while (!Arrays.equals(known.encode(), saved.encode())) {
-        try {
-          own.write(known);
-          saved = known;
-        } catch (IOException e) {
-          log.warn("Could not save this node's copy of the schemas", e);
-          Thread.sleep(SAVE_PAUSE);
-        }
+  private SchemaHistory keep(SchemaHistory more) throws InterruptedException {
+    while (true) {
+      try {
+        save(more);
+        return known;
+      } catch (IOException e) {
+        log.warn("Could not save this node's copy of the schemas", e);
+        Thread.sleep(SAVE_PAUSE);
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void save(SchemaHistory more) throws IOException {
+    known = known.merge(more);
+    byte[] encoded = known.encode();
+    if (!Arrays.equals(encoded, saved.encode())) {
+      own.write(known);
+      // First, since the frames that wait for it may be passed on as soon as it counts as saved.
+      forPeers = new Jars.History(known.jars(), encoded);
+      saved = known;
     }
   }
 }

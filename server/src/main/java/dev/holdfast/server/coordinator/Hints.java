@@ -1,13 +1,13 @@
 package dev.holdfast.server.coordinator;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -95,8 +95,7 @@ final class Petitions {
     if (found.version() >= proposed.version()) {
       change.settled().accept(found);
     } else {
-      connection.spawn(() ->
-          change.settled().accept(connection.hurry(z -> askAlone(z, proposed))));
+      connection.spawn(() -> change.settled().accept(connection.hurry(z -> askAlone(z, proposed))));
     }
   }
 

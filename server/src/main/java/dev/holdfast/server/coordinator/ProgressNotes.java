@@ -1,13 +1,13 @@
 package dev.holdfast.server.coordinator;
 
-import org.apache.zookeeper.Op;
-import java.util.List;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.Progress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.holdfast.server.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.recovery.Rollback;
@@ -11,8 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rule D7: notices a coordinator whose data has gone back in time, and leaves a notice in it for
@@ -111,8 +111,7 @@ final class RollbackGuard {
     znodes.commit(List.of(Znodes.create(layout.rollback(), out -> out.text(rollback.evidence()))));
   }
 
-  private Optional<Rollback> compare(
-      Znodes znodes, NodeId self, List<ShardRecord> known, long owed)
+  private Optional<Rollback> compare(Znodes znodes, NodeId self, List<ShardRecord> known, long owed)
       throws KeeperException, InterruptedException {
     var fresh = new HashMap<Integer, ShardRecord>();
     try {

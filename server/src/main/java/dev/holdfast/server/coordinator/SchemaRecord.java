@@ -5,7 +5,6 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
@@ -22,6 +21,11 @@ public final class SchemaRecord {
 
   /** {@code version} is that of the znode. */
   public record Found(SchemaHistory history, int version) {}
+
+  /** Takes the coordinator's history, and returns all that it then knows. */
+  public interface Follower {
+    SchemaHistory learn(SchemaHistory held) throws InterruptedException;
+  }
 
   SchemaRecord(Connection connection, Layout layout) {
     this.connection = connection;
@@ -40,23 +44,36 @@ public final class SchemaRecord {
 
   /** Merges more into the history, and gives the result. It fails if the ensemble is away. */
   public CompletableFuture<SchemaHistory> merge(SchemaHistory more) {
-    return connection.ask(znodes -> {
-      while (true) {
-        Found found = readFresh(znodes);
-        SchemaHistory merged = found.history.merge(more);
-        if (commit(znodes, found, merged)) {
-          return merged;
-        }
-      }
-    });
+    return connection.ask(znodes -> merge(znodes, more));
   }
 
-  /** Gives the history to {@code follower} now and after each change, on a background thread. */
-  public void follow(Consumer<SchemaHistory> follower) {
+  private SchemaHistory merge(Znodes znodes, SchemaHistory more)
+      throws KeeperException, InterruptedException {
+    while (true) {
+      Found found = readFresh(znodes);
+      SchemaHistory merged = found.history.merge(more);
+      if (commit(znodes, found, merged)) {
+        return merged;
+      }
+    }
+  }
+
+  /**
+   * Gives the history to {@code follower} now and after each change, on a background thread. Jars
+   * that only the follower knows are put back, since the coordinator may have gone back in time.
+   */
+  public void follow(Follower follower) {
     connection.keep((znodes, watch) -> {
       while (true) {
-        if (znodes.exists(layout.schemas(), watch)) {
-          znodes.find(layout.schemas(), SchemaRecord::decode).ifPresent(follower);
+        SchemaHistory held =
+            znodes.exists(layout.schemas(), watch)
+                ? znodes.find(layout.schemas(), SchemaRecord::decode).orElse(SchemaHistory.EMPTY)
+                : SchemaHistory.EMPTY;
+        SchemaHistory known = follower.learn(held);
+        if (!known.jars().stream().allMatch(held::has)
+            && known.encode().length <= BYTES_MAX
+            && znodes.exists(layout.shards(), null)) {
+          merge(znodes, known);
         }
         watch.await();
       }

@@ -199,8 +199,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   @Override
   public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
-    Optional<Rollback> found =
-        connection.retry(znodes -> guard.check(znodes, applicant.node()));
+    Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }

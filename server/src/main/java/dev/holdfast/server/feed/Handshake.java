@@ -1,12 +1,11 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.server.http.Exchange;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Answer;
+import dev.holdfast.server.http.Exchange;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,6 +19,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request to speak WebSocket, and the two ways to answer it (RFC 6455, section 4.2).
@@ -29,7 +29,8 @@ import java.util.regex.Pattern;
  * @param offersProtocol whether it offers ours, to tell a node from any other server
  * @param signer the cluster that a refusal is to name, if any
  */
-record Handshake(String proof, boolean wantsHeartbeats, boolean offersProtocol, @Nullable String signer) {
+record Handshake(
+    String proof, boolean wantsHeartbeats, boolean offersProtocol, @Nullable String signer) {
   static final Response REQUIRED =
       Problems.badRequest("This path is watched over a WebSocket, version 13.");
 
@@ -46,7 +47,12 @@ record Handshake(String proof, boolean wantsHeartbeats, boolean offersProtocol, 
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false);
     return Optional.ofNullable(upgrades ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null)
-        .map(key -> new Handshake(proofOf(key), HEARTBEAT.matcher(request.uri()).find(), headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, PROTOCOL, false), exchange.signer()));
+        .map(key ->
+            new Handshake(
+                proofOf(key),
+                HEARTBEAT.matcher(request.uri()).find(),
+                headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, PROTOCOL, false),
+                exchange.signer()));
   }
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */

@@ -34,9 +34,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final PacketDecoder decoder = new PacketDecoder();
 
   private final Links links;
+  private final Histories histories;
   private final Channel channel;
   private final boolean dialled;
   private final List<byte[]> staged = new ArrayList<>();
+
+  /** A history that is being saved, and what was read behind it before reading stopped. */
+  private final List<Packet> held = new ArrayList<>();
+
+  private Jars.History told = Jars.History.NONE;
 
   /** Known from the start to the end that dialled, and from the handshake to the other. */
   private @Nullable Link link;
@@ -52,7 +58,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int silentTicks;
   private int unusedTicks;
 
-  Connection(Links links, Channel channel, @Nullable Link dialledFor) {
+  Connection(Links links, Histories histories, Channel channel, @Nullable Link dialledFor) {
+    this.histories = histories;
     this.links = links;
     this.channel = channel;
     this.link = dialledFor;
@@ -80,7 +87,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return silentTicks <= GAP_TICKS_MAX && decoder.isWithinPacket();
   }
 
+  @SuppressWarnings("ReferenceEquality") // It is asked for every frame.
   void send(byte[] frame) {
+    Jars.History history = histories.saved();
+    if (history != told) {
+      told = history;
+      write(Histories.packetOf(history));
+    }
     unusedTicks = 0;
     staged.add(frame);
     stagedBytes += Integer.BYTES + frame.length;
@@ -130,8 +143,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    var packet = (Packet) message;
+    take((Packet) message);
+  }
+
+  /** Goes on from a history that this node had yet to save. */
+  void resume() {
+    List<Packet> packets = List.copyOf(held);
+    held.clear();
+    try {
+      packets.forEach(this::take);
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+    if (held.isEmpty() && channel.isOpen()) {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  private void take(Packet packet) {
     if (!channel.isOpen()) {
+      return;
+    }
+    if (!held.isEmpty()) {
+      held.add(packet);
       return;
     }
     if ((peer == null) != (packet.kind() == Kind.HELLO)) {
@@ -143,6 +177,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         for (byte[] frame : packet.frames()) {
           unusedTicks = 0;
           links.deliver(peer(), frame);
+        }
+      }
+      case HISTORY -> {
+        if (!histories.hasSaved(packet)) {
+          held.add(packet);
+          channel.config().setAutoRead(false);
+          histories.save(packet, this);
         }
       }
       case GOODBYE -> leave().addListener(ChannelFutureListener.CLOSE);

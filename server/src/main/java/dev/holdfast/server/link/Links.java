@@ -53,6 +53,7 @@ public final class Links implements Network {
   private final String cluster;
   private final Peer self;
   private final Jars jars;
+  private final Histories histories;
   private final Function<NodeId, @Nullable InetSocketAddress> directory;
   private final Receiver receiver;
   private final Security security;
@@ -90,6 +91,7 @@ public final class Links implements Network {
     this.cluster = cluster;
     this.self = self;
     this.jars = jars;
+    histories = new Histories(loop, jars);
     this.directory = directory;
     this.receiver = receiver;
     loop.every(timings.tick().toNanos(), () -> tick(timings));
@@ -251,7 +253,7 @@ public final class Links implements Network {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        var connection = new Connection(Links.this, channel, dialledFor);
+        var connection = new Connection(Links.this, histories, channel, dialledFor);
         connections.add(connection);
         if (dialledFor == null) {
           strangers.add(connection);
@@ -267,6 +269,7 @@ public final class Links implements Network {
   private void forget(Connection connection) {
     connections.remove(connection);
     strangers.remove(connection);
+    histories.forget(connection);
     connection.onClosed();
   }
 

@@ -43,7 +43,9 @@ record Packet(Kind kind, List<byte[]> frames) {
     /** With no frames, it only shows that the connection works. */
     FRAMES,
     /** The sender will send no more, and nothing is wrong. */
-    GOODBYE
+    GOODBYE,
+    /** What the sender's disk remembers of {@link Jars}: the history, and then each of its jars. */
+    HISTORY
   }
 
   static ByteBuf preamble(ByteBufAllocator allocator) {

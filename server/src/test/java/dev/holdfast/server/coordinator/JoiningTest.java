@@ -1,6 +1,5 @@
 package dev.holdfast.server.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoiningTest extends CoordinatorFixture {
   @Test
@@ -283,7 +283,9 @@ class JoiningTest extends CoordinatorFixture {
     assertThatThrownBy(() -> join("n1")).hasMessageContaining("may be two histories");
   }
 
-  /** The witness does not watch for a rollback, so each of its other ways must notice for itself. */
+  /**
+   * The witness does not watch for a rollback, so each of its other ways must notice for itself.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoesOneThatWasCutOffAndItTakesNoRecordOfThatHistory(boolean isBusy) throws Exception {

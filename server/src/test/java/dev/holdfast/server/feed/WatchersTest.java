@@ -86,7 +86,8 @@ class WatchersTest {
   @Test
   void aNodeAgreesToItsOwnProtocolAlone() throws Exception {
     start();
-    assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other\r\n").head).doesNotContain("-Protocol");
+    assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other\r\n").head)
+        .doesNotContain("-Protocol");
     assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other, holdfast\r\n").head)
         .contains(" 101 ", "Sec-WebSocket-Protocol: holdfast\r\n");
   }

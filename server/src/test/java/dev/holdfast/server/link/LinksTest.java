@@ -20,10 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LinksTest {
@@ -91,6 +94,34 @@ class LinksTest {
     assertThat(b.nextText()).isEqualTo("known");
     assertThat(a.heard).isEmpty();
     assertThat(b.links.connectionsRejected()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsAFrameTakenUntilAllThatItsSenderRemembersIsSaved(boolean canSave) throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    a.knows(b);
+    b.unknownJars.add("a third node's");
+    a.send("b", "before");
+    assertThat(b.nextText()).isEqualTo("before");
+
+    a.remembers("a third node's");
+    a.send("b", "first");
+    a.send("b", "second");
+    assertThat(b.saving.poll(30, TimeUnit.SECONDS)).asString(UTF_8).isEqualTo("a third node's");
+    assertThat(b.loop.ask(b.heard::size).join()).isZero();
+    b.savesSucceed.add(canSave);
+
+    if (canSave) {
+      a.send("b", "third");
+      assertThat(List.of(b.nextText(), b.nextText(), b.nextText()))
+          .containsExactly("first", "second", "third");
+      assertThat(b.closed).isEmpty();
+    } else {
+      assertThat(b.nextClosed()).isEqualTo("a");
+      assertThat(b.heard).isEmpty();
+    }
   }
 
   @Test

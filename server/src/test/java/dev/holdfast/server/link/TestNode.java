@@ -12,6 +12,7 @@ import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -32,6 +33,9 @@ final class TestNode implements Links.Receiver, AutoCloseable {
   final InetSocketAddress address;
   final Map<NodeId, InetSocketAddress> directory = new ConcurrentHashMap<>();
   final Set<String> unknownJars = ConcurrentHashMap.newKeySet();
+  final BlockingQueue<byte[]> saving = new LinkedBlockingQueue<>();
+  final BlockingQueue<Boolean> savesSucceed = new LinkedBlockingQueue<>();
+  volatile Jars.History history = Jars.History.NONE;
   final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> closed = new LinkedBlockingQueue<>();
 
@@ -47,7 +51,8 @@ final class TestNode implements Links.Receiver, AutoCloseable {
             loop,
             cluster,
             self,
-            new Jars("jar of " + name, jar -> !unknownJars.contains(jar)),
+            new Jars(
+                "jar of " + name, jar -> !unknownJars.contains(jar), () -> history, this::save),
             directory::get,
             this,
             timings,
@@ -55,6 +60,24 @@ final class TestNode implements Links.Receiver, AutoCloseable {
             SocketBudget.privatePortMax());
     loop.afterEachBurst(links::flush);
     address = links.listen(new InetSocketAddress("127.0.0.1", 0));
+  }
+
+  /** Its disk now has a history, which is no more than the name of one jar. */
+  void remembers(String jar) {
+    history = new Jars.History(List.of(jar), jar.getBytes(UTF_8));
+    unknownJars.remove(jar);
+  }
+
+  private void save(byte[] encoded) throws IOException {
+    saving.add(encoded);
+    try {
+      if (!savesSucceed.take()) {
+        throw new IOException("as planned");
+      }
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    }
+    remembers(new String(encoded, UTF_8));
   }
 
   void knows(TestNode other) {
