@@ -27,7 +27,7 @@ for good, which now takes more than a shard's bound (`CopiesTest`). And the repl
 
 **Shut shards with a large shelf.** That review left a case open. While more shelved entries were undecided than one shard may hold, the node took no checkpoint, so the log of its other shards could fill the disk.
 Every checkpoint now copies such a shelf forward as the first does, one window for each sync (`CarryOver`). If one of those shards changes before its turn is over, the checkpoint is called off, since a restart from it would find a gap.
-The next one comes as usual. The tests are `LogStoriesTest.shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed`, the story after it, and two in `CopiesTest`. They replace one which asserted that checkpoints were put off.
+The next one comes as usual. The tests are `LogStoriesTest.shutShardsWithManyShelvedEntriesLetTheLogOfTheOthersBeTrimmed`, the two stories after it, and two in `CopiesTest`. They replace one which asserted that checkpoints were put off.
 
 The cost is that each checkpoint writes the shelf again, and live writes share their syncs with those windows. So a checkpoint also waits until the log has grown by half of the shelf. The log can then reach two and a half times the shelf,
 and the disk writes up to three times what the live shards do.

@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
@@ -128,25 +129,51 @@ class LogStoriesTest extends Stories {
   }
 
   @ParameterizedTest(name = "after {0} ms")
-  @ValueSource(ints = {0, 3, 6, 9, 12, 20, 30, 50})
-  void andTheyLoseNothingIfTheyWakeAndAllNodesDieWhileTheShelfIsCopiedForward(int delayMillis) {
-    settings = Tuning.with(Tuning.with(settings, "windowBytes", 512L), "batchBytes", 256);
-    Withheld acks = givenShutShardsWithShelvedEntries();
-    long grownBytes = 0;
-    for (int seat = 0; grownBytes < 3000; seat++) {
-      assertThat(seat).as("holds before the shelf is copied").isLessThan(500);
-      long bytes = logBytes(a);
-      ask(a, seat);
-      pass(millis(10));
-      grownBytes = logBytes(a) - bytes;
-    }
+  @ValueSource(ints = {0, 15, 30, 60, 200})
+  void andTheyLoseNothingIfTheyOpenAndAllNodesDieWhileTheShelfIsCopiedForward(int delayMillis) {
+    Withheld acks = givenAShelfThatIsBeingCopiedForward();
 
     acks.release();
     pass(millis(delayMillis));
+
+    assertTrustedAfterKillingAll();
+  }
+
+  @Test
+  void norIfTheirLogsGrowMeanwhileAndTheyStayShut() {
+    givenAShelfThatIsBeingCopiedForward();
+
+    Peer claimant = b.node().orElseThrow().replicator().self();
+    world.cluster.coordinator().records().stream()
+        .filter(record -> record.shard() != shardOf(show))
+        .forEach(record -> world.cluster.coordinator().overrule(record.claimedBy(claimant)));
+    pass(seconds(1));
+
+    assertTrustedAfterKillingAll();
+  }
+
+  private Withheld givenAShelfThatIsBeingCopiedForward() {
+    settings = Tuning.with(Tuning.with(settings, "windowBytes", 4096L), "batchBytes", 256);
+    Withheld acks = givenShutShardsWithShelvedEntries();
+    pass(seconds(1));
+    a.drive().slowDown(50);
+    long grownBytes = 0;
+    for (int step = 0; grownBytes < settings.windowBytes(); step++) {
+      assertThat(step).as("steps before the shelf is copied").isLessThan(2500);
+      long bytes = logBytes(a);
+      if (step % 5 == 0) {
+        ask(a, step / 5); // Seldom enough for the slow disk to keep up.
+      }
+      pass(millis(10));
+      grownBytes = logBytes(a) - bytes;
+    }
+    return acks;
+  }
+
+  private void assertTrustedAfterKillingAll() {
     machines().forEach(Machine::kill);
     machines().forEach(Machine::start);
     await(() -> machines().stream().allMatch(machine -> machine.node().isPresent()));
-
     for (int shard = 0; shard < shards; shard++) {
       assertThat(a.status(shard).orElseThrow().trust()).isEqualTo(Trust.TRUSTED);
     }

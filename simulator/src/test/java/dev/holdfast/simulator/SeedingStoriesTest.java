@@ -151,7 +151,7 @@ class SeedingStoriesTest extends Stories {
 
   @Test
   void aNewcomerIsFilledThoughEachFoldIsMoreThanItsPipelineHolds() {
-    settings = Tuning.with(settings.withMemory(1 << 20, 256), "foldNanos", millis(300));
+    settings = Tuning.with(Settings.DEFAULTS.withMemory(1 << 20, 256), "foldNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -159,7 +159,7 @@ class SeedingStoriesTest extends Stories {
     writeTo(busy, () -> seats == 1000);
     c.wipeDisk();
     restart(c);
-    world.cluster.network().throttle(a.id(), c.id(), 100 << 10);
+    c.drive().slowDown(10); // It still takes entries several times as fast as they are written.
 
     writeTo(busy, () -> status(c).trust() == Trust.TRUSTED || seats == 6000);
 
