@@ -39,18 +39,21 @@ Every story and every test of the test kit was run under twenty salts, and `Lost
 ## A search for tests that depend on timing
 
 After two builds had failed by chance, the tests with real threads and processes were repeated on a machine with three times more work than cores. Those of one process were also run
-on a starved core, in shuffled order, and with an agent that put random sleeps of up to 160 ms before calls. The stories were run under some 75 salts. Four things were mended.
+on a starved core, in shuffled order, and with an agent that put random sleeps of up to 160 ms before calls. The stories were run under some 75 salts. Five things were mended.
 
 | what | cause | mend |
 |---|---|---|
 | Every test that pauses a node, and `holdfast check` | `kill -STOP` returns before the process has stopped. In a trial on the busy machine, a JVM still answered after 10 of 1,000 such signals. A "paused" follower could so have confirmed a write, and a disk could have been copied while it changed. No test was seen to fail for it. | `Member.pause` waits until Linux shows the process as stopped. `MemberTest` fails without that. |
 | `WorkersTest.slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor` | Its tasks "computed" by calling `Thread.yield`, which is native and gets almost no time on a busy core. The watchdog rightly took them for blocked. Beside eight busy loops on one core it failed 12 times of 12. | They spin in Java, and it passed 12 of 12 there. Its assertions are unchanged. |
+| `UnderLoadIT.noPromiseIsBrokenByAMixOfFaults` | It failed once, with six times more work than cores: a node had dropped a watcher 2.1 s after both its peers were killed, as it should. The check dated their silence from when they were seen to have gone, a second after the signal. | A silence begins with its signal (`Member.silencedAt`). The judge's limits are unchanged. This has no test of its own. |
 | The tests that use a browser | Selenium picked its driver's port at random, among those that other tests had reserved for their nodes. This was found by reading. | It gets a reserved port. |
-| `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway` | It failed under 9 of 40 salts. Its slow disks sometimes took ten times longer still, and in each of the five failures that we traced that brought a takeover. A new owner admits a burst of its own, which the story did not allow for. | Each sync takes a steady 130 ms, about the former mean. With the same load and limit it passes under 200 salts, and fails without its fix under all 20 that were tried. |
+| `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway` | It failed under 11 of 40 salts. Its slow disks sometimes took ten times longer still, and in each of the five failures that we traced that brought a takeover. A new owner admits a burst of its own, which the story did not allow for. | Each sync takes a steady 130 ms, about the former mean. With the same load and limit it passes under 200 salts, and fails without its fix under all 20 that were tried. |
 
-Two stories still fail under a few salts. They are deterministic, so they cannot fail one build of a commit and pass another, but a change that shifts the dice may meet them. Their limits were left alone.
+These stories still fail under a few salts. They are deterministic, so they cannot fail one build of a commit and pass another, but a change that shifts the dice may meet them. Their limits were left alone.
 
 | story | salts | what happens |
 |---|---|---|
 | `HandoverStoriesTest.theOwnerGoesOnIfTheCoordinatorDiesBeforeTheClaim` | 311, 406, and 4 of the 1,000 from 1000 | The hold takes 100.1 to 103.5 ms, where 100 are allowed. The owner may pause for 70 ms and two ticks; we suppose that a slow sync adds the rest. |
-| `LateReturnStoryTest` | 442, of about 75 | While the returning node has its four copies arriving, the balancer evens out two other nodes, and later moves that replica again. It costs one needless copy. |
+| `LateReturnStoryTest` | 442, of about 75, and 18 at a later commit | While the returning node has its four copies arriving, the balancer evens out two other nodes, and later moves that replica again. It costs one needless copy. |
+| `SeedingStoriesTest`, the stories of a slow spare that writes wait for | 39, of 40, and 13, of 20 at a later commit | Once 646 writes had passed where the setting allows 600, and once the spare was not a voter in time. Neither was traced. |
+| `SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` | all | The salt is not passed to the other process. |

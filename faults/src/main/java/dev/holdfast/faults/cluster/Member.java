@@ -26,6 +26,7 @@ public sealed class Member permits Node {
   private final Obituaries obituaries;
   private volatile Map<String, String> environment = Map.of();
   private volatile Optional<ProcessHandle> process;
+  private volatile long silencedAt;
   private boolean retired;
 
   Member(JsonNode description, Path logs) {
@@ -94,6 +95,7 @@ public sealed class Member permits Node {
   /** Sends SIGKILL to them all, and only then waits until they have gone. */
   public static void kill(List<? extends Member> members) {
     for (Member member : members) {
+      member.silencedAt = Time.now();
       member.process.ifPresent(ProcessHandle::destroyForcibly);
     }
     members.forEach(Member::awaitExit);
@@ -106,7 +108,17 @@ public sealed class Member permits Node {
   /** Sends SIGTERM, and returns whether the process then stopped in good time. */
   public boolean terminate() {
     process.ifPresent(ProcessHandle::destroy);
-    return Time.await(EXIT_LIMIT, () -> !isRunning());
+    boolean stopped = Time.await(EXIT_LIMIT, () -> !isRunning());
+    silencedAt = Time.now();
+    return stopped;
+  }
+
+  /**
+   * Returns when it was last killed or paused, or had stopped when asked to. On a busy machine a
+   * process falls silent long before it is seen to have gone.
+   */
+  public long silencedAt() {
+    return silencedAt;
   }
 
   /**
@@ -114,6 +126,7 @@ public sealed class Member permits Node {
    * a core, and until then the others go on answering.
    */
   public synchronized void pause() {
+    silencedAt = Time.now();
     signal("STOP");
     if (!Time.await(EXIT_LIMIT, () -> process.filter(Member::hasYetToStop).isEmpty())) {
       throw new IllegalStateException(name + " outlasted SIGSTOP");

@@ -195,7 +195,8 @@ final class Arsenal {
     return switch (harm) {
       case KILL, TERMINATE, REBOOT, EMPTY_DISK, OLD_DISK, OLD_DISK_AND_REBOOT ->
           silences.untilBack(victim, wound);
-      case PAUSE, LONG_PAUSE, PARTITION, MUTE, DEAFEN -> silences.untilHealed(victim, wound);
+      case PAUSE, LONG_PAUSE -> silences.untilHealed(victim.silencedAt(), victim, wound);
+      case PARTITION, MUTE, DEAFEN -> silences.untilHealed(Time.now(), victim, wound);
       case FULL_DISK, FAILING_SYNC -> silences.ifStopped(victim, wound);
       case PARTIAL_PARTITION -> wound; // Only cut() knows from whom.
       case DELAY, LOSS, STALLED_DISK, CLOCK_JUMP -> wound;

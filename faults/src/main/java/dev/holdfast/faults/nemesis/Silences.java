@@ -34,8 +34,7 @@ final class Silences {
   }
 
   /** Nobody hears the victim until the wound is closed. */
-  Wound untilHealed(Member victim, Wound wound) {
-    long start = Time.now();
+  Wound untilHealed(long start, Member victim, Wound wound) {
     return () -> {
       wound.close();
       note(start, victim, cluster.nodes());
@@ -44,7 +43,7 @@ final class Silences {
 
   /** Nobody hears the victim until it has started again, for which the next fault does not wait. */
   Wound untilBack(Member victim, Wound wound) {
-    long start = Time.now();
+    long start = victim.silencedAt();
     return () -> {
       wound.close();
       noteOnceBack(start, victim);
