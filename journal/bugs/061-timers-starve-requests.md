@@ -1,6 +1,6 @@
 # Busy timers starved their object's requests
 
-**Mended.** Once timers and answers have kept arrivals waiting for 250 ms, the two take turns.
+**Mended.** Once timers and answers have kept arrivals waiting for 250 ms, the two share the time. At first they took turns, which [was a bug](timers-take-turns-with-slow-reads.md).
 
 **How it showed.** Fifty periodic timers kept an object busy, and the request that would have cancelled them never ran.
 

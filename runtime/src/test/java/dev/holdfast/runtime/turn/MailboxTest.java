@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MailboxTest {
   private static final long TURN_NANOS = 30_000;
@@ -67,6 +69,47 @@ class MailboxTest {
       arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
     }
     assertThat(arrivalTurns).isBetween(70, 80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAStallQuickTimersStillKeepUpBesideSlowReads(boolean stallsInATimer) {
+    long readNanos = TimeUnit.MILLISECONDS.toNanos(20);
+    long stallNanos = TimeUnit.MILLISECONDS.toNanos(600);
+    for (int i = 0; i < 400; i++) {
+      mailbox.add(new Knock(), 0);
+    }
+    long dueAt = 0;
+    long longestWait = 0;
+    boolean stalled = false;
+    for (long now = 0; now < TimeUnit.SECONDS.toNanos(8); ) {
+      for (; dueAt <= now; dueAt += TimeUnit.MILLISECONDS.toNanos(5)) {
+        mailbox.owe(new Chore(), dueAt, 0);
+      }
+      Mailbox.Letter next = requireNonNull(mailbox.take(now));
+      boolean isTimer = !(next.event() instanceof Arrival);
+      if (isTimer) {
+        longestWait = Math.max(longestWait, now - next.postedAtNanos());
+      }
+      now += isTimer ? TURN_NANOS : readNanos;
+      if (!stalled && now > 5 * readNanos && isTimer == stallsInATimer) {
+        stalled = true;
+        now += stallNanos;
+      }
+    }
+    assertThat(longestWait).isBetween(stallNanos - readNanos, stallNanos + 2 * readNanos);
+  }
+
+  @Test
+  void aWorkerThatComesLateBeginsWithWhatIsOwed() {
+    mailbox.owe(new Chore(), 0, 0);
+    takeAt(0);
+    assertThat(mailbox.take(0)).isNull();
+    Event timer = new Chore();
+    mailbox.owe(timer, 0, 0);
+    mailbox.add(new Knock(), 0);
+
+    assertThat(takeAt(TimeUnit.SECONDS.toNanos(1))).isSameAs(timer);
   }
 
   @Test
