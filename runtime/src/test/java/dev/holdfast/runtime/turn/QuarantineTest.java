@@ -512,6 +512,32 @@ class QuarantineTest {
     return rig.nanos() - began;
   }
 
+  @Test
+  void aSuspensionIsListedOnlyOnceTheNextOwnerWouldFindIt() {
+    rig.log.syncs = false;
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.passMillis(1000);
+    assertThat(stopped()).isEmpty();
+
+    rig.log.syncThrough(rig.log.length());
+    assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+    rig.takeOver(rig.b);
+    assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+  }
+
+  @Test
+  void aSuspensionStaysListedUntilItsEndIsSaved() {
+    rig.tenant().objects().quarantine().suspend(X);
+    rig.settle();
+    rig.log.syncs = false;
+    rig.tenant().objects().quarantine().resume(X);
+    rig.passMillis(1000);
+    assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
+
+    rig.log.syncThrough(rig.log.length());
+    assertThat(stopped()).isEmpty();
+  }
+
   private void fillBacklogAndSetTimer() {
     rig.turn(
         "x",

@@ -1,0 +1,64 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.turn.Restriction.State;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one shard that its next owner would find stopped. An operator learns the outcome
+ * of an order only from this list, so a change shows here once it is durable (G2), though the
+ * {@link Quarantine} acts on it at once. For the loop only.
+ */
+final class SavedRestrictions {
+  private final Tenure tenure;
+  private final Map<ObjectAddress, Change> stopped = new LinkedHashMap<>();
+
+  /** Each has an entry in the log that is not known to be durable. */
+  private final ArrayDeque<Change> unsaved = new ArrayDeque<>(0);
+
+  private record Change(
+      ObjectAddress object, @Nullable Restriction restriction, long position, long atNanos) {}
+
+  SavedRestrictions(Tenure tenure) {
+    this.tenure = tenure;
+  }
+
+  /** Notes what is in force from a position of the log. What a tenure inherits has position 0. */
+  void add(ObjectAddress object, @Nullable Restriction restriction, long position, long nowNanos) {
+    unsaved.add(new Change(object, restriction, position, nowNanos));
+  }
+
+  /** Takes in the changes that have become durable. */
+  void advance() {
+    while (!unsaved.isEmpty() && unsaved.element().position <= tenure.durable()) {
+      Change change = unsaved.remove();
+      if (change.restriction != null && change.restriction.stopsObject()) {
+        stopped.put(change.object, change);
+      } else {
+        stopped.remove(change.object);
+      }
+    }
+  }
+
+  Stream<StoppedObject> list(long nowNanos) {
+    advance();
+    return stopped.values().stream()
+        .map(it -> {
+          Restriction restriction = Objects.requireNonNull(it.restriction);
+          return new StoppedObject(
+              it.object,
+              restriction.state() == State.QUARANTINED
+                  ? StoppedObject.Cause.QUARANTINED
+                  : StoppedObject.Cause.SUSPENDED,
+              restriction.event().name(),
+              nowNanos - it.atNanos);
+        });
+  }
+}
