@@ -12,6 +12,9 @@ public interface Keepers {
    */
   Runnable unpark(Turn turn, Notice notice);
 
+  /** Returns when a notice's timer was due, or 0 if the timer is gone. */
+  long dueMillis(Turn turn, Notice notice);
+
   /** Returns the labels of the first events that wait behind a notice's own, up to {@code most}. */
   List<Label> behind(Turn turn, Notice notice, int most);
 }

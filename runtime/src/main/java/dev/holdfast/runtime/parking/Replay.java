@@ -9,10 +9,11 @@ import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over an object's parked events, in the order of their names: answers, then messages, and
- * timers last, so that no time-out passes what it was waiting for.
+ * One pass over an object's parked events: answers, then messages, and timers last, so that no
+ * time-out passes what it was waiting for. The timers go in the order in which they were due.
  *
  * <p>As an event it finds the next batch, and follows that batch into the mailbox. Each parked
  * event gets a turn of its own, under its own label, in case it kills the node.
@@ -22,8 +23,9 @@ final class Replay implements Event {
 
   private final ParkedEvents shard;
   private final ObjectAddress object;
+  private final TimerOrder timers;
 
-  /** Every notice below this key has been tried. */
+  /** Every answer and message whose notice is below this key has been tried. */
   private volatile Key from;
 
   /** An event could not be run for now, so the rest of its batch must not run either. */
@@ -38,6 +40,7 @@ final class Replay implements Event {
   Replay(ParkedEvents shard, ObjectAddress object) {
     this.shard = shard;
     this.object = object;
+    timers = new TimerOrder(shard.keepers(), object);
     from = Layout.PARKED.address(object);
   }
 
@@ -65,7 +68,7 @@ final class Replay implements Event {
     }
     owesTimers = owesTimers && Notice.hasTimers(turn);
     List<Retry> batch = nextBatch(turn);
-    if (batch.isEmpty()) {
+    if (batch == null) {
       turn.emit(() -> shard.end(this));
     } else {
       turn.emit(() -> {
@@ -80,15 +83,27 @@ final class Replay implements Event {
     turn.emit(() -> shard.end(this));
   }
 
-  private List<Retry> nextBatch(Turn turn) {
+  /** Returns null once all have been tried. */
+  private @Nullable List<Retry> nextBatch(Turn turn) {
+    List<Retry> others = nextAnswersAndMessages(turn);
+    if (!others.isEmpty()) {
+      return others;
+    }
+    List<TimerOrder.Placed> next = timers.next(turn, BATCH_MAX);
+    return next == null
+        ? null
+        : next.stream().map(it -> new Retry(it.key(), it.notice().label(), it.place())).toList();
+  }
+
+  private List<Retry> nextAnswersAndMessages(Turn turn) {
     var batch = new ArrayList<Retry>();
-    for (var row : turn.state().scan(from, Layout.PARKED.address(object).end(), BATCH_MAX).list()) {
+    for (var row : turn.state().scan(from, Notice.timersOf(object), BATCH_MAX).list()) {
       Notice notice = Notice.decode(row.getValue());
-      batch.add(new Retry(row.getKey(), notice.label()));
+      batch.add(new Retry(row.getKey(), notice.label(), null));
       if (notice.waiting() > 1) {
         // The next batch goes on with this queue, if there is more of it.
         for (Label label : shard.keepers().behind(turn, notice, BATCH_MAX - batch.size())) {
-          batch.add(new Retry(row.getKey(), label));
+          batch.add(new Retry(row.getKey(), label, null));
         }
         break;
       }
@@ -101,16 +116,20 @@ final class Replay implements Event {
     private final Key key;
     private final Label label;
 
-    Retry(Key key, Label label) {
+    /** Only a timer has one: see {@link TimerOrder}. */
+    private final @Nullable Key place;
+
+    Retry(Key key, Label label, @Nullable Key place) {
       this.key = key;
       this.label = label;
+      this.place = place;
     }
 
     @Override
     public void run(Turn turn) {
       Notice notice = Notice.at(turn, key);
       if (notice != null && isDue(notice)) {
-        from = key;
+        moveOn(turn, key);
         turn.state().write(key, null);
         shard.keepers().unpark(turn, notice).run();
       }
@@ -142,7 +161,7 @@ final class Replay implements Event {
     public void park(Turn turn, String reason) {
       Notice notice = Notice.at(turn, key);
       if (notice != null && isDue(notice)) {
-        from = key.successor();
+        moveOn(turn, key.successor());
         turn.state().write(key, notice.withFailure(reason).encode());
       }
     }
@@ -150,6 +169,14 @@ final class Replay implements Event {
     @Override
     public void postpone(Turn turn) {
       postponed = true;
+    }
+
+    private void moveOn(Turn turn, Key nextNotice) {
+      if (place == null) {
+        from = nextNotice;
+      } else {
+        turn.state().write(place, null);
+      }
     }
 
     private boolean isDue(Notice notice) {

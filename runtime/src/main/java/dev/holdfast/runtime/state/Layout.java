@@ -54,7 +54,9 @@ public final class Layout {
     /** sender, place in the queue: the envelope. */
     PARKED('p'),
     /** idempotency key: the call and its answer. */
-    PARKED_ANSWER('a');
+    PARKED_ANSWER('a'),
+    /** due, name of the event: nothing. A parked timer that a replay has yet to try. */
+    TIMER_ORDER('o');
 
     private final char tag;
 

@@ -2,9 +2,13 @@ package dev.holdfast.runtime.parking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -94,6 +98,73 @@ class ReplayTest {
     rig.passMillis(100);
 
     assertThat(seen).doesNotContain(List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a takeover", "another suspension"})
+  void parkedTimersFireInTheOrderInWhichTheyWereDue(String interruption) {
+    List<String> names = IntStream.range(0, 2500).mapToObj(i -> "t" + i * 7919 % 2500).toList();
+    rig.turn("x", x -> names.forEach(it -> x.timers.set(it, Duration.ofMillis(100 + count++))));
+    quarantine().suspend(X);
+    rig.passMillis(4000);
+    rig.log.syncs = false;
+    quarantine().resume(X);
+
+    for (int syncs = 2; syncs < 8; syncs++) {
+      syncAndPass(syncs, 10);
+      if (interruption.equals("a takeover")) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+        rig.log.syncs = false;
+      } else if (interruption.equals("another suspension")) {
+        quarantine().suspend(X);
+        syncAndPass(2, 10);
+        quarantine().resume(X);
+      }
+    }
+    rig.log.syncs = true;
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).isEqualTo(names);
+    assertThat(placesLeft()).isZero();
+  }
+
+  @Test
+  void aParkedTimerThatAnEarlierOneCancelsNeverFires() {
+    var timers = new ArrayList<Timers>();
+    rig.declarations =
+        self -> timers.add(self.timers("renewal", _ -> timers.getFirst().cancel("eviction")));
+    rig.turn(
+        "x",
+        x -> {
+          timers.addFirst(x.timers);
+          timers.getLast().set("renewal", Duration.ofSeconds(1));
+          x.timers.set("eviction", Duration.ofSeconds(2));
+        });
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+
+    rig.retry("x");
+
+    assertThat(rig.diary("x")).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+    assertThat(placesLeft()).isZero();
+  }
+
+  @Test
+  void aTimerThatThrowsAgainIsTriedOnceAndHoldsUpNoLaterOne() {
+    rig.turn("x", x -> x.timers.set("second", Duration.ofSeconds(2)));
+    rig.turn("x", x -> x.timers.set("throws", Duration.ofSeconds(1)));
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+    rig.poison.add("throws");
+    var tried = new ArrayList<String>();
+    rig.onLine = tried::add;
+
+    rig.retry("x");
+
+    assertThat(tried).containsExactly("throws", "second");
+    assertThat(rig.parked()).hasSize(1);
+    assertThat(placesLeft()).isZero();
   }
 
   @Test
@@ -198,6 +269,13 @@ class ReplayTest {
     rig.log.syncs = true;
     rig.passMillis(1000);
     assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(MANY);
+  }
+
+  private int placesLeft() {
+    Key places = Layout.Part.TIMER_ORDER.of(X);
+    var left = new ArrayList<Key>();
+    new ShardStore(rig.store, 0).scan(places, places.end(), (key, _) -> left.add(key));
+    return left.size();
   }
 
   private void sendMany() {
