@@ -123,6 +123,9 @@ final class Generation {
     var fleeting = new ArrayList<byte[]>();
     for (byte[] key = all.key(); key != null; key = all.key()) {
       int write = all.take();
+      if (write == Pages.NONE) {
+        continue; // It went with a range.
+      }
       if (pages.isDelete(write) && pages.previous(write) != Pages.NONE) {
         fleeting.add(key);
       } else {

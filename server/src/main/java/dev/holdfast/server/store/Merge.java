@@ -32,7 +32,8 @@ record Merge(Selection later, Cursor cursor) implements Cursor {
   }
 
   private boolean passOn(byte[] key) {
-    byte[] value = later.pages().value(later.take());
+    int write = later.take();
+    byte[] value = write == Pages.NONE ? null : later.pages().value(write);
     return value == null || cursor.visit(key, value);
   }
 }

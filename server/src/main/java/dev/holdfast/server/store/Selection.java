@@ -22,11 +22,21 @@ final class Selection {
   private @Nullable IntBuffer least;
   private byte @Nullable [] key;
 
-  /** From {@code from}, inclusive, to {@code to}, exclusive. */
-  record Range(byte[] from, byte[] to) {
+  /**
+   * From {@code from}, inclusive, to {@code to}, exclusive.
+   *
+   * @param after the sieve's last write before the range was deleted
+   */
+  record Range(byte[] from, byte[] to, int after) {
     static boolean anyHas(List<Range> ranges, byte[] key) {
+      return anyUndoes(ranges, key, Pages.NONE);
+    }
+
+    /** Whether a range that has the key was deleted later than this write to it. */
+    static boolean anyUndoes(List<Range> ranges, byte[] key, int write) {
       for (Range range : ranges) {
-        if (Arrays.compareUnsigned(range.from, key) <= 0
+        if (write <= range.after
+            && Arrays.compareUnsigned(range.from, key) <= 0
             && Arrays.compareUnsigned(key, range.to) < 0) {
           return true;
         }
@@ -61,7 +71,10 @@ final class Selection {
     return key;
   }
 
-  /** Moves past {@link #key}, and returns the last write to it. */
+  /**
+   * Moves past {@link #key}, and returns the last write to it, or {@link Pages#NONE} if a deleted
+   * range has undone that.
+   */
   int take() {
     IntBuffer run = Objects.requireNonNull(least);
     int write = lastWrite.applyAsInt(Objects.requireNonNull(key));

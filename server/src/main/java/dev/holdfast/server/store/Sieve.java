@@ -70,15 +70,13 @@ final class Sieve implements Changes.Visitor {
     write(key, null);
   }
 
-  /** Every read looks through all such ranges, so they are for rare use. */
+  /**
+   * Every read looks through all such ranges, so they are for rare use. They take no room in the
+   * pages, whose addresses a tombstone for each key could use up.
+   */
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    Selection doomed = select(new Published(last, order.view(), deleted), from, to);
-    for (byte[] key = doomed.key(); key != null; key = doomed.key()) {
-      doomed.take();
-      write(key, null);
-    }
-    deleted = Stream.concat(deleted.stream(), Stream.of(new Range(from, to))).toList();
+    deleted = Stream.concat(deleted.stream(), Stream.of(new Range(from, to, last))).toList();
   }
 
   int shard() {
@@ -100,7 +98,7 @@ final class Sieve implements Changes.Visitor {
   /** Returns a key's value, or null, or else {@link #UNKNOWN} if the sieve has no word of it. */
   byte @Nullable [] get(byte[] key) {
     Published seen = published;
-    int write = find(seen.newest, key);
+    int write = find(seen, key);
     if (write != Pages.NONE) {
       return pages.value(write);
     }
@@ -109,21 +107,20 @@ final class Sieve implements Changes.Visitor {
 
   /** A null {@code to} is past all keys. */
   Selection select(byte[] from, byte @Nullable [] to) {
-    return select(published, from, to);
+    Published seen = published;
+    return new Selection(pages, seen.order.between(from, to), key -> find(seen, key), seen.deleted);
   }
 
-  private Selection select(Published seen, byte[] from, byte @Nullable [] to) {
-    return new Selection(
-        pages, seen.order.between(from, to), key -> find(seen.newest, key), seen.deleted);
-  }
-
-  private int find(int newest, byte[] key) {
+  private int find(Published seen, byte[] key) {
     AtomicLongArray table = slots;
     int hash = (int) keyHash.of(key);
     for (int i = hash; ; i++) {
       long slot = table.getAcquire(i & (table.length() - 1));
       if (slot == EMPTY || holds(slot, hash, key)) {
-        return asOf(newest, writeIn(slot));
+        int write = asOf(seen.newest, writeIn(slot));
+        return write == Pages.NONE || Range.anyUndoes(seen.deleted, key, write)
+            ? Pages.NONE
+            : write;
       }
     }
   }

@@ -106,6 +106,22 @@ class RocksStoreTest {
   }
 
   @Test
+  void deletingRangesTakesNoRoomHoweverManyKeysTheyHold() {
+    var sieve = new Sieve(0);
+    var rows = new Changes();
+    IntStream.range(0, 2_000).forEach(i -> rows.put(Arrays.copyOf(value(i), 1_000), KEY));
+    sieve.fold(List.of(rows.toBytes()), POINT);
+    long bytes = sieve.bytes();
+    var ranges = new Changes();
+    IntStream.range(0, 200).forEach(_ -> ranges.deleteRange(new byte[0], PAST_ALL_KEYS));
+
+    sieve.fold(List.of(ranges.toBytes()), POINT);
+
+    assertThat(sieve.bytes()).isEqualTo(bytes);
+    assertThat(sieve.get(Arrays.copyOf(value(7), 1_000))).isNull();
+  }
+
+  @Test
   void aCrashLosesDataAndFoldedPointTogether() throws IOException {
     fold(4, put(1), 1);
     checkpoint();
