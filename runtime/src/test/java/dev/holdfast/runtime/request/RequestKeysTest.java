@@ -213,6 +213,23 @@ class RequestKeysTest {
     assertThat(rig.log.length()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 60, 220})
+  void keysLiveAnHourAndGoAwayThoughOwnersLastOnlySoManySeconds(int tenure) {
+    rig.a.send(increment.withKey("k", false));
+    for (int second = 1; second <= 5 * 3600; second++) {
+      rig.leap(Duration.ofSeconds(1));
+      if (second % tenure == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+      if (second == 3600) {
+        assertThat(rig.outsider.send(increment.withKey("k", true)).body).isEqualTo("1");
+      }
+    }
+
+    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+  }
+
   private ObjectRequest taken(long version) {
     Reply taken =
         Reply.problem(409, "seat_taken", "A seat is taken, so none was held.")

@@ -1,0 +1,14 @@
+# Request keys never aged if a shard kept changing owners
+
+**Fixed** for owners that last four seconds or more. No key was ever forgotten early.
+
+**How it showed.** Found by a tester of the core promises, by reading. In a unit test with a takeover every 220 s, a key was still stored after five hours, so the disk would have grown without bound.
+
+**The cause.** An owner saved the keys' age every sixteenth of their life, which is about four minutes, and a takeover forgets what was not saved.
+
+**The fix.** An owner that inherits keys first saves after about four seconds, and doubles its wait until that is four minutes again. So about half of its time counts, at least.
+Age is still only what some owner has seen pass on its monotonic clock. An owner that is gone before its first save adds nothing, and the next that lasts goes on from there.
+
+**The test.** `RequestKeysTest.keysLiveAnHourAndGoAwayThoughOwnersLastOnlySoManySeconds`.
+
+**The cost.** Up to six more log entries of a few bytes after each change of owner.
