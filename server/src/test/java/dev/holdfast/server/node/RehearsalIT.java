@@ -73,7 +73,8 @@ class RehearsalIT {
     @Override
     public void define(Definition app) {
       String service = app.setting("service").orElseThrow();
-      app.destination(Destination.at("old", URI.create("http://" + service)));
+      app.destination(
+          Destination.at("old", URI.create("http://" + service)).withTimeout(Duration.ofHours(1)));
       app.destination(Destination.at("new", URI.create("h2c://" + service)));
       app.type("bell", Bell::new)
           .post("/bells/{bell}", (bell, request) -> bell.ring(request.path("bell")));
@@ -186,6 +187,28 @@ class RehearsalIT {
     assertThat(count(1, "holdfast_shard_owner_doubted_total")).isZero();
     assertThat(count(1, "holdfast_shard_claimed_total") + count(2, "holdfast_shard_claimed_total"))
         .isGreaterThanOrEqualTo(6);
+  }
+
+  /** The service never answers, so the node uses up all its patience. */
+  @Test
+  void andWaitsForTheAnswersToItsCalls() throws Exception {
+    service.createContext("/rang", _ -> {});
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    var bells = new AtomicInteger();
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(() -> {
+          call("POST", basePort + 3, "/bells/" + bells.incrementAndGet());
+          return count(0, "holdfast_calls_in_flight") > 0;
+        });
+    long start = System.nanoTime();
+
+    joined.get(0).close();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Test
