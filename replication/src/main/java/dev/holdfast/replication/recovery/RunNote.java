@@ -29,9 +29,4 @@ public record RunNote(long disk, long run) {
             .filter(last -> last.run() > Math.max(run, found.lastRun()))
             .isPresent();
   }
-
-  /** The run that the coordinator will count next. */
-  public static long runAfter(Optional<Peer> lastCounted, Generation generation) {
-    return Math.max(lastCounted.map(Peer::run).orElse(0L), generation.floor()) + 1;
-  }
 }

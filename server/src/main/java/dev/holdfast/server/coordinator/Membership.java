@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** All that ties a node to one cluster: it can reach no peer that this does not name. */
@@ -27,8 +28,13 @@ public interface Membership extends Coordinator {
   /** What a node last gave to {@link #noteProgress}, read fresh. */
   Optional<Progress> progressOf(NodeId node) throws InterruptedException;
 
-  /** Registers one more run of a node, and waits until the cluster's shards have been placed. */
-  Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException;
+  /**
+   * Registers one more run of a node, and waits until the cluster's shards have been placed.
+   *
+   * @param beforeCounting is told a run's number before each attempt to count it (D9)
+   */
+  Registration join(Applicant applicant, LongConsumer beforeCounting)
+      throws JoinRefusedException, InterruptedException;
 
   /** Starts the hints: the whole map and roster at once, and changes from then on. */
   void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 
@@ -39,8 +40,10 @@ record Registry(Layout layout) {
    * Counts one more run of the applicant's name.
    *
    * @param token the same in every attempt of one run, so that a lost reply cannot count it twice
+   * @param beforeCounting is told the number in each attempt, since a killed run's registration may
+   *     land late and take the first (D9)
    */
-  Verdict register(Znodes znodes, Applicant applicant, long token)
+  Verdict register(Znodes znodes, Applicant applicant, long token, LongConsumer beforeCounting)
       throws KeeperException, InterruptedException {
     while (true) {
       znodes.barrier(layout);
@@ -77,6 +80,7 @@ record Registry(Layout layout) {
       if (found.isEmpty()) {
         writes.add(Znodes.createEmpty(layout.unstarted(applicant.node())));
       }
+      beforeCounting.accept(run);
       if (znodes.commit(writes)) {
         return new Admitted(self);
       }

@@ -197,13 +197,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
-  public Registration join(Applicant applicant) throws JoinRefusedException, InterruptedException {
+  public Registration join(Applicant applicant, LongConsumer beforeCounting)
+      throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
     Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }
-    long run = register(applicant);
+    long run = register(applicant, beforeCounting);
     var self = new Peer(applicant.node(), applicant.disk(), run);
     LOG.info(
         "Registered run {} of {} in cluster {}, which has {}",
@@ -340,10 +341,12 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   /** Returns the new run's number. */
-  private long register(Applicant applicant) throws JoinRefusedException, InterruptedException {
+  private long register(Applicant applicant, LongConsumer beforeCounting)
+      throws JoinRefusedException, InterruptedException {
     long token = new SecureRandom().nextLong();
     for (int tries = 1; ; tries++) {
-      switch (connection.retry(znodes -> registry.register(znodes, applicant, token))) {
+      switch (connection.retry(
+          znodes -> registry.register(znodes, applicant, token, beforeCounting))) {
         case Registry.Admitted(Registrant admitted) -> {
           return admitted.run();
         }

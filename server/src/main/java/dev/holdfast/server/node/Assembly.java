@@ -10,7 +10,6 @@ import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Remembered;
-import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
@@ -46,6 +45,7 @@ import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -55,6 +55,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGeneratorFactory;
 import org.jspecify.annotations.Nullable;
@@ -139,9 +140,18 @@ final class Assembly {
     var mark =
         MappedMarkFile.open(
             config.runFolder(), cluster, new ReplicaId(config.name(), folder.disk()));
-    FoundDisk found = noteRun(folder, folder.refold(folder.takeFound()), membership);
-    Registration registration =
-        membership.join(applicant(folder.disk(), found, StartNote.markedRunOf(mark)));
+    FoundDisk read = folder.refold(folder.takeFound());
+    boolean isOldCopy = isOldCopy(folder, read, membership);
+    FoundDisk found = isOldCopy ? read.rolledBack() : read;
+    // D9. An old copy keeps its old note, so that it is known again if this run saves no verdict.
+    LongConsumer noteRun = isOldCopy ? _ -> {} : run -> noteRun(folder, run);
+    Registration registration;
+    try {
+      registration =
+          membership.join(applicant(folder.disk(), found, StartNote.markedRunOf(mark)), noteRun);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
     instruments.watch(folder.store());
@@ -228,17 +238,23 @@ final class Assembly {
     }
   }
 
-  /** D9. An old copy keeps its old note, so that it is known again if this run saves no verdict. */
-  private FoundDisk noteRun(DataFolder folder, FoundDisk found, Membership membership)
+  private boolean isOldCopy(DataFolder folder, FoundDisk found, Membership membership)
       throws IOException, InterruptedException {
     Optional<Peer> lastCounted = membership.lastRunOf(config.name());
     Optional<Progress> progress = membership.progressOf(config.name());
     if (folder.runNote().showsRollback(found, lastCounted, progress)) {
       LOG.warn("{} is an old copy: this node has run on a later state of it", config.data());
-      return found.rolledBack();
+      return true;
     }
-    folder.noteRun(RunNote.runAfter(lastCounted, membership.generation()));
-    return found;
+    return false;
+  }
+
+  private static void noteRun(DataFolder folder, long run) {
+    try {
+      folder.noteRun(run);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Applicant applicant(long disk, FoundDisk found, long markedRun) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,7 @@ public final class ScratchCoordinator {
     public void noteProgress(Progress progress) {}
 
     @Override
-    public Registration join(Applicant applicant) {
+    public Registration join(Applicant applicant, LongConsumer beforeCounting) {
       var replica = new ReplicaId(applicant.node(), applicant.disk());
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
       List<ShardRecord> first = placed.join();

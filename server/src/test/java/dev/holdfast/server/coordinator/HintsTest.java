@@ -88,7 +88,7 @@ class HintsTest extends CoordinatorFixture {
       var registry = new Registry(new Layout(settings));
       for (int i = 1; i < 1_000; i++) {
         var absent = TestNode.applicant("n" + i, 0, Set.of());
-        connection.retry(znodes -> registry.register(znodes, absent, 1));
+        connection.retry(znodes -> registry.register(znodes, absent, 1, _ -> {}));
       }
     }
     TestNode owner = join("n0");

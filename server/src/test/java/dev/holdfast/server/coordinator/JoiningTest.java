@@ -1,21 +1,28 @@
 package dev.holdfast.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
+import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
+import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.server.security.Security;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +91,33 @@ class JoiningTest extends CoordinatorFixture {
     assertThat(relay.sprungTraps).hasValue(1);
     assertThat(again.registration.self().run()).isEqualTo(2);
     assertThat(again.registration.previousRun()).isEqualTo(1);
+  }
+
+  @Test
+  void aDiskNotesTheRunThatIsCountedThoughAKilledRunsRegistrationLandsFirst() throws Exception {
+    form(8, 3).getFirst().close();
+    Applicant applicant = TestNode.applicant("n0", 1, Set.of());
+    var noted = new ArrayList<Long>();
+    LongConsumer note =
+        run -> {
+          if (noted.isEmpty()) {
+            assertThatCode(() -> join(ensemble.connectString(), applicant).close())
+                .doesNotThrowAnyException();
+          }
+          noted.add(run);
+        };
+
+    try (var coordinator =
+        ZooKeeperCoordinator.connect(ensemble.connectString(), Security.OFF, Runnable::run)) {
+      Peer self = coordinator.join(applicant, note).self();
+
+      // The run dies here, before its first checkpoint.
+      var disk = new RunNote(applicant.disk(), noted.getLast());
+      assertThat(noted).startsWith(2L).endsWith(self.run());
+      assertThat(self.run()).isEqualTo(3);
+      assertThat(disk.showsRollback(FoundDisk.empty(), Optional.of(self), Optional.empty()))
+          .isFalse();
+    }
   }
 
   @Test

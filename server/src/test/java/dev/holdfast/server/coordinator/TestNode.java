@@ -30,7 +30,7 @@ final class TestNode implements AutoCloseable {
     coordinator = ZooKeeperCoordinator.connect(servers, Security.OFF, Runnable::run);
     coordinator.keepReceipts(receipt.get(), receipt::set);
     try {
-      registration = coordinator.join(applicant);
+      registration = coordinator.join(applicant, _ -> {});
     } catch (JoinRefusedException e) {
       coordinator.close();
       throw e;

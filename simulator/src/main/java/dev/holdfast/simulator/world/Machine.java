@@ -11,7 +11,6 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
-import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
@@ -155,7 +154,7 @@ public final class Machine {
         .showsRollback(found, lastCounted, cluster.coordinator().progressOf(id))) {
       return found.rolledBack();
     }
-    folder().noteRun(RunNote.runAfter(lastCounted, cluster.coordinator().generation()));
+    folder().noteRun(cluster.coordinator().nextRunOf(id));
     return found;
   }
 
