@@ -36,6 +36,7 @@ allows it of a node that has been cut off since the watcher connected. The check
 
 A review found both too loose. The simulator now demands that a watch has ended if, and only if, its node has been cut off since it was admitted. The check records
 who could not hear whom (`Silences`), and excuses a drop only if more than half of the nodes were silent towards that one at one instant of the connection's last five seconds.
+A silence counts [from the signal](bugs/the-check-dated-a-kill-late.md) that began it.
 
 ## Wrong guess: a node's own shards are a fair sample
 

@@ -45,7 +45,7 @@ on a starved core, in shuffled order, and with an agent that put random sleeps o
 |---|---|---|
 | Every test that pauses a node, and `holdfast check` | `kill -STOP` returns before the process has stopped. In a trial on the busy machine, a JVM still answered after 10 of 1,000 such signals. A "paused" follower could so have confirmed a write, and a disk could have been copied while it changed. No test was seen to fail for it. | `Member.pause` waits until Linux shows the process as stopped. `MemberTest` fails without that. |
 | `WorkersTest.slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor` | Its tasks "computed" by calling `Thread.yield`, which is native and gets almost no time on a busy core. The watchdog rightly took them for blocked. Beside eight busy loops on one core it failed 12 times of 12. | They spin in Java, and it passed 12 of 12 there. Its assertions are unchanged. |
-| `UnderLoadIT.noPromiseIsBrokenByAMixOfFaults` | It failed once, with six times more work than cores: a node had dropped a watcher 2.1 s after both its peers were killed, as it should. The check dated their silence from when they were seen to have gone, a second after the signal. | A silence begins with its signal (`Member.silencedAt`). The judge's limits are unchanged. This has no test of its own. |
+| `UnderLoadIT.noPromiseIsBrokenByAMixOfFaults` | It failed once, with six times more work than cores: a node had dropped a watcher 2.1 s after both its peers were killed, as it should. The check dated their silence from when they were seen to have gone, a second after the signal. | A silence begins with its signal (`Member.silencedAt`). The judge's limits are unchanged. It has [its own entry](the-check-dated-a-kill-late.md). |
 | The tests that use a browser | Selenium picked its driver's port at random, among those that other tests had reserved for their nodes. This was found by reading. | It gets a reserved port. |
 | `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway` | It failed under 11 of 40 salts. Its slow disks sometimes took ten times longer still, and in each of the five failures that we traced that brought a takeover. A new owner admits a burst of its own, which the story did not allow for. | Each sync takes a steady 130 ms, about the former mean. With the same load and limit it passes under 200 salts, and fails without its fix under all 20 that were tried. |
 

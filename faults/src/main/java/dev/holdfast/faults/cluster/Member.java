@@ -107,15 +107,21 @@ public sealed class Member permits Node {
 
   /** Sends SIGTERM, and returns whether the process then stopped in good time. */
   public boolean terminate() {
-    process.ifPresent(ProcessHandle::destroy);
-    boolean stopped = Time.await(EXIT_LIMIT, () -> !isRunning());
     silencedAt = Time.now();
-    return stopped;
+    process.ifPresent(ProcessHandle::destroy);
+    return Time.await(
+        EXIT_LIMIT,
+        () -> {
+          if (isRunning() && answers()) {
+            silencedAt = Time.now();
+          }
+          return !isRunning();
+        });
   }
 
   /**
-   * Returns when it was last killed or paused, or had stopped when asked to. On a busy machine a
-   * process falls silent long before it is seen to have gone.
+   * Returns when it was last killed or paused, or last answered after it was asked to stop. On a
+   * busy machine a process falls silent long before it is seen to have gone.
    */
   public long silencedAt() {
     return silencedAt;
@@ -145,6 +151,11 @@ public sealed class Member permits Node {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Returns whether a process that is stopping shows that it still talks to its peers. */
+  boolean answers() {
+    return false;
   }
 
   /** Forbids further starts, or a nemesis would revive what an interrupted run has just killed. */

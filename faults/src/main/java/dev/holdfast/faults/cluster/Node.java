@@ -54,6 +54,12 @@ public final class Node extends Member {
     return askAdmin("/health/ready").status() == 200;
   }
 
+  /** A node closes its admin port just before its links. */
+  @Override
+  boolean answers() {
+    return askAdmin("/health/ready").status() > Answer.SILENCE;
+  }
+
   /** Returns whether this node says that every shard has all its replicas up and caught up. */
   public boolean seesFullStrength() {
     Answer answer = askAdmin("/cluster");

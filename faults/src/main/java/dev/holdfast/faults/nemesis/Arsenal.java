@@ -132,9 +132,10 @@ final class Arsenal {
 
   /** Copies a disk as a crash would leave it, for {@link #restore}. */
   void backUp(Member member) {
-    member.pause();
-    Folders.copy(member.data(), backup(member));
-    member.resume();
+    Wound pause = pause(member, Duration.ZERO);
+    try (var _ = silences.untilHealed(member.silencedAt(), member, pause)) {
+      Folders.copy(member.data(), backup(member));
+    }
   }
 
   /** Kills a process and puts back its disk as it was at {@link #backUp}. */

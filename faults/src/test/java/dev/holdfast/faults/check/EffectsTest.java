@@ -205,6 +205,17 @@ class EffectsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"15455575, true", "16300000, false"})
+  void aKillOfThreeOfFiveExcusesADropTwoSecondsLaterUnlessItIsDatedLate(long from, boolean holds) {
+    story.push(30, 40, WHOLE_AT_2).add(new Hangup(30_000, 17_510_836, "n1", "s", 30, true, false));
+    for (String killed : new String[] {"n2", "n3", "n4"}) {
+      story.note(new Silence(from, 21_000_000, killed, "n1,n5", 5));
+    }
+
+    assertThat(story.broken().isEmpty()).isEqualTo(holds);
+  }
+
+  @ParameterizedTest
   @CsvSource({"30000, 14900000", "17000000, 16900000"})
   void butNotASilenceLongBeforeTheDropOrBeforeTheConnection(long connected, long silentUntil) {
     story

@@ -5,9 +5,12 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.holdfast.faults.Json;
+import dev.holdfast.faults.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -66,6 +69,39 @@ class MemberTest {
     } finally {
       member.kill();
     }
+  }
+
+  /** A process counts as running until its parent has reaped it, and this parent is stopped. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aKillIsDatedByItsSignalHoweverLateTheExitShows() throws Exception {
+    Member parent = started("/bin/sleep 600 & echo $! $$; kill -s STOP $$; wait");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.readString(parent.log()).endsWith("\n"));
+    String[] pids = Files.readString(parent.log()).strip().split(" ", -1);
+    awaitState(pids[1], "T (stopped)");
+    String description =
+        """
+        {"name": "n2", "data": "data", "run": "run", "command": [], "pid": %s}\
+        """
+            .formatted(pids[0]);
+    var child = new Member(Json.parse(description), scratch.resolve("cluster"));
+    long before = Time.now();
+
+    var killing = CompletableFuture.runAsync(child::kill);
+    awaitState(pids[0], "Z (zombie)");
+    long dead = Time.now();
+    parent.resume();
+    killing.join();
+
+    assertThat(child.silencedAt()).isBetween(before, dead);
+  }
+
+  private static void awaitState(String pid, String state) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.readString(Path.of("/proc", pid, "status")).contains(state));
   }
 
   private Member started(String script) throws IOException {
