@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -82,6 +83,24 @@ public final class AnswerSchema {
     }
   }
 
+  /**
+   * For an answer that was read. A schema does not say what a component is called in JSON, so any
+   * field that this version passes over may be one that the maker of the call had.
+   *
+   * @throws SchemaConflictException if the answer may hold a component that this version lacks
+   */
+  public void requireComponentsOf(Schema expected, Supplier<JsonNode> answer) {
+    if (expected.equals(schema)) {
+      return;
+    }
+    Set<String> unknown = differencesFrom(expected).unknownComponents;
+    if (!unknown.isEmpty() && UnreadFields.areIn(answer.get(), type)) {
+      throw new SchemaConflictException(
+          "an answer may hold the components %s, which this jar's %s lacks"
+              .formatted(unknown, name));
+    }
+  }
+
   private Differences differencesFrom(Schema expected) {
     var differences = new Differences();
     differences.compare(expected.type(), type);
@@ -122,6 +141,7 @@ public final class AnswerSchema {
   private static final class Differences {
     final Set<Parameter> gained = new HashSet<>();
     final Set<String> unknownConstants = new TreeSet<>();
+    final Set<String> unknownComponents = new TreeSet<>();
 
     /** A record may contain itself. */
     private final Set<List<RecordType>> compared = new HashSet<>();
@@ -146,6 +166,10 @@ public final class AnswerSchema {
     }
 
     private void compareRecords(RecordType was, RecordType is) {
+      was.components().stream()
+          .map(Component::name)
+          .filter(it -> is.component(it) == null && !is.hasRetired(it))
+          .forEach(unknownComponents::add);
       for (int i = 0; i < is.components().size(); i++) {
         Component component = is.components().get(i);
         Component known = was.component(component.name());

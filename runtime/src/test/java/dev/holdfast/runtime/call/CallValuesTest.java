@@ -136,6 +136,48 @@ class CallValuesTest {
   }
 
   @Test
+  void anAnswerWithAComponentThatOnlyItsCallsMakerHasWaitsForSuchAJar() {
+    String json = "{\"order_id\":\"o1\",\"net_rate\":1.0,\"fee_cents\":7}";
+    post(1L, WithFee.class);
+
+    upgrade(Long.class, Order.class);
+    answer(json);
+    assertThat(handled).isEmpty();
+
+    upgrade(Long.class, WithFee.class);
+    answer(json);
+    assertThat(handled).containsExactly(1L, new WithFee("o1", 1.0, 7));
+  }
+
+  @Test
+  void soDoesOneThatHasItDeepDownOrUnderAnotherName() {
+    record Taxed(String sku, @JsonProperty("vat") Long tax) {}
+    record TaxedLines(List<Taxed> lines) {}
+    post(1L, TaxedLines.class);
+
+    upgrade(Long.class, Lines.class);
+    answer("{\"lines\":[{\"sku\":\"a\"},{\"sku\":\"b\",\"vat\":0}]}");
+
+    assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void anAnswerDoesNotWaitForAComponentThatIsAbsentOrRetired() {
+    @Retired("feeCents")
+    @JsonNaming(SnakeCaseStrategy.class)
+    record Free(String orderId, double netRate) {}
+    post(1L, WithFee.class);
+    upgrade(Long.class, Order.class);
+    answer("{\"order_id\":\"o1\",\"net_rate\":1.0,\"fee_cents\":null}");
+
+    post(2L, WithFee.class);
+    upgrade(Long.class, Free.class);
+    answer("{\"order_id\":\"o2\",\"net_rate\":1.0,\"fee_cents\":7,\"other\":1}");
+
+    assertThat(handled).containsExactly(1L, new Order("o1", 1.0), 2L, new Free("o2", 1.0));
+  }
+
+  @Test
   void aRecordWithComponentsThatThisJarLacksCannotEvenBeReadToBeSent() {
     record Charge(long cents) {}
 
