@@ -35,8 +35,11 @@ public record ClusterHealth(
    *
    * @param up the node answered this census
    * @param replicas the shards whose records give it a seat
+   * @param leftOut the other shards of which it keeps a copy that a rebuild left out (R6), or may
+   *     keep one, if it did not answer
    */
-  public record Node(String name, boolean up, String zone, String state, int replicas, int owned) {}
+  public record Node(
+      String name, boolean up, String zone, String state, int replicas, int owned, int leftOut) {}
 
   /** Shards that have the same thing wrong with them, on account of the same nodes. */
   public record Trouble(
@@ -92,7 +95,8 @@ public record ClusterHealth(
               member.zone(),
               word(member.state()),
               seats.getOrDefault(node, 0),
-              owned.getOrDefault(node, 0)));
+              owned.getOrDefault(node, 0),
+              (int) survey.shards().stream().filter(it -> it.mayHaveLeftOut(node)).count()));
     }
     return nodes;
   }

@@ -210,6 +210,24 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aCopyThatARebuildLeftOutCountsUntilItsShardHasAnOwner() {
+    ShardRecord rebuilt = RECORD.rebuilt(new Generation(1, 1), _ -> false);
+    Stream.of("d", "e", "f").forEach(this::join);
+    Stream.of("a", "b", "c").forEach(name -> holds(name, rebuilt, LOST, LogPoint.ORIGIN));
+    holds("d", rebuilt, UNPROVEN, new LogPoint(1, 9));
+    silence("e");
+    bar("g");
+    assertThat(health(1).nodes())
+        .filteredOn(node -> node.leftOut() == 1)
+        .extracting(ClusterHealth.Node::name)
+        .containsExactly("d", "e");
+
+    holds("a", rebuilt.recovered(), TRUSTED, new LogPoint(1, 9));
+
+    assertThat(health(1).nodes()).allMatch(node -> node.leftOut() == 0);
+  }
+
+  @Test
   void anOrdinaryLossDoesNotWaitForNodesThatAreNotVoters() {
     Stream.of("a", "b", "c").forEach(name -> follows(name, LOST));
     join("d");

@@ -71,7 +71,7 @@ public final class DrainCommand implements Callable<Integer> {
         throw new IOException("someone has undone the draining of " + name);
       }
       begun = !active;
-      if (begun && node.replicas() == 0) {
+      if (begun && node.replicas() == 0 && node.leftOut() == 0) {
         return;
       }
       String progress = progress(node, health);
@@ -84,10 +84,14 @@ public final class DrainCommand implements Callable<Integer> {
   }
 
   private static String progress(ClusterHealth.Node node, ClusterHealth health) {
-    return "  %d replicas left, of which it owns %d%s"
+    return "  %d replicas left, of which it owns %d%s%s"
         .formatted(
             node.replicas(),
             node.owned(),
+            node.leftOut() == 0
+                ? ""
+                : "; %d shards that a rebuild left shut may need its copies (see holdfast status)"
+                    .formatted(node.leftOut()),
             health.coordinatorUp() ? "" : "; waiting for the coordinator");
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
@@ -25,11 +26,16 @@ final class Restore {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** After so many false starts a shard's chunks are no sign of progress, or it might never end. */
+  private static final int FALSE_STARTS_MAX = 10;
+
   private final AdminPort admin;
   private final BackupFolder folder;
   private final Manifest manifest;
   private final Report report;
   private final Progress progress;
+  private final LongSupplier nanos;
+  private final Map<Integer, Integer> falseStarts = new ConcurrentHashMap<>();
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
   private volatile long movedAtNanos;
   private volatile String lastFailure = "No node owns them.";
@@ -37,10 +43,12 @@ final class Restore {
   private record Restored(
       String id, String cluster, String began, int shards, long bytes, List<Integer> emptied) {}
 
-  Restore(AdminPort admin, BackupFolder folder, Report report) throws IOException {
+  Restore(AdminPort admin, BackupFolder folder, Report report, LongSupplier nanos)
+      throws IOException {
     this.admin = admin;
     this.folder = folder;
     this.report = report;
+    this.nanos = nanos;
     manifest = folder.manifest();
     progress = new Progress(report, manifest.shards().size());
   }
@@ -82,7 +90,7 @@ final class Restore {
   /** Only a survey ends it, since a shard that was loaded earlier may have been lost since. */
   private RestoreSurvey loadUntilAllAreOpen(String cluster)
       throws IOException, InterruptedException {
-    movedAtNanos = System.nanoTime();
+    movedAtNanos = nanos.getAsLong();
     while (true) {
       var survey = RestoreSurvey.take(admin, cluster, this::note);
       survey.open.forEach(progress::finished);
@@ -90,7 +98,7 @@ final class Restore {
       if (left == 0) {
         return survey;
       }
-      if (System.nanoTime() - movedAtNanos > PATIENCE.toNanos()) {
+      if (nanos.getAsLong() - movedAtNanos > PATIENCE.toNanos()) {
         throw new IOException(
             "%d shards are not open yet. %s See holdfast status, and then run this again."
                 .formatted(left, lastFailure));
@@ -111,16 +119,21 @@ final class Restore {
       folder.read(
           file,
           chunk -> {
-            admin.askAt(owner, "POST", after + sent.getAndIncrement(), chunk);
+            admin.askAt(owner, "POST", after + sent.get(), chunk);
+            sent.incrementAndGet();
             progress.moved(chunk.length);
+            if (falseStarts.getOrDefault(shard, 0) < FALSE_STARTS_MAX) {
+              movedAtNanos = nanos.getAsLong();
+            }
           });
       admin.askAt(
           owner, "POST", after + file.chunkChecksums().size() + "/open/" + file.shard().epochs());
       progress.finished(shard);
-      movedAtNanos = System.nanoTime();
+      movedAtNanos = nanos.getAsLong();
     } catch (DamagedBackupException damage) {
       throw damage;
     } catch (IOException failure) {
+      falseStarts.merge(shard, sent.get() > 0 ? 1 : 0, Integer::sum);
       note(failure);
     }
   }

@@ -37,7 +37,8 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Does what the command does, for the launcher of a local cluster. */
   public static void restore(Path backup, InetSocketAddress adminPort, @Nullable Path tls)
       throws IOException, InterruptedException {
-    new Restore(adminAt(adminPort, tls), new BackupFolder(backup), new Report()).run();
+    new Restore(adminAt(adminPort, tls), new BackupFolder(backup), new Report(), System::nanoTime)
+        .run();
   }
 
   /** For the same launcher: returns whether any shard is still waiting for a restore. */
@@ -65,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return new Restore(admin, new BackupFolder(dir), report).run() ? 0 : 1;
+    return new Restore(admin, new BackupFolder(dir), report, System::nanoTime).run() ? 0 : 1;
   }
 
   private static AdminPort adminAt(InetSocketAddress address, @Nullable Path tls) {

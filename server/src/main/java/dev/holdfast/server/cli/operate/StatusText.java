@@ -24,8 +24,8 @@ final class StatusText {
             .formatted(health.shards(), health.shards() - ailing, ailing - shut, shut));
     if (!health.coordinatorUp()) {
       text.append(
-          "The coordinator is out of reach. Owners go on serving; takeovers and repair wait for"
-              + " it.\n");
+          "The coordinator is out of reach, or no longer holds this cluster. Owners go on serving;"
+              + " takeovers and repair wait for it. Restart no node.\n");
     }
     if (!health.shardsWithAcceptedLoss().isEmpty()) {
       text.append(
