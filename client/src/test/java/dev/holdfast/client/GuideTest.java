@@ -16,13 +16,18 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -201,6 +206,28 @@ class GuideTest {
     owner.status = 200;
 
     sendUntilAnsweredBy("owner", READ);
+  }
+
+  @Test
+  void aLargeMapThatIsWhollyStaleIsReplacedFromASeed() throws InterruptedException {
+    ownersAddress =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> "127.1.%d.%d:1".formatted(i / 250, i % 250 + 1))
+            .collect(Collectors.joining("','"));
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    var guide = new Guide(wire, List.of(URI.create(seed.url())), true);
+    while (!guide.headers(Map.of()).containsKey("Holdfast-Cluster")) {
+      guide.refresh(Map.of());
+      Thread.sleep(10);
+    }
+
+    ownersAddress = owner.address();
+
+    while (seed.maps.get() < 2 || !guide.nodeFor(READ).equals(URI.create(owner.url() + "/"))) {
+      guide.refresh(Map.of());
+      Thread.sleep(100);
+    }
+    wire.close();
   }
 
   private void sendUntilAnsweredBy(String name, Call<Void, String> call) {
