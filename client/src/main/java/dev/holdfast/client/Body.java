@@ -15,10 +15,13 @@ import java.util.concurrent.Flow.Subscriber;
  */
 final class Body implements BodyPublisher {
   private final BodyPublisher bytes;
+  private final Runnable onLeaving;
   private boolean mayHaveLeft;
   private boolean withdrawn;
 
-  Body(byte[] bytes) {
+  /** {@code onLeaving} runs once the request has a connection that is ready for it. */
+  Body(byte[] bytes, Runnable onLeaving) {
+    this.onLeaving = onLeaving;
     this.bytes = BodyPublishers.ofByteArray(bytes);
   }
 
@@ -34,6 +37,7 @@ final class Body implements BodyPublisher {
       throw new IllegalStateException("the attempt was given up");
     }
     mayHaveLeft = true;
+    onLeaving.run();
     return bytes.contentLength();
   }
 

@@ -513,6 +513,49 @@ class HoldfastTest {
     };
   }
 
+  @Test
+  @Timeout(120)
+  void aCallMakesNoConnectionWhileTooManyHandshakesAreUnderWay(@TempDir Path folder)
+      throws Exception {
+    SSLContext tls = selfSigned(folder.resolve("keys"));
+    var secure = HttpsServer.create(ANY_PORT, 0);
+    secure.setHttpsConfigurator(new HttpsConfigurator(tls));
+    client = serve(secure, "https", "201 7").build();
+    var node = URI.create("https://127.0.0.1:" + secure.getAddress().getPort() + "/");
+    var wire = new Wire(HttpClient.newBuilder().sslContext(tls).build(), Map::of);
+    var guide = new Guide(wire, List.of(node), false);
+    var turns = new ArrayList<Handshakes.Turn>();
+    for (int i = 0; i < Handshakes.AT_ONCE; i++) {
+      turns.add(wire.handshakes.awaitTurn(node, Duration.ZERO));
+    }
+
+    var hasty = new Delivery(CALL, wire, guide, Duration.ofSeconds(3), InstantSource.system());
+    assertThatThrownBy(hasty::run).isInstanceOf(NotRun.class);
+
+    turns.getFirst().end();
+    turns.getFirst().end();
+    // The one turn is free again while the node is still working on the request.
+    var turnsMeanwhile = new CopyOnWriteArrayList<Boolean>();
+    secure.createContext(
+        "/things/a",
+        exchange -> {
+          try (exchange) {
+            Handshakes.Turn free = wire.handshakes.awaitTurn(node, Duration.ofSeconds(30));
+            turnsMeanwhile.add(free != null);
+            turnsMeanwhile.add(wire.handshakes.awaitTurn(node, Duration.ZERO) != null);
+            free.end();
+            exchange.getResponseHeaders().set("Holdfast-Success", "final");
+            exchange.sendResponseHeaders(204, -1);
+          } catch (InterruptedException e) {
+            throw new IOException(e);
+          }
+        });
+    new Delivery(CALL, wire, guide, Duration.ofSeconds(100), InstantSource.system()).run();
+
+    assertThat(turnsMeanwhile).startsWith(true, false);
+    wire.close();
+  }
+
   private static void awaitBody(Socket socket) throws IOException {
     new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("\"x", 0);
   }
