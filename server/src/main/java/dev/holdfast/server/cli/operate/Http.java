@@ -11,7 +11,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +21,16 @@ public final class Http {
 
   private final HttpClient client;
   private final @Nullable String token;
+  private final Duration timeout;
 
   /** With a folder of credentials, every request goes by TLS and bears the admin token. */
   public Http(@Nullable Path tls) throws IOException {
+    this(tls, TIMEOUT);
+  }
+
+  /** {@code timeout} is for the answer's head, and again for each further part of it. */
+  Http(@Nullable Path tls, Duration timeout) throws IOException {
+    this.timeout = timeout;
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -64,10 +70,10 @@ public final class Http {
         HttpRequest.newBuilder(URI.create(url))
             .method(method, BodyPublishers.ofByteArray(body))
             .header("Content-Type", "application/json")
-            .timeout(TIMEOUT);
+            .timeout(timeout);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    return client.send(request.build(), BodyHandlers.ofByteArray());
+    return client.send(request.build(), _ -> new TimedBody(timeout));
   }
 }
