@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * doubt the connection closes: one buyer's approval must never be taken for another's.
  */
 final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
-  /** One that ends later had a call time out, or was found idle, which says nothing of a limit. */
+  /** One that ends later was found idle, or its call slow, which says nothing of a limit. */
   private static final long REJECTION_NANOS_MAX = Duration.ofSeconds(1).toNanos();
 
   private final Channel channel;
@@ -68,7 +68,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   @Override
   public void send(Call next) {
     call = next;
-    next.sent(this::close);
+    next.sent(this::abort);
     Attempt attempt = next.attempt();
     String head =
         "POST "
@@ -148,6 +148,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    reusable = false;
     if (call != null) {
       call.fail(cause);
     }
@@ -165,6 +166,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     if (part instanceof LastHttpContent && current.hasStatus()) {
       current.receiveEnd();
     }
+  }
+
+  /** If the connection is sound, it is this end that gives it up, which is no rejection. */
+  private void abort() {
+    retired |= reusable && channel.isActive();
+    close();
   }
 
   private void close() {

@@ -11,6 +11,7 @@ import dev.holdfast.server.Mutations;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Promise;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +150,30 @@ class ResponseDecodingTest {
     assertThat(isRejectedIfClosedAfter(Duration.ofSeconds(5)))
         .as("its call timed out, or the server found it idle")
         .isFalse();
+  }
+
+  @Test
+  void oneThatIsResetWasRejectedButNotOneWhoseCallSoonTimedOut() {
+    sendInFrozenTime().fail("timed out waiting for the response");
+    assertThat(connection.wasRejected()).isFalse();
+
+    sendInFrozenTime();
+    channel.pipeline().fireExceptionCaught(new IOException("reset"));
+    assertThat(connection.wasRejected()).isTrue();
+
+    sendInFrozenTime();
+    hangUp();
+    assertThat(connection.wasRejected()).isTrue();
+  }
+
+  private Call sendInFrozenTime() {
+    channel = new EmbeddedChannel();
+    channel.freezeTime();
+    connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+    Call call = call();
+    connection.send(call);
+    connection.flush();
+    return call;
   }
 
   private boolean isRejectedIfClosedAfter(Duration time) {
