@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
+import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class Call {
   private @Nullable Runnable abort;
   private volatile boolean awaitsConnection = true;
   private long timedFromNanos = startedAtNanos;
+  private @Nullable InetAddress address;
   private int status;
   private byte[] body = EMPTY;
   private int bodyBytes;
@@ -65,6 +67,20 @@ final class Call {
   void sent(Runnable abort) {
     this.abort = abort;
     awaitsConnection = false;
+  }
+
+  void goesTo(InetAddress where) {
+    address = where;
+  }
+
+  /** Null until a connection carries it. */
+  @Nullable InetAddress address() {
+    return address;
+  }
+
+  /** Once it has ended: whether its status is one that the destination counts as an answer. */
+  boolean wasServed() {
+    return !(outcome instanceof Failed) && attempt.destination().answers().test(status);
   }
 
   /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */

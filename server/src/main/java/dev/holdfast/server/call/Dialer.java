@@ -14,6 +14,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
@@ -29,6 +30,9 @@ final class Dialer {
   /** Short, because the JDK keeps a cache of its own. This one saves a thread for each dial. */
   private static final long LOOKUP_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A channel that has closed may no longer know its own. */
+  private static final AttributeKey<InetAddress> ADDRESS = AttributeKey.valueOf("dialed address");
+
   private final Endpoint endpoint;
   private final long timeoutNanos;
   private final EventLoop thread;
@@ -37,6 +41,7 @@ final class Dialer {
   private @Nullable Future<Lookup> lookup;
   private long lookedUpNanos;
   private int addressChanges;
+  private @Nullable InetAddress lastDialed;
 
   /** Finds a host's addresses. It may block. */
   interface Resolver {
@@ -52,6 +57,10 @@ final class Dialer {
     this.thread = thread;
     this.resolver = resolver;
     this.tls = tls;
+  }
+
+  static InetAddress addressOf(Connection connection) {
+    return connection.channel().attr(ADDRESS).get();
   }
 
   /** Until it has seen one, whether to expect that a connection carries many calls at once. */
@@ -75,6 +84,14 @@ final class Dialer {
       }
     });
     return opened;
+  }
+
+  /** Has the next dial try the host's next address, unless the last has already left this one. */
+  void leave(InetAddress address) {
+    if (address.equals(lastDialed)) {
+      addressChanges++;
+      lastDialed = null;
+    }
   }
 
   private Future<Lookup> lookUp() {
@@ -101,6 +118,7 @@ final class Dialer {
     int changesThen = addressChanges;
     InetAddress address =
         found.addresses().get(Math.floorMod(changesThen, found.addresses().size()));
+    lastDialed = address;
     ChannelFuture connecting =
         new Bootstrap()
             .group(thread)
@@ -110,6 +128,7 @@ final class Dialer {
             .handler(new ChannelInboundHandlerAdapter())
             .connect(new InetSocketAddress(address, endpoint.port()));
     Channel channel = connecting.channel();
+    channel.attr(ADDRESS).set(address);
     connecting.addListener(_ -> {
       if (connecting.isSuccess()) {
         greet(channel, found.tls(), onRoom, opened);

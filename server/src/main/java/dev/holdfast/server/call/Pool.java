@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -49,8 +51,9 @@ final class Pool {
   /** With when each last made room. The latest is used first, so that a surplus falls idle. */
   private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
 
+  private final Set<Connection> open = new LinkedHashSet<>();
+  private final Outages outages = new Outages();
   private List<Call> ended = new ArrayList<>();
-  private int open;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -104,13 +107,32 @@ final class Pool {
   private void settle() {
     settling = false;
     if (!ended.isEmpty()) {
-      onEnded.accept(ended);
+      List<Call> burst = ended;
       ended = new ArrayList<>();
+      burst.forEach(this::leaveIfFailing);
+      onEnded.accept(burst);
     }
     send();
     dial();
     reportWanted();
     setTimer();
+  }
+
+  /** A name is looked up only to dial, so only new connections follow it to another address. */
+  private void leaveIfFailing(Call call) {
+    InetAddress address = call.address();
+    if (address == null) {
+      return;
+    }
+    if (call.wasServed()) {
+      outages.onAnswer(address);
+    } else if (outages.onFailure(address, System.nanoTime())) {
+      dialer.leave(address);
+      open.stream()
+          .filter(connection -> Dialer.addressOf(connection).equals(address))
+          .toList()
+          .forEach(Connection::retire);
+    }
   }
 
   private void send() {
@@ -119,6 +141,7 @@ final class Pool {
       while (!unsent.isEmpty() && connection.hasRoom()) {
         Call call = unsent.remove();
         call.restartTimeout();
+        call.goesTo(Dialer.addressOf(connection));
         sent.add(call);
         connection.send(call);
       }
@@ -132,8 +155,8 @@ final class Pool {
   private void dial() {
     while ((long) dialing * expectedCapacity < unsent.size()
         && dialing < DIALS_MAX
-        && open + dialing < connectionsMax
-        && (open + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall())
+        && open.size() + dialing < connectionsMax
+        && (open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall())
         && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
@@ -145,7 +168,7 @@ final class Pool {
   /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
   private void reportWanted() {
     int needed = Math.ceilDiv(unsent.size(), Math.max(1, expectedCapacity));
-    int lacking = Math.max(0, Math.min(needed, connectionsMax - open) - dialing);
+    int lacking = Math.max(0, Math.min(needed, connectionsMax - open.size()) - dialing);
     if (lacking != wanted) {
       sockets.addWantedByCalls(lacking - wanted);
       wanted = lacking;
@@ -156,7 +179,7 @@ final class Pool {
     dialing--;
     if (opening.isSuccess()) {
       Connection connection = opening.getNow();
-      open++;
+      open.add(connection);
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
@@ -168,7 +191,7 @@ final class Pool {
 
   private void onDialFailed(Throwable cause) {
     sockets.giveBack();
-    if (open == 0) {
+    if (open.isEmpty()) {
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
       }
@@ -190,7 +213,7 @@ final class Pool {
   }
 
   private void onClosed(Connection connection) {
-    open--;
+    open.remove(connection);
     sockets.giveBack();
     withRoom.remove(connection);
     if (connection.wasRejected()) {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.call.Provider.Wire;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -428,6 +430,34 @@ class HttpCallsTest {
         var caller = new Caller(1, 100, _ -> addresses, new OutsideTls(null))) {
       assertThat(caller.call(provider.destination(), "/charges")).startsWith("failed");
       assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @Test
+  void connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()
+    };
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, _ -> addresses, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      var front =
+          HttpServer.create(new InetSocketAddress(addresses[0], destination.url().getPort()), 0);
+      front.createContext(
+          "/",
+          exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(503, -1);
+            exchange.close();
+          });
+      front.start();
+      try {
+        assertThat(caller.call(destination, "/charges")).startsWith("503");
+
+        await().atMost(PATIENCE).until(() -> caller.call(destination, "/charges").equals(ECHO));
+      } finally {
+        front.stop(0);
+      }
     }
   }
 
