@@ -8,7 +8,7 @@
 two seconds under pressure, and otherwise five minutes.
 
 **The fix.** The largest message does not count towards twice the bound, and both times now run from the last progress. While others wait for room, a watcher has two seconds
-and two more for each megabyte that it has taken, so that a trickle cannot hold the room.
+and two more for each megabyte that it has taken, so that a trickle cannot hold the room. That proved too strict, and [the rules have changed since](slow-watchers-were-closed.md).
 
 **The tests.** `WatchersTest`: `aViewThatIsLargerThanTheBoundOnPinnedMemoryReachesAWatcherThatReads` and `aWatcherThatKeepsReadingMayTakeLongerOverOneMessageThanItMayStall`.
 

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.feed;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,18 @@ public final class Watch implements AutoCloseable {
   /** Like {@link #next(Pass)}, for a watcher that is served alone. */
   public @Nullable Message next(long nowNanos) {
     return next(new Pass(nowNanos));
+  }
+
+  /**
+   * Like {@link #next(Pass)}, for a watcher that {@link #needsWholeView}, but encodes nothing. It
+   * returns null unless the last whole view is new enough, and the caller holds that already.
+   */
+  public @Nullable Message nextIfHeld(Predicate<Message> isHeld) {
+    Message message = mirror.heldView(place, freshVersion, isHeld);
+    if (message != null) {
+      place = message.place();
+    }
+    return message;
   }
 
   /** Returns whether the next message has already been encoded, for another watcher. */

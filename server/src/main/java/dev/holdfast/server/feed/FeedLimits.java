@@ -8,10 +8,11 @@ import java.time.Duration;
  *
  * @param threads how many threads write to their sockets
  * @param tickMax the longest that changes are merged, which is reached with a few thousand watchers
- * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above it, no
- *     whole view is sent, and {@code stallUnderPressure} replaces {@code stall}. At twice as much,
- *     not counting the largest message, no watcher may stall at all.
+ * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above half of
+ *     it, {@code stallUnderPressure} replaces {@code stall}. {@link Room} has the rules.
  * @param stall how long a watcher may take nothing of a message
+ * @param stallUnderPressure the kernel shows progress only in steps of some 100 kB, which take a
+ *     slow reader seconds
  * @param quiet how long a connection may go without a message before it is pinged
  */
 public record FeedLimits(
@@ -31,7 +32,7 @@ public record FeedLimits(
         Duration.ofMillis(220),
         Math.clamp(heap.bytes(HeapBudget.Share.VIEWS) / 4, 8 << 20, 32 << 20),
         Duration.ofMinutes(5),
-        Duration.ofSeconds(2),
+        Duration.ofSeconds(10),
         Duration.ofSeconds(20));
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread, and the watchers that it writes to.
@@ -35,8 +36,8 @@ final class Pusher implements AutoCloseable {
    */
   private static final long TICK_NANOS_FOR_ONE = 5_000_000;
 
-  /** While others wait for room, each so many bytes that a watcher takes earn it one more stall. */
-  private static final long BYTES_PER_STALL = 1 << 20;
+  /** For this long after a watcher found no room, it is taken to be waiting still. */
+  private static final long LACK_NANOS = 1_000_000_000;
 
   /** For this long after a newcomer was refused, watchers must show that they are still there. */
   private static final long CROWDED_NANOS = 10_000_000_000L;
@@ -54,6 +55,7 @@ final class Pusher implements AutoCloseable {
   private final Allowance forWholeViews = new Allowance();
   private boolean running;
   private long lastSliceNanos;
+  private long lackedRoomAtNanos = System.nanoTime() - LACK_NANOS;
   private volatile long crowdedUntilNanos = System.nanoTime();
 
   /** It releases one of {@code places} for each channel that it has adopted and is done with. */
@@ -106,7 +108,7 @@ final class Pusher implements AutoCloseable {
       return;
     }
     watcher.open();
-    needWholeView.add(watcher);
+    queueForWholeView(watcher, now);
     if (!running) {
       running = true;
       lastSliceNanos = now;
@@ -151,27 +153,43 @@ final class Pusher implements AutoCloseable {
       watcher.isOutOfStep = true;
       ring.add(watcher);
     } else if (watcher.watch.needsWholeView()) {
-      needWholeView.add(watcher);
+      queueForWholeView(watcher, now);
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
     } else {
-      if (send(watcher, pass) == 0) {
+      if (send(watcher, watcher.watch.next(pass), pass) == 0) {
         watcher.keepAlive(now, limits.quiet().toNanos());
       }
       ring.add(watcher);
     }
   }
 
-  /** Encoding is the dear part, so all who can share a message get it, allowance or none. */
+  private void queueForWholeView(Watcher watcher, long now) {
+    watcher.queuedAtNanos = now;
+    needWholeView.add(watcher);
+  }
+
+  /** Encoding is the dear part, so all who can share changes get them, allowance or none. */
   private void serve(Queue<Watcher> queue, Allowance allowance, Pass pass) {
     for (int left = queue.size(); left > 0; left--) {
       Watcher watcher = queue.remove();
-      if (watcher.isOpen() && mustWait(watcher, allowance, pass)) {
+      boolean hasTurn = !watcher.isOpen() || watcher.watch.canShare(pass);
+      if (!hasTurn && allowance.isSpent()) {
         queue.add(watcher);
-      } else if (!dismisses(watcher, pass.nowNanos())) {
-        long start = System.nanoTime();
-        boolean whole = watcher.watch.needsWholeView();
-        int sent = send(watcher, pass);
+        continue;
+      }
+      long start = System.nanoTime();
+      boolean whole = watcher.watch.needsWholeView();
+      Watch.Message pinned = null;
+      if (!hasTurn && waitsForRoom(watcher, whole, pass.nowNanos())) {
+        pinned = whole ? watcher.watch.nextIfHeld(frames::holds) : null;
+        if (pinned == null) {
+          queue.add(watcher);
+          continue;
+        }
+      }
+      if (!dismisses(watcher, pass.nowNanos())) {
+        int sent = send(watcher, pinned != null ? pinned : watcher.watch.next(pass), pass);
         allowance.spend(System.nanoTime() - start, sent);
         counters.wholeViews().add(whole && sent > 0 ? 1 : 0);
         watcher.isOutOfStep = false;
@@ -180,15 +198,18 @@ final class Pusher implements AutoCloseable {
     }
   }
 
-  /** A small view pins nothing, since the kernel takes it whole, so it need not wait for room. */
-  private boolean mustWait(Watcher watcher, Allowance allowance, Pass pass) {
-    boolean noRoom = isUnderPressure() && watcher.watch.viewBytes() > Watcher.SEND_BUFFER_BYTES / 2;
-    return (noRoom || allowance.isSpent()) && !watcher.watch.canShare(pass);
+  private boolean waitsForRoom(Watcher watcher, boolean whole, long now) {
+    Room room = room();
+    int viewBytes = watcher.watch.viewBytes();
+    if (!room.fits(viewBytes)) {
+      lackedRoomAtNanos = now;
+      return true;
+    }
+    return whole && now - watcher.queuedAtNanos < room.gatherNanos(viewBytes);
   }
 
   /** Sends the watcher its next message, if there is one, and returns how many bytes that took. */
-  private int send(Watcher watcher, Pass pass) {
-    Watch.Message message = watcher.watch.next(pass);
+  private int send(Watcher watcher, Watch.@Nullable Message message, Pass pass) {
     if (message == null) {
       return 0;
     }
@@ -216,24 +237,20 @@ final class Pusher implements AutoCloseable {
     return true;
   }
 
-  /** One message may be larger than the whole bound, and must still reach those who read it. */
   private boolean hasStalled(Watcher watcher, long now) {
-    if (!isUnderPressure()) {
-      return watcher.nanosSinceProgress(now) > limits.stall().toNanos();
-    }
-    long stallNanos = limits.stallUnderPressure().toNanos();
-    long earnedNanos = stallNanos * (1 + watcher.takenBytes() / BYTES_PER_STALL);
-    boolean othersWait = !needWholeView.isEmpty() || !needChanges.isEmpty();
-    return frames.pinnedBytesBesidesLargest() > 2 * limits.pinnedBytesMax()
-        || watcher.nanosSinceProgress(now) > stallNanos
-        || (othersWait && watcher.nanosSinceLastWrite(now) > earnedNanos);
+    return room()
+        .evicts(
+            watcher.takenBytes(),
+            watcher.nanosSinceLastWrite(now),
+            watcher.nanosSinceProgress(now),
+            now - lackedRoomAtNanos < LACK_NANOS);
   }
 
   private boolean isCrowded(long now) {
     return now - crowdedUntilNanos < 0;
   }
 
-  private boolean isUnderPressure() {
-    return frames.pinnedBytes() > limits.pinnedBytesMax();
+  private Room room() {
+    return new Room(limits, frames.pinnedBytes(), frames.pinnedBytesBesidesLargest());
   }
 }

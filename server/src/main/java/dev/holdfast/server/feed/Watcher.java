@@ -53,6 +53,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Whether it has missed a turn, so that nobody else needs the message that it needs. */
   boolean isOutOfStep;
 
+  /** When it last began to wait for a whole view. */
+  long queuedAtNanos;
+
   private final Channel channel;
   private final int socket;
   private final boolean wantsHeartbeats;

@@ -165,6 +165,25 @@ class WatchersTest {
   }
 
   @Test
+  void allWhoWaitedForRoomShareOneViewThatIsNewEnoughForEach() throws Exception {
+    shown = "a".repeat(900_000);
+    start(new FeedLimits(9, 1, Duration.ofMillis(150), 100_000, LONG, LONG, LONG));
+    var first = new Client(UPGRADE);
+    await().until(() -> first.in.available() > 0);
+    write("b".repeat(900_000));
+    var second = new Client(UPGRADE);
+    var third = new Client(UPGRADE);
+
+    first.socket.close();
+
+    // Neither reads, so whichever is served first fills the room.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> second.in.available() > 0 && third.in.available() > 0);
+    assertThat(third.read(Frames.TEXT)).startsWith("{\"version\":1,\"view\":\"b");
+  }
+
+  @Test
   void watchersBeyondTheLimitAreRefusedUntilOneLeaves() throws Exception {
     start(new FeedLimits(1, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
     Client first = watching();
