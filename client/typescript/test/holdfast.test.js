@@ -67,6 +67,13 @@ test("no other refusal settles a change, as a proxy may have sent it twice", asy
   }
 });
 
+test("a proxy's own 404 is no answer to a read, but a node's is", async (t) => {
+  const one = await node(t, [404, "page not found"], [200, 7], [404, { code: "no_route", detail: "None." }]);
+
+  assert.equal(await clientOf(one).get("/a"), 7);
+  await assert.rejects(clientOf(one).get("/a"), { name: "Refused", code: "no_route" });
+});
+
 test("a proxy's own 2xx is no success", async (t) => {
   const one = await node(t, [202, undefined, {}], [200, { back: "soon" }, {}], [201, { hold: "h1" }]);
 
@@ -101,7 +108,7 @@ test("the largest answer keeps its digits, although it is all escapes", async ()
 test("a call that has ended leaves no timer, and no listener on its signal", async (t) => {
   const [timeouts, set, cleared] = [t.mock.method(AbortSignal, "timeout"), t.mock.method(globalThis, "setTimeout"), t.mock.method(globalThis, "clearTimeout")];
   const { signal } = new AbortController();
-  const fetch = async () => new Response(null, { status: 404 });
+  const fetch = async () => new Response(null, { status: 404, headers: FINAL });
 
   await assert.rejects(clientOf({ url: "http://node" }, { fetch }).get("/a", { signal }), Refused);
 

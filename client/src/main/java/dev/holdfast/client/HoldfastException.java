@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Why a call has no answer to return. Which of the four it is says what you may do next. */
 public abstract sealed class HoldfastException extends RuntimeException {
@@ -33,6 +34,17 @@ public abstract sealed class HoldfastException extends RuntimeException {
         return Holdfast.JSON.readTree(body).path("code").asString("");
       } catch (JacksonException notOurs) {
         return "";
+      }
+    }
+
+    /** A balancer that has no backend for a moment may say 404, but not in a node's form. */
+    boolean isAProxysNotFound() {
+      try {
+        JsonNode problem = Holdfast.JSON.readTree(body);
+        return status == 404
+            && !(problem.path("code").isString() && problem.path("detail").isString());
+      } catch (JacksonException notOurs) {
+        return status == 404;
       }
     }
 

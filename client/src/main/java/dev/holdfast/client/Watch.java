@@ -133,6 +133,7 @@ public final class Watch implements AutoCloseable {
         if (status / 100 == 4
             && status != 429
             && status != 408
+            && !refused.isAProxysNotFound()
             && !guide.isStranger(node, refusal.getResponse())) {
           throw refused;
         }

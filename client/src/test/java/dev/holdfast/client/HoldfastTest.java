@@ -96,6 +96,17 @@ class HoldfastTest {
   }
 
   @Test
+  void aProxysOwn404EndsNeitherAReadNorAWatchButANodesDoes() throws IOException {
+    String nodes = "404{\"status\":404,\"code\":\"not_found\",\"detail\":\"None.\"}";
+    client = node("404 page not found", "200 7", "404 page not found", nodes).build();
+
+    assertThat(client.send(Route.get("/things/{id}", Integer.class).at("a"))).isEqualTo(7);
+    assertThatThrownBy(client.watch("/things/a", _ -> {}).ended()::join)
+        .cause()
+        .isInstanceOfSatisfying(Refused.class, it -> assertThat(it.code()).isEqualTo("not_found"));
+  }
+
+  @Test
   void aRefusalIsFinalAndKeepsItsFields() throws IOException {
     client = node("502", "409!{\"code\":\"taken\",\"version\":3}").build();
 
