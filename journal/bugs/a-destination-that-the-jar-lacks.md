@@ -8,6 +8,6 @@ A release added a payment provider. When its shards went to nodes of the earlier
 
 **Fix.** Before it serves, an owner reads the calls to destinations that it lacks and has not retired (`ForeignCalls`). Their callers' timers wait, and those objects are listed as waiting. An answer that is passed on [is recorded](a-waiting-answer-was-forgotten.md) for the owner that can ask again.
 
-**Test.** Two of `ForeignCallsTest`'s tests fail without the fix. `CallsTest.aNewOwnerDoesNotScanTheKeysOfCallsAnsweredLongAgo` allowed one scan among all calls. It now allows one that overlaps the service's keys, since the gaps beside them are read too.
+**Test.** Two of `ForeignCallsTest`'s tests fail without the fix. `CallsTest.aNewOwnerDoesNotScanTheKeysOfCallsAnsweredLongAgo` allowed one scan among all calls. It now allows one that overlaps the service's keys, since the gaps beside them are read too. The first case now gets 503 under the old jar, and with the new jar back every hold is paid.
 
 **Cost.** Each takeover makes one more scan for each destination and retired name, and one besides, of ranges that are normally empty. After such a rollback it reads all those calls first. With over 65,536 callers, all the shard's timers wait.

@@ -8,7 +8,7 @@ Under an old jar an approval could not be handled, so it waited, and the hold's 
 
 **Fix.** The turn that postpones an answer records the call in the shard's head (`AnsweredCalls`), and the entry that deletes the call deletes the record. A new owner's timers wait for such a call until its answer has been handled.
 
-**Test.** `RollbackTest.norOnceTheJarHasComeAndTheServiceIsSlowToRepeatIt` fails without the fix.
+**Test.** `RollbackTest.norOnceTheJarHasComeAndTheServiceIsSlowToRepeatIt` fails without the fix. The first case now ends with every hold paid.
 
 **Cost.** A new kind of row, which earlier builds ignore. If the service never repeats the answer, the object's timers wait for good, also after a restart. Only 16,384 calls of a shard to one destination are recorded; any more have only the usual wait.
 

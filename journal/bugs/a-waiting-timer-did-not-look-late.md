@@ -8,6 +8,6 @@ An auction's closing timer came due under a jar that could not run it. When the 
 
 **Fix.** Its row stays as it is, and its lane rests for two seconds. Up to 65,536 lanes that are held back may leave the shard's window, so that they do not keep other objects' timers out.
 
-**Test.** `RollbackTest.noRequestPassesATimerThatHasWaitedForItsJar` fails without the fix. `manyObjectsWhoseTimersWaitDoNotStopTheirNeighboursTimers` guards the neighbours.
+**Test.** `RollbackTest.noRequestPassesATimerThatHasWaitedForItsJar` fails without the fix. `manyObjectsWhoseTimersWaitDoNotStopTheirNeighboursTimers` guards the neighbours. In the first case all six late bids are now refused.
 
 **Cost.** While a timer waits for another jar, all its object's requests get 503 or 429, even those that this jar could run. They used to be answered, from a state that the timer should have changed.

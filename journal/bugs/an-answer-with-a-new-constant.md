@@ -8,6 +8,6 @@ A release added a constant to a call's answer. Under the earlier jar the provide
 
 **Fix.** If an answer cannot be read, and the jar that made the call expected a constant that this one neither has nor has retired, the answer waits for another jar.
 
-**Test.** `RollbackTest.aTimeOutDoesNotPassAnAnswerWithAConstantThatThisJarLacks` fails without the fix.
+**Test.** `RollbackTest.aTimeOutDoesNotPassAnAnswerWithAConstantThatThisJarLacks` fails without the fix. The first case now ends with its hold paid.
 
 **Cost.** Under such a jar, an answer that is unreadable for any other reason waits too.

@@ -8,6 +8,6 @@
 
 **Fix.** It is switched off for every type.
 
-**Test.** `JsonCoercionTest.blankTextIsNotNull` fails without the fix.
+**Test.** `JsonCoercionTest.blankTextIsNotNull` fails without the fix. The first case now gets 400.
 
 **Cost.** None.

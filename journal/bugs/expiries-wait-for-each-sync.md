@@ -8,6 +8,6 @@ On disks whose syncs take 30 ms, one show granted 10,000 holds a second and expi
 
 **Fix.** A timer ceases to count once its turn has been appended. Those at the gate have a bound of their own, a third of the timers' window, which is about 6,500 by default.
 
-**Test.** `ManyTimersTest.thousandsOfOneObjectsTimersFireInOneWaitAtTheGateButNotAll` fires 256 without the fix. On real processes with such disks, 40,000 holds at 5,000 a second then expired at most 0.14 s late.
+**Test.** `ManyTimersTest.thousandsOfOneObjectsTimersFireInOneWaitAtTheGateButNotAll` fires 256 without the fix. The first case, run again, expired its 60,000 holds at most 0.57 s late.
 
 **Cost.** One object may take two thirds of its shard's window for timers while its turns wait at the gate, where it took one third. Its neighbours wait for the same log.
