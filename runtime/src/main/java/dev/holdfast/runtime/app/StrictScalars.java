@@ -149,9 +149,14 @@ final class StrictScalars extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser in, DeserializationContext context) {
-      return form.isAt(in)
-          ? super.deserialize(in, context)
-          : context.reportInputMismatch(this, "not in the form of its type");
+      if (!form.isAt(in)) {
+        return context.reportInputMismatch(this, "not in the form of its type");
+      }
+      Object value = super.deserialize(in, context);
+      // Jackson takes blank text for no currency or time zone at all.
+      return value == null && form == Form.ANY_TEXT
+          ? context.reportInputMismatch(this, "blank")
+          : value;
     }
   }
 

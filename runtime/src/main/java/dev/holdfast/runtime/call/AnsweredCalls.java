@@ -1,56 +1,60 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.Arrays;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The records, in a shard's head, of one outbox's {@linkplain PostponedAnswers postponed answers}.
- * Another jar comes only with another owner, and that must know which timers have to wait. A record
- * leaves in the same entry as its call. Any thread may use it.
+ * An object's notes of the calls whose answers came, and could not be handled just then. Another
+ * jar comes only with another owner, and under that one too the object's timers must wait. A note
+ * counts only while its call is open, and the next timer clears it away. For the object's turns.
  */
-final class AnsweredCalls {
-  private final Set<Key> recorded = ConcurrentHashMap.newKeySet();
+public final class AnsweredCalls {
+  private static final byte[] NOTHING = {};
+  private static final int NOTES_PER_TURN_MAX = 1000;
 
-  /** Adds what earlier owners recorded of the calls under {@code prefix} to {@code postponed}. */
-  AnsweredCalls(Head head, Key prefix, PostponedAnswers postponed) {
-    head.recordsUnder(Layout.ANSWERED.raw(prefix.bytes()))
-        .forEach(record -> {
-          var in = new Decoder(record);
-          var call = new Key(in.bytes());
-          recorded.add(call);
-          postponed.add(ObjectAddress.read(in), call);
-        });
+  private AnsweredCalls() {}
+
+  /** Returns whether a noted call is still open, at a destination that is not {@code retired}. */
+  public static boolean isAnyOpen(Turn turn, Set<String> retired) {
+    Key sign = Layout.Part.ANSWERED.of(turn.address());
+    if (turn.state().get(sign) == null) {
+      return false;
+    }
+    Rows first = turn.state().scan(sign.successor(), sign.end(), 1);
+    if (clearUpToAnOpenOne(turn, sign, first, retired)) {
+      return true;
+    }
+    Rows more = turn.state().scan(sign.successor(), sign.end(), NOTES_PER_TURN_MAX);
+    if (clearUpToAnOpenOne(turn, sign, more, retired) || more.isFull()) {
+      return true;
+    }
+    turn.state().write(sign, null);
+    return false;
   }
 
-  static Key keyOf(Key call) {
-    return Layout.headOf(Layout.ANSWERED.raw(call.bytes()));
-  }
-
-  static byte[] recordOf(Key call, ObjectAddress caller) {
-    Encoder out = new Encoder().bytes(call.bytes());
-    caller.write(out);
-    return out.toBytes();
-  }
-
-  /** Within a turn of the caller's that cannot be undone. */
-  void record(Turn turn, Key call) {
-    if (recorded.size() < PostponedAnswers.CALLS_MAX && recorded.add(call)) {
-      turn.state().writeUnread(keyOf(call), recordOf(call, turn.address()));
+  /** The sign spares all other objects' timers a scan. */
+  static void note(Turn turn, Key call) {
+    Key sign = Layout.Part.ANSWERED.of(turn.address());
+    Key note = sign.raw(call.bytes());
+    if (turn.state().get(note) == null) {
+      turn.state().write(sign, NOTHING);
+      turn.state().write(note, NOTHING);
     }
   }
 
-  /** Within the turn that deletes a call. */
-  void erase(Turn turn, Key call) {
-    if (!recorded.isEmpty() && recorded.contains(call)) {
-      turn.state().writeUnread(keyOf(call), null);
-      turn.emit(() -> recorded.remove(call));
+  private static boolean clearUpToAnOpenOne(Turn turn, Key sign, Rows notes, Set<String> retired) {
+    for (var note : notes.list()) {
+      byte[] bytes = note.getKey().bytes();
+      var call = new Key(Arrays.copyOfRange(bytes, sign.length(), bytes.length));
+      if (turn.state().get(call) != null && !retired.contains(call.after(Layout.CALLS).text())) {
+        return true;
+      }
+      turn.state().write(note.getKey(), null);
     }
+    return false;
   }
 }

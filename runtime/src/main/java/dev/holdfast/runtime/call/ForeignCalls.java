@@ -1,17 +1,18 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Destination;
-import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
 import dev.holdfast.runtime.turn.WaitingObjects;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,9 +35,6 @@ public final class ForeignCalls {
   private final List<Key> known;
   private final Set<ObjectAddress> callers = new LinkedHashSet<>();
   private final Set<String> destinations = new TreeSet<>();
-
-  /** The calls whose answers were passed on to this owner, and have been looked into. */
-  private final Set<Key> answered = new HashSet<>();
 
   private Optional<Long> reportedAtNanos = Optional.empty();
 
@@ -78,33 +76,40 @@ public final class ForeignCalls {
     }
   }
 
-  /**
-   * Records that one of these calls has been answered, if the answer that an earlier owner has
-   * passed on is for one. Returns false if it should be brought again later.
-   */
-  public boolean take(ObjectHost host, Errand.Answer answer) {
+  /** Notes that a call has been answered, if an answer that was passed on is for one of these. */
+  public void take(ObjectHost host, Errand.Answer answer) {
     var call = new Key(answer.call());
-    if (answered.contains(call) || known.stream().anyMatch(it -> call.isIn(it, it.end()))) {
-      return true;
+    if (known.stream().noneMatch(it -> call.isIn(it, it.end()))) {
+      host.deliver(answer.object(), new Noting(call));
     }
-    if (answered.size() < PostponedAnswers.CALLS_MAX && host.tenure().hasRoom()) {
-      // The earlier owner may have saved the answer after all, and then no other would come.
-      host.read(
-          store -> store.get(call) != null,
-          isOpen -> {
-            if (answered.add(call) && isOpen) {
-              byte[] record = AnsweredCalls.recordOf(call, answer.object());
-              var entry = new Changes().put(AnsweredCalls.keyOf(call).bytes(), record);
-              host.tenure().append(entry.toBytes());
-            }
-          });
-    }
-    return false;
   }
 
   private boolean add(Key key, byte[] value) {
     destinations.add(key.after(Layout.CALLS).text());
     callers.add(StoredCall.decode(value).caller());
     return callers.size() <= CALLERS_MAX;
+  }
+
+  /** It runs none of the application's code, so nothing keeps it from its work. */
+  private record Noting(Key call) implements Event {
+    @Override
+    public void run(Turn turn) {
+      AnsweredCalls.note(turn, call);
+    }
+
+    @Override
+    public void failed(Turn turn, ApplicationException failure) {
+      run(turn);
+    }
+
+    @Override
+    public void park(Turn turn, String reason) {
+      run(turn);
+    }
+
+    @Override
+    public void postpone(Turn turn) {
+      run(turn);
+    }
   }
 }

@@ -15,20 +15,17 @@ import java.util.Set;
  * calls whose handlers threw. Any thread may use it.
  */
 final class PostponedAnswers {
-  /** Any beyond these are only in {@linkplain Doubts doubt}. */
-  static final int CALLS_MAX = 16_384;
+  /** The timers of any beyond these find out in their own turns, from {@link AnsweredCalls}. */
+  private static final int CALLS_MAX = 16_384;
 
   private final Map<ObjectAddress, Set<Key>> byCaller = new HashMap<>();
 
   /** Nearly always 0, and then no turn takes the lock. */
   private volatile int size;
 
-  void add(PendingCall call) {
-    add(call.caller(), call.key());
-  }
-
-  synchronized void add(ObjectAddress caller, Key call) {
-    if (size < CALLS_MAX && byCaller.computeIfAbsent(caller, _ -> new HashSet<>()).add(call)) {
+  synchronized void add(PendingCall call) {
+    if (size < CALLS_MAX
+        && byCaller.computeIfAbsent(call.caller(), _ -> new HashSet<>()).add(call.key())) {
       size++;
     }
   }

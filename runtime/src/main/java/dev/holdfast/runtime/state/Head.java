@@ -53,15 +53,6 @@ public final class Head {
         .toList();
   }
 
-  /** Returns the records for all the keys that begin with {@code prefix}, in no order. */
-  public List<byte[]> recordsUnder(Key prefix) {
-    Key first = Layout.headOf(prefix);
-    return records.entrySet().stream()
-        .filter(record -> record.getKey().isIn(first, first.end()))
-        .map(Map.Entry::getValue)
-        .toList();
-  }
-
   /** Returns the stored restriction of each object that is suspect or stopped. */
   public Map<ObjectAddress, byte[]> restrictions() {
     return restrictions;

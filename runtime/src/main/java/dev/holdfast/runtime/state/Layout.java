@@ -14,7 +14,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * 5 messages       tenure, number                      the envelope
  * 6 parked         object, name of the event           what an operator sees
  * 7 restrictions   object                              why it is suspect or stopped
- * 8 answered       only in the head: a call's key      that key, and the caller
  * </pre>
  *
  * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
@@ -27,7 +26,6 @@ public final class Layout {
   public static final Key MESSAGES = space(5);
   public static final Key PARKED = space(6);
   public static final Key RESTRICTIONS = space(7);
-  public static final Key ANSWERED = space(8);
   public static final Key OBJECTS = space(1);
 
   /** Is above every key of a shard. */
@@ -56,7 +54,9 @@ public final class Layout {
     /** idempotency key: the call and its answer. */
     PARKED_ANSWER('a'),
     /** due, name of the event: nothing. A parked timer that a replay has yet to try. */
-    TIMER_ORDER('o');
+    TIMER_ORDER('o'),
+    /** a call's key: nothing, for a call whose answer has to wait. With no key: there are some. */
+    ANSWERED('w');
 
     private final char tag;
 

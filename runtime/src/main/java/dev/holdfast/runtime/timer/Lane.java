@@ -7,6 +7,8 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * One object's due timers. Only the first few hundred are in memory, and the rest overflow to disk,
@@ -40,6 +42,9 @@ final class Lane {
   private long firstDueMillis = Long.MAX_VALUE;
 
   private long restsUntilNanos;
+
+  /** A timer could not run, so those behind it in the mailbox must not either. */
+  private volatile boolean blocked;
 
   /** How many of those that are firing have had their turns, and wait only for the gate. */
   private int atGate;
@@ -81,7 +86,17 @@ final class Lane {
     atGate -= appended ? 1 : 0;
   }
 
-  /** A timer found no thread to spare, or needs another jar, so none is tried for a while. */
+  /** Within a turn. The lane is blocked until all its timers are back, and it has rested. */
+  void block() {
+    blocked = true;
+  }
+
+  /** For any thread. */
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  /** A timer could not run, so none is tried for a while. */
   void rest(Duration time) {
     restsUntilNanos = host.ports().clock().nanos() + time.toNanos();
   }
@@ -99,6 +114,9 @@ final class Lane {
 
   /** Hands the object as many timers as it may have, and has more read back if they run low. */
   void fire() {
+    if (blocked && firing.isEmpty() && host.ports().clock().nanos() - restsUntilNanos >= 0) {
+      unblock();
+    }
     while (!due.isEmpty() && (due.element().isGone() || mayFire())) {
       Timer timer = due.remove();
       if (!timer.isGone()) {
@@ -140,12 +158,16 @@ final class Lane {
 
   private boolean mustWait() {
     long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
-    return isResting()
+    return blocked
         || timers.mustWait(object, nextDueMillis, !due.isEmpty() && due.element().isBrief());
   }
 
-  private boolean isResting() {
-    return host.ports().clock().nanos() - restsUntilNanos < 0;
+  /** Those that came back from the mailbox have queued up behind later ones. */
+  private void unblock() {
+    blocked = false;
+    List<Timer> inOrder = due.stream().sorted(Comparator.comparing(Timer::key)).toList();
+    due.clear();
+    due.addAll(inOrder);
   }
 
   private boolean isSlow(long nowNanos) {
@@ -153,7 +175,7 @@ final class Lane {
         firing.isEmpty()
             ? mustWait()
             : nowNanos - firing.element().deliveredAtNanos() > host.limits().burstNanos() / 4;
-    boolean held = firing.isEmpty() && (isResting() || timers.isHeld(object));
+    boolean held = firing.isEmpty() && (blocked || timers.isHeld(object));
     int lanesMax = held ? HELD_LANES_MAX : SLOW_LANES_MAX;
     return host.isStuck(object)
         || (slow && (!overflow.isEmpty() || index.overflowCount() < lanesMax));

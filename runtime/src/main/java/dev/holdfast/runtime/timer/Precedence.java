@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.timer;
 
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.Turn;
 
 /** What may have to reach an object before its timers do: the answers to its calls. */
 public interface Precedence {
@@ -12,4 +13,7 @@ public interface Precedence {
 
   /** For any thread: whether something has come that the object has yet to handle. */
   boolean isOwed(ObjectAddress object);
+
+  /** Within a timer's turn: the same, by what is stored, and so also of earlier owners' time. */
+  boolean isOnRecord(Turn turn);
 }

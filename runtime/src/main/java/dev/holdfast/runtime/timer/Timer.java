@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A timer's row in memory: not yet due, or in its object's {@link Lane}. */
 final class Timer extends Row implements Event {
-  private static final Duration THREAD_REST = Duration.ofMillis(200);
-  private static final Duration JAR_REST = Duration.ofSeconds(2);
+  private static final long SHORT_REST_MILLIS = 200;
+  private static final long LONG_REST_MILLIS = 2_000;
+
+  /** A timer that waits for an answer looks less often the longer it has waited. */
+  private static final int LATENESS_PER_REST = 16;
 
   private final ShardTimers timers;
   private final long dueMillis;
@@ -74,15 +77,19 @@ final class Timer extends Row implements Event {
 
   @Override
   public void run(Turn turn) {
-    withFamily(
-        turn,
-        (family, name) -> {
-          // If the clock has been set back, or something has just come that must go first, the row
-          // stays, and comes due again.
-          if (dueMillis <= turn.wallMillis() && !timers.isHeld(turn.address())) {
-            family.fire(name, dueMillis);
-          }
-        });
+    // If the clock has been set back, or something else must go first, the row stays, and comes due
+    // again.
+    if (dueMillis > turn.wallMillis()
+        || Objects.requireNonNull(lane).isBlocked()
+        || timers.isHeld(turn.address())) {
+      turn.emit(new Ending());
+    } else if (timers.awaitsAnAnswer(turn)) {
+      long lateMillis = turn.wallMillis() - dueMillis;
+      restFor(
+          turn, Math.clamp(lateMillis / LATENESS_PER_REST, SHORT_REST_MILLIS, LONG_REST_MILLIS));
+    } else {
+      withFamily(turn, (family, name) -> family.fire(name, dueMillis));
+    }
   }
 
   @Override
@@ -103,18 +110,20 @@ final class Timer extends Row implements Event {
   /** A3: the row stays as it is, so requests go on waiting for it. */
   @Override
   public void postpone(Turn turn) {
-    restFor(turn, THREAD_REST);
+    restFor(turn, SHORT_REST_MILLIS);
   }
 
   /** A timer that was moved would not look late to the next owner, whose requests would pass it. */
   @Override
   public void awaitAnotherJar(Turn turn, ApplicationException failure) {
-    restFor(turn, JAR_REST);
+    restFor(turn, LONG_REST_MILLIS);
   }
 
-  private void restFor(Turn turn, Duration time) {
+  private void restFor(Turn turn, long millis) {
+    Lane own = Objects.requireNonNull(lane);
+    own.block();
     turn.emit(() -> {
-      Objects.requireNonNull(lane).rest(time);
+      own.rest(Duration.ofMillis(millis));
       finished(false);
     });
   }

@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.time.OffsetDateTime;
 import java.time.Year;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -266,8 +268,9 @@ class JsonCoercionTest {
       assertThatThrownBy(() -> Json.read(json("'" + field + "':' '"), All.class), field)
           .isInstanceOf(IllegalArgumentException.class);
     }
-    record Boxes(Long number, Boolean flag, List<Integer> numbers) {}
-    for (String field : List.of("'number':' '", "'flag':' '", "'numbers':[' ']")) {
+    record Boxes(Long number, Boolean flag, List<Integer> numbers, Currency money, TimeZone zone) {}
+    for (String field :
+        List.of("'number':' '", "'flag':' '", "'numbers':[' ']", "'money':' '", "'zone':''")) {
       assertThatThrownBy(() -> Json.read(json(field), Boxes.class), field)
           .isInstanceOf(IllegalArgumentException.class);
     }

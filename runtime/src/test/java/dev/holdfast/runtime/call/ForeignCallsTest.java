@@ -45,7 +45,7 @@ class ForeignCallsTest {
     rig.takeOver(rig.a);
     rig.passMillis(30_000);
     rig.calls.getLast().answer(200, "approved");
-    rig.passMillis(100);
+    rig.passMillis(2100);
 
     assertThat(handled).containsExactly("charge=approved", "expiry");
   }

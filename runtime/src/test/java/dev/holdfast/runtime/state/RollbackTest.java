@@ -326,7 +326,7 @@ class RollbackTest {
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(30_000);
     rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
-    rig.passMillis(100);
+    rig.passMillis(2100);
     assertThat(handled).containsExactly(ALICE, "expiry");
 
     rig.turn("x", thing -> thing.timers.set("later", Duration.ofSeconds(1)));
@@ -357,6 +357,78 @@ class RollbackTest {
     rig.passMillis(100);
 
     assertThat(handled).containsExactly(New.PARTLY, "expiry");
+  }
+
+  @Test
+  void anUnreadableRepeatDoesNotEndTheWaitForAnAnswer() {
+    rig.onLine = handled::add;
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.service = call -> call.done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(5000);
+
+    rig.service = call -> call.answer(200, "down for maintenance");
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(30_000);
+
+    assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void anyNumberOfAnswersCanWait() {
+    rig.onLine = handled::add;
+    Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
+    for (int i = 0; i < 170; i++) {
+      rig.turn("x", _ -> IntStream.range(0, 100).forEach(_ -> shops.get("x").calls.post("/", BOB)));
+    }
+    rig.turn("y", _ -> shops.get("y").calls.post("/", ALICE));
+    rig.turn("y", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.service = call -> call.done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(100);
+
+    rig.service = call -> call.answer(503, "later");
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(400_000);
+
+    assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void aNoteOfAnAnswerWhoseCallIsGoneHoldsNothingUp() {
+    rig.onLine = handled::add;
+    run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
+    rig.passMillis(100);
+
+    rig.log.fence();
+    rig.store.deleteRange(Layout.CALLS.bytes(), Layout.CALLS.end().bytes());
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(2000);
+
+    assertThat(handled).containsExactly("expiry");
+  }
+
+  @Test
+  void noLaterTimerPassesOneThatWaits() {
+    rig.onLine = handled::add;
+    run(
+        CardBuyer.class,
+        shop -> {
+          shop.served.set(ALICE);
+          shop.timers.set("soon", Duration.ofSeconds(1));
+        });
+    rig.turn("x", thing -> thing.timers.set("later", Duration.ofSeconds(2)));
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(10_000);
+
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(100);
+
+    assertThat(handled).containsExactly(ALICE, "later");
   }
 
   @Test

@@ -90,6 +90,11 @@ final class Rewriter {
   /** What opens a {@code try} that holds a lock, as {@code lockRead} or {@code withLock}. */
   private static final Pattern OF_A_LOCK = Pattern.compile("^lock|Lock");
 
+  private static final Pattern CLEARS = Pattern.compile("clear");
+
+  /** The constructors and factories of collections that can be filled. */
+  private static final Pattern MAKES = Pattern.compile("<init>|new.*|synchronized.*|noneOf");
+
   /**
    * No branch is added, so the old stack maps still hold. Making new ones would need every class
    * that a method mentions, and libraries mention optional ones.
@@ -142,13 +147,13 @@ final class Rewriter {
         .map(Instruction.class::cast)
         .gather(Gatherers.windowSliding(2))
         .anyMatch(pair ->
-            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), "clear"))
-                || (isOfJavaUtil(pair.getFirst(), INIT_NAME) && pair.getLast().opcode() == write));
+            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), CLEARS))
+                || (isOfJavaUtil(pair.getFirst(), MAKES) && pair.getLast().opcode() == write));
   }
 
-  private static boolean isOfJavaUtil(CodeElement element, String method) {
+  private static boolean isOfJavaUtil(CodeElement element, Pattern method) {
     return element instanceof InvokeInstruction call
-        && call.name().equalsString(method)
+        && method.matcher(call.name().stringValue()).matches()
         && call.owner().asInternalName().startsWith("java/util/");
   }
 

@@ -62,6 +62,18 @@ class MappedMarkFileTest {
   }
 
   @Test
+  void aSupersededRunThatWakesCannotPutItsMarkBack() throws IOException {
+    var superseded = open();
+    superseded.write(OLD);
+    var next = new Mark(5, 10);
+    open().write(next);
+
+    superseded.write(NEW);
+
+    assertThat(open().read()).contains(next);
+  }
+
+  @Test
   void aCopyOfAMarkIsNone() throws IOException {
     open().write(OLD);
     Path file = Folders.list(folder).getFirst();

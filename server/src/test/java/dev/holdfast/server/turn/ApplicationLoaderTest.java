@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -94,7 +95,7 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cleared", "replaced"})
+  @ValueSource(strings = {"cleared", "replaced", "made"})
   void anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay(String way) throws Exception {
     Consumer<String> code = load(Careful.class);
 
@@ -296,6 +297,7 @@ class ApplicationLoaderTest {
         case "lock" -> refillUnderALock();
         case "cleared" -> refillAfterClearing();
         case "replaced" -> refillANewSet();
+        case "made" -> refillASetFromAFactory();
         case "static" -> refillAStaticField();
         case "check" -> assertThat(revoked.size()).isEqualTo(10_000);
         case "wrapper" -> refillUnderAWrapper();
@@ -389,6 +391,11 @@ class ApplicationLoaderTest {
 
     private void refillANewSet() {
       revoked = new HashSet<>();
+      fill();
+    }
+
+    private void refillASetFromAFactory() {
+      revoked = ConcurrentHashMap.newKeySet();
       fill();
     }
 
