@@ -19,12 +19,15 @@ Each row is three runs of each commit, in turn, on a virtual machine with 32 EPY
 The host was busy during the sale at 8,000, so its p99 says little. In the calmest run of each commit it was 14.7 before and 45.1 after, which may be a real cost.
 At a4cb282 the sale with the kill had a p99 of 4.0 to 5.4 s. That was [a bug of the fixes](bugs/requests-wait-after-a-takeover.md), which this measurement found.
 
+The later fixes cost nothing that we could tell from noise in that sale. In the second after the kill, the hot show's p99 was 311, 311 and 274 at 59f0a8b, and 261, 297 and 256 at 4965c29.
+The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor time, and then 1,029, 1,032 and 1,029. The fixes after 4965c29 were not timed.
+
 ## Formats
 
 | what changed | what it means |
 |---|---|
-| The link's version is 4 | Stop every node before you start any on the new build |
-| Data folders have format 2, and backups format 3 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
+| The link's version is 5 | Stop every node before you start any on the new build |
+| Data folders have format 3, and backups format 4 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
 | The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
 | The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
 

@@ -17,3 +17,5 @@ A run may also die between its first checkpoint and its first mark. No mark then
 
 **What we did not do.** To write the coming run into the mark before registering is unsafe: the node may die there, and a copy of its disk on another machine then gets that number.
 To write it just after registering would only make the window shorter.
+
+**Review.** A tester found that this fix [could lose confirmed writes](a-woken-run-put-its-mark-back.md), which is mended.

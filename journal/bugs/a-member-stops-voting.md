@@ -15,3 +15,5 @@ ZooKeeper's own launcher turns that check off, but a server that is embedded, as
 **Cost.** None in speed or formats. It reads five more of ZooKeeper's private fields, and a version without them fails at the start.
 
 **Also seen.** In 22 of those rounds the quorum took 10 to 13 s. In the one that we read, a member followed the leader that was stopping, and the other waited alone for ZooKeeper's limit of ten seconds. That ends by itself, and is within the promised minute.
+
+**Review.** With the fix, none of 3,220 rounds of the same steps stuck, where about two would have. A tester then killed, stopped or paused the leader of three real members 97 times, and a quorum always formed within 1.5 s. No thread threw in either, so only the tests have seen one replaced.

@@ -11,3 +11,8 @@ An auction's closing timer came due under a jar that could not run it. When the 
 **Test.** `RollbackTest.noRequestPassesATimerThatHasWaitedForItsJar` fails without the fix. `manyObjectsWhoseTimersWaitDoNotStopTheirNeighboursTimers` guards the neighbours. In the first case all six late bids are now refused.
 
 **Cost.** While a timer waits for another jar, all its object's requests get 503 or 429, even those that this jar could run. They used to be answered, from a state that the timer should have changed.
+
+**Review.** A tester had 30,000 timers wait. Each fired once when its jar returned, and no read passed one. Two other things broke.
+
+- A later timer of the same object passed the one that waited, so that lots which had been won were settled as unsold. A timer that cannot run now blocks its lane, also for those already in the mailbox, and the lane starts again in order (`RollbackTest.noLaterTimerPassesOneThatWaits`). That case now holds.
+- Their 15,000 attempts a second made other objects' timers up to 9 s late, as they did before the fix. The rest now grows by 2 ms for each lane of the shard, up to 50 s (`theMoreObjectsWaitTheLessOftenEachIsTried`).

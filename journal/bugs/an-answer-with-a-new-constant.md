@@ -11,3 +11,5 @@ A release added a constant to a call's answer. Under the earlier jar the provide
 **Test.** `RollbackTest.aTimeOutDoesNotPassAnAnswerWithAConstantThatThisJarLacks` fails without the fix. The first case now ends with its hold paid.
 
 **Cost.** Under such a jar, an answer that is unreadable for any other reason waits too.
+
+**Review.** A tester had 16,000 holds approved in this way, and all were paid. With 17,000 some expired, [which is mended](a-waiting-answer-was-forgotten.md).

@@ -1,6 +1,6 @@
 # An earlier build opened a later build's data
 
-**Fixed.** Data folders have format 2, and backups format 3. The formats before are still read, and a folder is raised as it is opened.
+**Fixed.** The formats of data folders and of backups were raised, and are now 3 and 4. The formats before are still read, and a folder is raised as it is opened.
 
 **How it showed.** A review found that the rows of [idempotency keys](014-another-body-gets-the-first-answer.md), the log and the history of schemas had changed with no version raised. By its code, an earlier build
 would answer a true repeat with 422. On real processes it did not get so far, and stopped with a stack trace.
@@ -8,3 +8,6 @@ would answer a true repeat with 422. On real processes it did not get so far, an
 **Tests.** `DataFolderTest.aFolderOfTheFirstFormatIsReadAndThenShutToTheBuildsThatWroteIt`, and `BackupFolderTest.aBackupOfTheFormatBeforeIsReadAndOneOfTheNextIsRefused`.
 
 **Cost.** The only way back to an earlier build is a backup that it made.
+
+**It happened again.** The mark of [untried calls](expiry-behind-a-backlog.md) was added with no new format. A tester went back to 59f0a8b, which sent those calls and left the mark, and on the return 570 of 1,500 approved holds expired.
+Data folders now have format 3 and backups format 4, so that build refuses them.

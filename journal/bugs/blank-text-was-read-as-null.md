@@ -11,3 +11,5 @@
 **Test.** `JsonCoercionTest.blankTextIsNotNull` fails without the fix. The first case now gets 400.
 
 **Cost.** None.
+
+**Review.** A tester sent blank text to over 50 types. `Currency`, `TimeZone`, `Charset`, `URL` and `InetAddress` still took it for null, since their readers trim it themselves. `StrictScalars` now refuses a null that is made from text, and the test covers two of them.

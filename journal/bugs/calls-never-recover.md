@@ -14,3 +14,5 @@ The node's own hanging up then counted as a rejection, which kept dials at ten a
 **Test.** `HttpCallsTest.aCallThatWaitedForAConnectionStillHasItsWholeTimeOut` fails without the fix. Both cases were run again: all 1,600 and all 12,000 holds were paid, and the node hung up on none.
 
 **Cost.** An attempt can keep its place in the destination's concurrency for up to twice the time-out. The service still sees no attempt last longer than once.
+
+**Review.** Another tester ran the case with a provider that hangs for 25 s and then takes 1.5 s for each charge. All 1,600 holds were paid.

@@ -11,3 +11,5 @@ On disks whose syncs take 30 ms, one show granted 10,000 holds a second and expi
 **Test.** `ManyTimersTest.thousandsOfOneObjectsTimersFireInOneWaitAtTheGateButNotAll` fires 256 without the fix. The first case, run again, expired its 60,000 holds at most 0.57 s late.
 
 **Cost.** One object may take two thirds of its shard's window for timers while its turns wait at the gate, where it took one third. Its neighbours wait for the same log.
+
+**Review.** Another tester killed, paused or stopped the owner eight times, 150 ms after 40,000 timers of one object came due. Exactly 40,000 fired each time. That tester did not slow the disks, or judge lateness.

@@ -17,7 +17,7 @@ a higher one, so a successor need not doubt those calls. The mark is moved ahead
 The tests are in `UntriedCallsTest`. With that, the bound of ten seconds could go, which had [expired approved holds](001-approved-hold-expires.md).
 
 **The cost.** With no backlog nothing is written. During one, a shard logs a small entry ten or more times a second, and a call that reaches the mark waits for the log. The head has one new record for each destination, which
-needs no new format: without it, every call is in doubt. A backlog gets its mark only after 100 to 200 ms. And what is left of this bug now has no bound: a show with 30,000 calls in doubt, at a provider that takes
+[needed a new format](an-earlier-build-opened-a-later-folder.md), since an earlier build would not move it. Without it, every call is in doubt. A backlog gets its mark only after 100 to 200 ms. And what is left of this bug now has no bound: a show with 30,000 calls in doubt, at a provider that takes
 a thousand a second, is shut for half a minute if one of its timers is overdue.
 
 **What remains has no fix that keeps every promise.** If more calls have lost their answers than the provider can repeat in a second, the owner cannot know in time which holds expire. Calls that were refused count too, since

@@ -28,3 +28,5 @@ So a call can be made to fail alone only if its state is fit for others to read 
 `codeThatIsStoppedLeavesNothingHalfChanged` now empties the set in another method, and is still expected to fail.
 
 **The cost.** Such a method is like a loop under a lock: if it never ends, the node restarts after some dozens of them, and if it hoards, the node dies. Loading a class takes two more passes over its code, which we did not measure.
+
+**A later review.** A tester found that a set from a factory, such as `ConcurrentHashMap.newKeySet()`, was not taken for a new collection, so a revoked token was admitted. The factories of `java.util` now count (`ApplicationLoaderTest.anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay`), and that case holds.

@@ -8,9 +8,10 @@ import java.util.Arrays;
 import java.util.Set;
 
 /**
- * An object's notes of the calls whose answers came, and could not be handled just then. Another
- * jar comes only with another owner, and under that one too the object's timers must wait. A note
- * counts only while its call is open, and the next timer clears it away. For the object's turns.
+ * An object's notes of the calls whose answers came, and could not be handled just then, or could
+ * not be asked for. Another jar comes only with another owner, and under that one too the object's
+ * timers must wait. A note counts only while its call is open, and the next timer clears it away.
+ * For the object's turns.
  */
 public final class AnsweredCalls {
   private static final byte[] NOTHING = {};

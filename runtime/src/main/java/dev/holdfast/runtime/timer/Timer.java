@@ -123,7 +123,7 @@ final class Timer extends Row implements Event {
     Lane own = Objects.requireNonNull(lane);
     own.block();
     turn.emit(() -> {
-      own.rest(Duration.ofMillis(millis));
+      own.rest(Duration.ofMillis(millis < LONG_REST_MILLIS ? millis : timers.spread(millis)));
       finished(false);
     });
   }

@@ -51,6 +51,19 @@ class ForeignCallsTest {
   }
 
   @Test
+  void andSoIsOneThatNoNodeHasSeenSinceNobodyCouldAskForIt() {
+    rig.restartWithoutDestination(_ -> {});
+    rig.passMillis(5000);
+
+    rig.takeOver(rig.a);
+    rig.passMillis(4000);
+    rig.calls.getLast().answer(200, "approved");
+    rig.passMillis(2100);
+
+    assertThat(handled).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
   void nothingWaitsForADestinationThatIsRetired() {
     rig.restartWithoutDestination(app -> app.retired("service"));
 

@@ -467,6 +467,22 @@ class RollbackTest {
   }
 
   @Test
+  void theMoreObjectsWaitTheLessOftenEachIsTried() {
+    Map<String, Timers> timers = install(self -> self.timers("new", _ -> {}));
+    for (int i = 0; i < 6000; i++) {
+      String id = "x" + i;
+      rig.turn(id, _ -> timers.get(id).set("soon", Duration.ofSeconds(1)));
+    }
+    install(self -> self);
+    rig.passMillis(2000);
+    int before = rig.constructed;
+
+    rig.passMillis(12_000);
+
+    assertThat(rig.constructed - before).isBetween(1, 12 * 500);
+  }
+
+  @Test
   void workForAHandlerThatThisJarLacksWaitsUnparked() {
     runHoldingMessages(shop -> shop.messages.send("y", ALICE));
 
