@@ -18,9 +18,9 @@ import java.util.concurrent.TimeUnit;
  * the service has had a fair chance to say it again. For the loop only.
  *
  * <p>That chance is a little under a second from the call's attempt, and while that attempt lasts,
- * until the timer is as late. Calls that are still waiting for theirs count for as long as the
- * queue moves. So do those in a {@link Crowd}, but not beyond {@code longestNanos} from the
- * attempt. Time for which the node has stood still does not count.
+ * until the timer is as late. A call that is still waiting for its attempt has had no chance, and
+ * counts however long that takes. Those in a {@link Crowd} count while it moves, but not beyond
+ * {@code longestNanos} from the attempt. Time for which the node has stood still does not count.
  */
 final class Doubts {
   /** Enough for a slow service, or a few quick failures, and leaves a timer under a second late. */
@@ -99,16 +99,16 @@ final class Doubts {
     movedAtNanos = nowNanos;
   }
 
-  /** An attempt begins. One at a service that is down is no reason to wait any longer. */
+  /** An attempt begins. One at a service that is down is no reason to wait for those on disk. */
   void onAttempt(PendingCall call, boolean serviceIsDown, long nowNanos) {
     Caller caller = callers.get(call.caller());
     if (caller != null && caller.unsent.remove(call.key())) {
       if (!serviceIsDown) {
         movedAtNanos = nowNanos;
-        caller.sinceNanos = tickedAtNanos;
         crowd.onFirstAttempt(nowNanos + PATIENCE_NANOS);
       }
-      caller.await(call, movedAtNanos + PATIENCE_NANOS);
+      caller.sinceNanos = tickedAtNanos;
+      caller.await(call, nowNanos + PATIENCE_NANOS);
     }
   }
 
@@ -218,8 +218,7 @@ final class Doubts {
   /** Returns whether a timer that is so late must wait for one of the calls that are known here. */
   boolean concern(ObjectAddress object, long lateMillis) {
     Caller caller = callers.get(object);
-    return caller != null
-        && (awaitsSent(caller, lateMillis) || (!caller.unsent.isEmpty() && awaitsUnsent()));
+    return caller != null && (!caller.unsent.isEmpty() || awaitsSent(caller, lateMillis));
   }
 
   /** Forgets the callers for whom nothing can be gained by waiting. */

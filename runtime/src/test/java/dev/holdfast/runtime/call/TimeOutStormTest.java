@@ -24,20 +24,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A1 to A3 under random deaths, hand-overs, stalls, suspensions, evictions and backlogs, at a
- * service that answers in the end. No timer may pass an answer that was given in time, no request
- * may find a timer a second late, and nothing may wait for ever.
+ * service that answers in the end, though it may refuse some calls or leave them hanging until
+ * then. No timer may pass an answer that was given in time, no request may find a timer a second
+ * late, and nothing may wait for ever.
  */
 class TimeOutStormTest {
   private static final List<String> SHOWS = List.of("p", "q", "r");
   private static final long IN_GOOD_TIME_MILLIS = 500;
   private static final int LATENCY_MILLIS_MAX = 300;
+  private static final String FILLER = "filler";
 
   private final Map<String, Hold> holds = new LinkedHashMap<>();
   private final Map<String, Long> answeredAtMillis = new HashMap<>();
   private final Map<Rig.Answer, List<String>> unconfirmed = new LinkedHashMap<>();
   private final Map<String, Long> confirmedAtMillis = new HashMap<>();
   private final Map<String, Long> firedAtMillis = new HashMap<>();
-  private final TreeSet<Long> refusedAtMillis = new TreeSet<>();
+  private final Map<String, TreeSet<Long>> refusedAtMillis = new HashMap<>();
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
   private final List<Delayed> work = new ArrayList<>();
@@ -48,6 +50,14 @@ class TimeOutStormTest {
   private long outageUntilMillis;
   private int made;
   private int deaths;
+  private Fillers fillers = Fillers.ANSWERED;
+
+  /** What the service does, until the storm is over, with the calls that no timer goes with. */
+  enum Fillers {
+    ANSWERED,
+    REFUSED,
+    HANGING
+  }
 
   private record Hold(String show, long dueMillis) {}
 
@@ -75,6 +85,20 @@ class TimeOutStormTest {
     assertThat(rig.owner().shards.stats().pendingCalls()).isZero();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norWhileOtherCallsAreRefused(int seed) {
+    fillers = Fillers.REFUSED;
+    timersPassNoAnswerAndAreNeverSeenLate(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norWhileOtherCallsHang(int seed) {
+    fillers = Fillers.HANGING;
+    timersPassNoAnswerAndAreNeverSeenLate(seed);
+  }
+
   /** In this storm a rewind takes a call out of the window, and a stall follows. */
   @Test
   void norOneToACallThatHasLeftTheWindow() {
@@ -98,8 +122,15 @@ class TimeOutStormTest {
     rig.service =
         call -> {
           if (rig.wallMillis() < outageUntilMillis) {
-            refusedAtMillis.add(rig.wallMillis());
+            refusedAtMillis
+                .computeIfAbsent(call.request(), _ -> new TreeSet<>())
+                .add(rig.wallMillis());
             call.answer(503, "down");
+            return;
+          }
+          if (fillers != Fillers.ANSWERED && call.request().equals(FILLER)) {
+            long takesMillis = fillers == Fillers.HANGING ? Rig.SERVICE.timeout().toMillis() : 0;
+            answers.add(new Delayed(rig.wallMillis() + takesMillis, () -> call.answer(503, "no")));
             return;
           }
           long atMillis = rig.wallMillis() + random.nextInt(latencyMillis);
@@ -171,7 +202,7 @@ class TimeOutStormTest {
   }
 
   private void fill(Thing thing) {
-    thing.calls.post("/", "filler");
+    thing.calls.post("/", FILLER);
   }
 
   private String look(String show, Thing thing, long askedAtMillis) {
@@ -217,6 +248,7 @@ class TimeOutStormTest {
   }
 
   private void heal() {
+    fillers = Fillers.ANSWERED;
     slowWorkUntilMillis = 0;
     rig.log.syncs = true;
     rig.log.room = true;
@@ -247,9 +279,10 @@ class TimeOutStormTest {
     }
   }
 
-  /** The service refused a repeat after the timer's time. */
+  /** The service refused a repeat of this very call after the timer's time. */
   private boolean isKnownBug(String name) {
     return !refusedAtMillis
+        .getOrDefault(name, new TreeSet<>())
         .subSet(holds.get(name).dueMillis, firedAtMillis.get(name) + 1)
         .isEmpty();
   }

@@ -1,0 +1,30 @@
+package dev.holdfast.runtime.call;
+
+/** A token bucket that keeps attempts to a rate. For the loop only. */
+final class Permits {
+  /** How much unused rate may be saved up: a few ticks' worth. */
+  private static final double BURST_SECONDS = 0.03;
+
+  private final double perSecond;
+  private double left = Double.MAX_VALUE;
+  private long refilledAtNanos;
+
+  Permits(double perSecond, long nowNanos) {
+    this.perSecond = perSecond;
+    refilledAtNanos = nowNanos;
+  }
+
+  void refill(long nowNanos) {
+    left += perSecond * (nowNanos - refilledAtNanos) / 1e9;
+    left = Math.min(left, 1 + perSecond * BURST_SECONDS);
+    refilledAtNanos = nowNanos;
+  }
+
+  boolean isEmpty() {
+    return left < 1;
+  }
+
+  void take() {
+    left--;
+  }
+}

@@ -1,0 +1,143 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An approved charge is inherited among refunds that the service refuses or leaves hanging. */
+class FailingNeighboursTest {
+  private static final int CONCURRENCY = 80;
+
+  private final List<String> lines = new ArrayList<>();
+  private final List<Rig.Call> hanging = new ArrayList<>();
+  private Rig rig;
+  private int attempts;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "other"})
+  void itIsRepeatedAtOnceAmongRefusedCalls(String refunder) {
+    start(Limits.DEFAULTS);
+    refunds(refunder, 300);
+    charge();
+    refunds("x", 300);
+    takeOver(call -> call.answer(503, "down"));
+    rig.passMillis(1100);
+    assertThat(lines).startsWith("charge=approved");
+
+    rig.passMillis(850);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "other"})
+  void andBehindMoreHangingCallsThanThereAreSlots(String refunder) {
+    start(Limits.DEFAULTS);
+    refunds(refunder, 300);
+    charge();
+    takeOver(hanging::add);
+    rig.passMillis(1100);
+
+    assertThat(lines).startsWith("charge=approved");
+    assertThat(hanging).hasSizeLessThanOrEqualTo(CONCURRENCY);
+  }
+
+  @Test
+  void ifItFindsNoSlotItsTimerWaitsForOne() {
+    start(Limits.DEFAULTS);
+    refunds("x", 300);
+    charge();
+    refunds("x", 300);
+    takeOver(hanging::add);
+    for (int round = 0; round < 20; round++) {
+      rig.passMillis(10_000);
+      List<Rig.Call> timedOut = List.copyOf(hanging);
+      hanging.clear();
+      timedOut.forEach(call -> call.answer(504, "timed out"));
+    }
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aRepeatHasItsWholeTimeThoughTheServiceCountsAsDown() {
+    start(Limits.DEFAULTS);
+    refunds("other", 300);
+    charge();
+    refunds("other", 300);
+    takeOver(call -> call.answer(503, "down"));
+    rig.passMillis(900);
+    rig.service =
+        call -> {
+          if (call.request().equals("charge")) {
+            hanging.add(call);
+          } else {
+            call.answer(503, "down");
+          }
+        };
+    rig.leap(Duration.ofMillis(250));
+    rig.passMillis(750);
+    hanging.forEach(call -> call.answer(200, "approved"));
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aServiceThatIsWhollyDownIsNotFloodedAndMakesNoTimerASecondLate() {
+    start(Limits.DEFAULTS);
+    refunds("other", 3000);
+    refunds("x", 3000);
+    charge();
+    takeOver(call -> call.answer(503, "down"));
+    rig.service =
+        call -> {
+          attempts++;
+          call.answer(503, "down");
+        };
+    rig.passMillis(1950);
+
+    assertThat(lines).containsExactly("expiry");
+    assertThat(attempts).isLessThanOrEqualTo(3001 + 110);
+  }
+
+  private void start(Limits limits) {
+    rig = new Rig(limits, Rig.SERVICE.withConcurrency(CONCURRENCY));
+    rig.onLine = lines::add;
+  }
+
+  private void charge() {
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", Duration.ofSeconds(1));
+        });
+  }
+
+  private void refunds(String id, int count) {
+    rig.turn(id, it -> IntStream.range(0, count).forEach(_ -> it.calls.post("/", "refund")));
+  }
+
+  /** No time has passed, so the earlier owner has saved no mark, and every call is in doubt. */
+  private void takeOver(Consumer<Rig.Call> refunds) {
+    rig.service =
+        call -> {
+          if (call.request().equals("charge")) {
+            call.answer(200, "approved");
+          } else {
+            refunds.accept(call);
+          }
+        };
+    rig.takeOver(rig.b);
+  }
+}
