@@ -10,11 +10,9 @@ final class Crowd {
 
   private int size;
   private long movingUntilNanos;
-  private long queueMovingUntilNanos;
 
   Crowd(long nowNanos) {
     movingUntilNanos = nowNanos;
-    queueMovingUntilNanos = nowNanos;
   }
 
   void grow(int change) {
@@ -26,15 +24,6 @@ final class Crowd {
     if (size >= SIZE_MIN) {
       movingUntilNanos = untilNanos;
     }
-  }
-
-  /** An inherited call has had its first attempt, so the others' turn is coming. */
-  void onFirstAttempt(long untilNanos) {
-    queueMovingUntilNanos = untilNanos;
-  }
-
-  boolean isQueueMoving(long nowNanos) {
-    return nowNanos - queueMovingUntilNanos < 0;
   }
 
   boolean isMoving(long nowNanos) {

@@ -4,7 +4,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -35,13 +34,12 @@ final class Doubts {
   /** Waits are judged as of the last tick, so that none runs out in a stall not yet noticed. */
   private long tickedAtNanos;
 
-  /** When the queue of inherited calls last moved, at a service that was not down. */
-  private long movedAtNanos;
-
   private int sentAtLastTick;
 
   private static final class Caller {
-    final Set<Key> unsent = new LinkedHashSet<>();
+    /** These are sent even if they leave the window, which might be long in coming back. */
+    final Map<Key, PendingCall> unsent = new LinkedHashMap<>();
+
     final Set<Key> sent = new HashSet<>();
 
     /** Those of {@link #sent} whose attempt has neither failed nor been answered. */
@@ -86,27 +84,17 @@ final class Doubts {
     this.crowd = crowd;
     this.longestNanos = longestNanos;
     tickedAtNanos = nowNanos;
-    movedAtNanos = nowNanos;
   }
 
   /** An earlier owner's call has been read from the store. */
   void inherit(PendingCall call) {
-    callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos)).unsent.add(call.key());
+    Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
+    caller.unsent.put(call.key(), call);
   }
 
-  /** Inherited calls wait for this node and not for the service, which is as good as moving. */
-  void onOwnDelay(long nowNanos) {
-    movedAtNanos = nowNanos;
-  }
-
-  /** An attempt begins. One at a service that is down is no reason to wait for those on disk. */
-  void onAttempt(PendingCall call, boolean serviceIsDown, long nowNanos) {
+  void onAttempt(PendingCall call, long nowNanos) {
     Caller caller = callers.get(call.caller());
-    if (caller != null && caller.unsent.remove(call.key())) {
-      if (!serviceIsDown) {
-        movedAtNanos = nowNanos;
-        crowd.onFirstAttempt(nowNanos + PATIENCE_NANOS);
-      }
+    if (caller != null && caller.unsent.remove(call.key()) != null) {
       caller.sinceNanos = tickedAtNanos;
       caller.await(call, nowNanos + PATIENCE_NANOS);
     }
@@ -142,7 +130,6 @@ final class Doubts {
     if (unwrittenNanos == 0 || unwrittenNanos < nowNanos - tickedAtNanos) {
       return;
     }
-    onOwnDelay(nowNanos);
     for (Caller caller : callers.values()) {
       long leftNanos = caller.patientUntilNanos - tickedAtNanos;
       if (leftNanos > 0 && nowNanos - caller.handedOverAtNanos.orElse(nowNanos) <= unwrittenNanos) {
@@ -154,7 +141,6 @@ final class Doubts {
   /** The node has stood still since the last tick. */
   void onStall(long nowNanos) {
     long stallNanos = nowNanos - tickedAtNanos;
-    movedAtNanos = nowNanos;
     callers.values().forEach(caller -> caller.sinceNanos += stallNanos);
   }
 
@@ -190,29 +176,28 @@ final class Doubts {
   /** Returns whether a call is inherited, and timers may be waiting for its first attempt. */
   boolean isUnsent(PendingCall call) {
     Caller caller = callers.get(call.caller());
-    return caller != null && caller.unsent.contains(call.key());
+    return caller != null && caller.unsent.containsKey(call.key());
+  }
+
+  /** As {@link #isUnsent}, but only for the latest copy of the call to have come into memory. */
+  boolean awaitsAttemptOf(PendingCall call) {
+    Caller caller = callers.get(call.caller());
+    return caller != null && caller.unsent.get(call.key()) == call;
   }
 
   /** A timer of the object is due. Returns the calls that should now be sent first. */
-  List<Key> hasten(ObjectAddress object) {
+  List<PendingCall> hasten(ObjectAddress object) {
     Caller caller = callers.get(object);
     if (caller == null || caller.hastened) {
       return List.of();
     }
     caller.hastened = true;
-    return List.copyOf(caller.unsent);
+    return List.copyOf(caller.unsent.values());
   }
 
   boolean isHastened(PendingCall call) {
     Caller caller = callers.get(call.caller());
-    return caller != null && caller.hastened && caller.unsent.contains(call.key());
-  }
-
-  /** Returns whether inherited calls that have had no attempt yet are still worth waiting for. */
-  boolean awaitsUnsent() {
-    return tickedAtNanos - movedAtNanos < PATIENCE_NANOS
-        || crowd.isQueueMoving(tickedAtNanos)
-        || crowd.isMoving(tickedAtNanos);
+    return caller != null && caller.hastened && caller.unsent.containsKey(call.key());
   }
 
   /** Returns whether a timer that is so late must wait for one of the calls that are known here. */

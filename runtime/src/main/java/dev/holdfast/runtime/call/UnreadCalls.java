@@ -31,6 +31,7 @@ final class UnreadCalls {
   private Key readBelow;
 
   private boolean surveyBegun;
+  private boolean surveyOver;
   private boolean callersKnown;
 
   private record Step(Map<ObjectAddress, Key> lastOfCaller, Key next) {}
@@ -68,6 +69,20 @@ final class UnreadCalls {
     return !callersKnown || (last != null && !last.isBelow(readBelow));
   }
 
+  /** Returns whether the calls have not fitted in the window, and a survey has done its best. */
+  boolean isSurveyOver() {
+    return surveyOver;
+  }
+
+  Key first() {
+    return readBelow;
+  }
+
+  /** For any thread. */
+  Key end() {
+    return end;
+  }
+
   void tick() {
     if (!surveyBegun && !isEmpty() && index.isClogged()) {
       surveyBegun = true;
@@ -83,10 +98,12 @@ final class UnreadCalls {
     lastOfCaller.putAll(step.lastOfCaller);
     if (isEmpty() || lastOfCaller.size() > CALLERS_MAX) {
       lastOfCaller.clear();
+      surveyOver = true;
     } else if (step.next.isBelow(end)) {
       survey(step.next);
     } else {
       callersKnown = true;
+      surveyOver = true;
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An approved charge is inherited among refunds that the service refuses or leaves hanging. */
@@ -49,6 +50,18 @@ class FailingNeighboursTest {
 
     assertThat(lines).startsWith("charge=approved");
     assertThat(hanging).hasSizeLessThanOrEqualTo(CONCURRENCY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, true", "x, false", "other, true", "other, false"})
+  void alsoIfItIsOnDiskBehindThem(String refunder, boolean refused) {
+    start(Rig.TINY_WINDOWS);
+    refunds(refunder, 300);
+    charge();
+    takeOver(refused ? call -> call.answer(503, "down") : hanging::add);
+    rig.passMillis(1100);
+
+    assertThat(lines).startsWith("charge=approved");
   }
 
   @Test
@@ -92,22 +105,24 @@ class FailingNeighboursTest {
     assertThat(lines).containsExactly("charge=approved", "expiry");
   }
 
-  @Test
-  void aServiceThatIsWhollyDownIsNotFloodedAndMakesNoTimerASecondLate() {
-    start(Limits.DEFAULTS);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServiceThatIsWhollyDownIsNotFloodedAndMakesNoTimerASecondLate(boolean onDisk) {
+    start(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
     refunds("other", 3000);
     refunds("x", 3000);
     charge();
-    takeOver(call -> call.answer(503, "down"));
     rig.service =
         call -> {
           attempts++;
           call.answer(503, "down");
         };
+    rig.takeOver(rig.b);
     rig.passMillis(1950);
 
     assertThat(lines).containsExactly("expiry");
-    assertThat(attempts).isLessThanOrEqualTo(3001 + 110);
+    // One for each of the object's calls, those until the service counts as down, and 50 a second.
+    assertThat(attempts).isLessThanOrEqualTo(3001 + 2 * CONCURRENCY + 110);
   }
 
   private void start(Limits limits) {
