@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
@@ -125,6 +126,22 @@ class FailingNeighboursTest {
     assertThat(attempts).isLessThanOrEqualTo(3001 + 2 * CONCURRENCY + 110);
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires() {
+    start(Limits.DEFAULTS);
+    charge();
+    refunds("x", 1000);
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(900);
+    approveOnlyTheCharge(call -> call.answer(503, "down"));
+    rig.passMillis(2000);
+
+    assertThat(lines).as("the bug still shows").startsWith("expiry");
+    abort("known bug: journal/bugs/failing-calls-expire-approved-holds.md");
+  }
+
   private void start(Limits limits) {
     rig = new Rig(limits, Rig.SERVICE.withConcurrency(CONCURRENCY));
     rig.onLine = lines::add;
@@ -145,6 +162,11 @@ class FailingNeighboursTest {
 
   /** No time has passed, so the earlier owner has saved no mark, and every call is in doubt. */
   private void takeOver(Consumer<Rig.Call> refunds) {
+    approveOnlyTheCharge(refunds);
+    rig.takeOver(rig.b);
+  }
+
+  private void approveOnlyTheCharge(Consumer<Rig.Call> refunds) {
     rig.service =
         call -> {
           if (call.request().equals("charge")) {
@@ -153,6 +175,5 @@ class FailingNeighboursTest {
             refunds.accept(call);
           }
         };
-    rig.takeOver(rig.b);
   }
 }

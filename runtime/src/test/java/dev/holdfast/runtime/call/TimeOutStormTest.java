@@ -39,7 +39,9 @@ class TimeOutStormTest {
   private final Map<Rig.Answer, List<String>> unconfirmed = new LinkedHashMap<>();
   private final Map<String, Long> confirmedAtMillis = new HashMap<>();
   private final Map<String, Long> firedAtMillis = new HashMap<>();
-  private final Map<String, TreeSet<Long>> refusedAtMillis = new HashMap<>();
+  private final TreeSet<Long> refusedAtMillis = new TreeSet<>();
+  private final Set<String> refusedToThisOwner = new HashSet<>();
+  private final Set<String> firedAfterOwnRefusal = new HashSet<>();
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
   private final List<Delayed> work = new ArrayList<>();
@@ -117,14 +119,13 @@ class TimeOutStormTest {
             : new Rig(
                 Rig.limits(pick(16 << 10, 24 << 20), cacheBytes),
                 Rig.SERVICE.withRatePerSecond(pick(60, 100_000)).withConcurrency(pick(16, 999)));
-    rig.onLine = line -> firedAtMillis.put(line, rig.wallMillis());
+    rig.onLine = this::onLine;
     int latencyMillis = pick(20, LATENCY_MILLIS_MAX);
     rig.service =
         call -> {
           if (rig.wallMillis() < outageUntilMillis) {
-            refusedAtMillis
-                .computeIfAbsent(call.request(), _ -> new TreeSet<>())
-                .add(rig.wallMillis());
+            refusedAtMillis.add(rig.wallMillis());
+            refusedToThisOwner.add(call.request());
             call.answer(503, "down");
             return;
           }
@@ -142,6 +143,15 @@ class TimeOutStormTest {
         task ->
             rig.wallMillis() < slowWorkUntilMillis
                 && work.add(new Delayed(rig.wallMillis() + random.nextInt(150), task));
+  }
+
+  private void onLine(String line) {
+    firedAtMillis.put(line, rig.wallMillis());
+    if (refusedToThisOwner.contains(line)) {
+      firedAfterOwnRefusal.add(line);
+    } else {
+      firedAfterOwnRefusal.remove(line);
+    }
   }
 
   /** A rig's nodes outlive their deaths, so a lost answer must not pass for a failing service. */
@@ -229,6 +239,7 @@ class TimeOutStormTest {
     if (hasOutages && random.nextBoolean()) {
       outageUntilMillis = rig.wallMillis() + random.nextInt(3000);
     }
+    refusedToThisOwner.clear();
     rig.takeOver(pick(rig.a, rig.b));
   }
 
@@ -279,12 +290,11 @@ class TimeOutStormTest {
     }
   }
 
-  /** The service refused a repeat of this very call after the timer's time. */
+  /** The service refused this call to the timer's owner, and was still down after its time. */
   private boolean isKnownBug(String name) {
-    return !refusedAtMillis
-        .getOrDefault(name, new TreeSet<>())
-        .subSet(holds.get(name).dueMillis, firedAtMillis.get(name) + 1)
-        .isEmpty();
+    long dueMillis = holds.get(name).dueMillis;
+    return firedAfterOwnRefusal.contains(name)
+        && !refusedAtMillis.subSet(dueMillis, firedAtMillis.get(name) + 1).isEmpty();
   }
 
   private <T> T pick(T one, T other) {
