@@ -2,12 +2,14 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -48,6 +50,12 @@ final class Doubts {
     /** Those of {@link #underWay} that have only met a stall. They stand in no crowd. */
     final Set<Key> unbroken = new HashSet<>();
 
+    /** When the latest attempt to fail began, for those of {@link #sent} that have had one. */
+    final Map<Key, Long> failedAskingAtNanos = new HashMap<>();
+
+    /** How many of those began at each time. */
+    final TreeMap<Long, Integer> failuresByAge = new TreeMap<>((a, b) -> Long.signum(a - b));
+
     long sinceNanos;
 
     /** A timer is waiting, so the calls in {@link #unsent} do not queue behind their shard's. */
@@ -67,7 +75,27 @@ final class Doubts {
       return sent.size() - unbroken.size();
     }
 
+    /** A call that has been asked for since a timer's time, and has failed, queues nowhere. */
+    boolean hasInCrowdSince(long dueAtNanos) {
+      return inCrowd() > failedAskingAtNanos.size()
+          || (!failuresByAge.isEmpty() && failuresByAge.firstKey() - dueAtNanos < 0);
+    }
+
+    void noteFailure(PendingCall call) {
+      forgetFailure(call);
+      failedAskingAtNanos.put(call.key(), call.attemptedAtNanos());
+      failuresByAge.merge(call.attemptedAtNanos(), 1, Integer::sum);
+    }
+
+    void forgetFailure(PendingCall call) {
+      Long atNanos = failedAskingAtNanos.remove(call.key());
+      if (atNanos != null) {
+        failuresByAge.computeIfPresent(atNanos, (_, count) -> count == 1 ? null : count - 1);
+      }
+    }
+
     void await(PendingCall call, long untilNanos) {
+      forgetFailure(call);
       sent.add(call.key());
       unbroken.remove(call.key());
       if (call.isUnderWay()) {
@@ -146,7 +174,8 @@ final class Doubts {
 
   void onFailure(PendingCall call) {
     Caller caller = callers.get(call.caller());
-    if (caller != null) {
+    if (caller != null && caller.sent.contains(call.key())) {
+      caller.noteFailure(call);
       caller.underWay.remove(call.key());
       caller.unbroken.remove(call.key());
     }
@@ -159,6 +188,7 @@ final class Doubts {
       caller.unsent.remove(call.key());
       caller.underWay.remove(call.key());
       caller.unbroken.remove(call.key());
+      caller.forgetFailure(call);
       if (caller.sent.remove(call.key())) {
         crowd.onAnswer(nowNanos + PATIENCE_NANOS);
       }
@@ -229,10 +259,11 @@ final class Doubts {
   }
 
   private boolean awaitsSent(Caller caller, long lateMillis) {
+    long dueAtNanos = tickedAtNanos - TimeUnit.MILLISECONDS.toNanos(lateMillis);
     return !caller.sent.isEmpty()
         && tickedAtNanos - caller.sinceNanos < longestNanos
         && (tickedAtNanos - caller.patientUntilNanos < 0
-            || (caller.inCrowd() > 0 && crowd.isMoving(tickedAtNanos))
+            || (caller.hasInCrowdSince(dueAtNanos) && crowd.isMoving(tickedAtNanos))
             || (!caller.underWay.isEmpty() && lateMillis < PATIENCE_MILLIS));
   }
 }

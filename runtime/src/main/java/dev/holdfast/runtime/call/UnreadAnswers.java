@@ -51,6 +51,11 @@ final class UnreadAnswers {
     return lateMillis < lagMillis && (lateMillis < millisSinceSurvey() || callers.contains(object));
   }
 
+  /** Returns whether, as of the last tick, the transport was further behind than is usual. */
+  boolean isFarBehind() {
+    return lagMillis >= SURVEY_MILLIS;
+  }
+
   private long millisSinceSurvey() {
     return Math.ceilDiv(tickedAtNanos - surveyedAtNanos, MILLISECONDS.toNanos(1));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,21 @@ class SharedServiceTest {
     rig.passMillis(20);
 
     assertThat(rig.diary(show)).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void butNotForOneThatHasBeenRefusedSinceItsTime() {
+    inheritABacklogAndThenACharge(Rig.SERVICE.withConcurrency(4000));
+    for (int millis = 0; millis < 950; millis += 10) {
+      List<Rig.Call> charges =
+          rig.calls.stream().filter(it -> it.request().equals("charge")).toList();
+      rig.calls.removeAll(charges);
+      charges.forEach(call -> call.answer(503, "no"));
+      rig.calls.removeFirst().answer(200, "approved");
+      rig.passMillis(10);
+    }
+
+    assertThat(rig.diary(show)).containsExactly("expiry");
   }
 
   private void inheritABacklogAndThenACharge(Destination service) {

@@ -158,6 +158,20 @@ class SlowTransportTest {
   }
 
   @Test
+  void alsoIfItWakesToReportATimeOutInsteadOfTheAnswer() {
+    charge();
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(11_000);
+    rig.calls.removeFirst().done().accept(new CallTransport.Failed("timed out"));
+    rig.settle();
+    rig.unreadSinceNanos = OptionalLong.empty();
+    rig.service = call -> call.answer(200, "approved");
+    rig.passMillis(100);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
   void anObjectWithNoCallUnderWayHardlyWaitsForIt() {
     charge();
     rig.turn("y", thing -> thing.timers.set("alarm", Duration.ofSeconds(1)));

@@ -41,6 +41,7 @@ class TimeOutStormTest {
   private final Map<String, Long> firedAtMillis = new HashMap<>();
   private final TreeSet<Long> refusedAtMillis = new TreeSet<>();
   private final Set<String> refusedToThisOwner = new HashSet<>();
+  private final Set<String> refusedWhenDue = new HashSet<>();
   private final Set<String> firedAfterOwnRefusal = new HashSet<>();
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
@@ -126,6 +127,10 @@ class TimeOutStormTest {
           if (rig.wallMillis() < outageUntilMillis) {
             refusedAtMillis.add(rig.wallMillis());
             refusedToThisOwner.add(call.request());
+            Hold hold = holds.get(call.request());
+            if (hold != null && hold.dueMillis <= rig.wallMillis()) {
+              refusedWhenDue.add(call.request());
+            }
             call.answer(503, "down");
             return;
           }
@@ -147,7 +152,7 @@ class TimeOutStormTest {
 
   private void onLine(String line) {
     firedAtMillis.put(line, rig.wallMillis());
-    if (refusedToThisOwner.contains(line)) {
+    if (refusedToThisOwner.contains(line) || refusedWhenDue.contains(line)) {
       firedAfterOwnRefusal.add(line);
     } else {
       firedAfterOwnRefusal.remove(line);
@@ -290,7 +295,10 @@ class TimeOutStormTest {
     }
   }
 
-  /** The service refused this call to the timer's owner, and was still down after its time. */
+  /**
+   * The service was down after the timer's time, and had refused this very call: after that time,
+   * or to the owner that fired it.
+   */
   private boolean isKnownBug(String name) {
     long dueMillis = holds.get(name).dueMillis;
     return firedAfterOwnRefusal.contains(name)
