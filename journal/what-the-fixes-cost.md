@@ -37,6 +37,7 @@ The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor t
 |---|---|
 | After a takeover or a stall | An object's timers wait for calls that may have been answered, and its requests for its overdue timers ([001](bugs/001-approved-hold-expires.md)) |
 | After a takeover with a backlog of calls that were sent and not answered | That wait lasts until they have been repeated, [however long that takes](bugs/expiry-behind-a-backlog.md) |
+| After a takeover, at a service that is down or hangs | Each call that a timer waits for is sent once at the full rate, and other repeats get only seven eighths of the slots ([more](bugs/failing-calls-expire-approved-holds.md)) |
 | On SIGTERM | A node with calls under way takes up to three seconds longer to stop |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |

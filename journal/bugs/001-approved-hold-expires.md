@@ -9,7 +9,7 @@
 later. An owner that woke from a pause fired timers before it had read its sockets.
 
 **The fix.** `Doubts` keeps, for each object, the calls whose answer may have been missed, and a `Lane` fires nothing while there is one. The wait ends with the
-answer, or 800 ms after the attempt. Inherited calls that have had no attempt, or are in a crowd of attempts, count while the queue moves and the service is not down.
+answer, or 800 ms after the attempt. Inherited calls count [until they have had an attempt](failing-calls-expire-approved-holds.md), and those in a crowd of attempts while it moves.
 `Courier` takes unsaved answers to the next owner, for up to a minute. Requests wait meanwhile ([002](002-overdue-holds.md)), so none sees a late hold.
 
 **The tests.** `TimeOutsTest`. `PAYMENTS` now reports such an expiry (`EffectsTest`).

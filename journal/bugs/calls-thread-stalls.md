@@ -18,3 +18,7 @@ none is too short to count. When a probe takes over 200 ms, the outbox looks up 
 destination fires no timer, however long that lasts, and its requests wait once one is overdue. The node's other objects have their timers up to 200 ms late.
 
 **What it does not see.** An answer that is held up before this machine, as in a proxy, looks like a slow service. So does the rest of a response that is too large to be read at one look.
+
+**Review.** Found by a tester of the fixes: a stall that spanned an attempt's time-out still expired 20 approved holds of 20. The thread woke and reported the time-outs before it had read the answers, and nothing had put those calls in doubt.
+An attempt that fails while its thread is 200 ms behind is now in doubt, so the timer waits for a repeat. `SlowTransportTest.alsoIfItWakesToReportATimeOutInsteadOfTheAnswer` failed first, and the outside case now pays all its holds.
+The cost is that on a node so overloaded, an object with a failing call may have its timers 800 ms late.

@@ -10,7 +10,7 @@ With the usual limits it takes a backlog to which the provider needs over a seco
 A new owner that cannot ask about every call within a second must either be late or risk expiring an approved hold, and it chooses to be late.
 
 **What narrowed it.** Calls on disk used to hold up every timer of their shard. `UnreadCalls` now surveys them, and frees the objects that have none there, unless over 16,384 have. And the calls in memory of an object
-whose timer is due no longer queue behind its neighbours'. The survey costs one more scan of the calls that do not fit in memory. An object whose own call is on disk still waits for the window to reach it.
+whose timer is due no longer queue behind its neighbours'. The survey costs one more scan of the calls that do not fit in memory. An object whose own call is on disk [has it fetched](failing-calls-expire-approved-holds.md).
 
 **What narrowed it further.** While there is a backlog, `UntriedCalls` keeps a mark in the shard's head: the number of a tenure's first call that has had no attempt. No owner sends a call from the mark on until a majority has
 a higher one, so a successor need not doubt those calls. The mark is moved ahead of the attempts, by about a fifth of a second's worth, or more if the log is slow. Marks are ignored after a restore or an accepted loss.

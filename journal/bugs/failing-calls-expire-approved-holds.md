@@ -1,0 +1,25 @@
+# Calls that kept failing let a timer pass an approval that nobody had asked for again
+
+**Mended, but for a call that the new owner has sent once and had refused.** A timer now waits, however long, until its owner has attempted each of its object's calls in doubt ([001](001-approved-hold-expires.md)).
+
+**How it showed.** Found by a tester of the fixes, in two ways. A provider approved five charges, their owner was killed with the answers unread, and all five holds expired. The new owner first repeated the charges eight seconds later.
+In one case 8,400 refunds were hanging, and had taken every slot. In the other, 450 refunds were being refused, so the service counted as down and got only 50 calls a second.
+
+**The cause.** A timer waited for a call that had had no attempt only "while the queue moves". Calls that failed or hung made the queue seem to stand still, although the provider would have answered the charge at once.
+
+**The fix** replaces that guess with a rule, and then sees to it that the wait is short.
+
+- `Doubts` holds the timer until the attempt has begun, and gives each such attempt its 800 ms, also at a service that counts as down. All the reckoning of whether the queue moves is gone.
+- Once a timer waits, these attempts are urgent (`Dispatcher`). The rate for a service that is down does not apply to them, and other repeats leave an eighth of the slots free. The destination's own limits still hold.
+- A call that is on disk behind a full window is fetched for its attempt (`FetchedCalls`), and one that leaves the window keeps its place.
+
+**The tests.** `FailingNeighboursTest` has both cases, in memory and on disk, and a service that is wholly down. `TimeOutStormTest` now also runs each storm with the other calls refused, and with them hanging.
+Both kinds of storm failed before the fix. It used to excuse a hold if any call was refused after its time, and now also requires that the hold's own call was refused. Both outside cases now pay all five holds, and 3,000 seeds pass.
+
+**The cost.** A service that is down gets one attempt at each call in doubt of an object whose timer is due, from each new owner, as fast as the destination's limits allow. Retries and inherited calls can use only seven eighths of the slots.
+If the calls of waiting objects, or new calls, hang in all the slots, those objects' timers wait for the time-outs, ten seconds for each round, and so do their requests. That is [the lateness behind a backlog](expiry-behind-a-backlog.md).
+Calls on disk cost a further scan, and one may be sent twice, once fetched and once from the window.
+
+**What remains.** The provider refuses the new owner's repeat of a charge, and then recovers for charges but goes on refusing hundreds of the show's other calls. The charge's last chance queues with theirs, at 50 a second, and the timer fires after 800 ms without it.
+`FailingNeighboursTest.aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires` is expected to fail. We did not extend the rule to last chances, since every timer asks for them anew. In a long outage a show with a stream of expiries would
+then either send its whole backlog five times a second, or stay shut. An answer to any call ends the limit of 50, so this needs a provider that is answering nothing else.
