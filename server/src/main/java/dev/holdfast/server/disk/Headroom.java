@@ -15,10 +15,11 @@ public final class Headroom {
   /** For the log between checkpoints, and for the tables that are still in memory. */
   static final long WRITING_BYTES = 256L << 20;
 
-  /**
-   * A compaction writes its new tables before it deletes the old, but never many more than this.
-   */
-  static final long COMPACTION_BYTES_MAX = 2L << 30;
+  /** What tidying leaves alone, for the timers, messages and calls that go on meanwhile. */
+  static final long UNTOUCHED_BYTES = WRITING_BYTES / 4;
+
+  /** Writes still get in for a few seconds, and tidying could not tell what room they leave. */
+  private static final int CHECKS_BEFORE_TIDYING = 10;
 
   private static final int CHECKS_PER_TIDYING = 300;
 
@@ -26,6 +27,7 @@ public final class Headroom {
   private final RocksStore store;
   private long checksShort;
 
+  /** The store's own thread asks for {@code freeBytes} too. */
   public Headroom(LongSupplier freeBytes, RocksStore store) {
     this.freeBytes = freeBytes;
     this.store = store;
@@ -34,8 +36,8 @@ public final class Headroom {
   /** Call it about once a second. */
   public boolean isShort() {
     long free = freeBytes.getAsLong();
-    long compactionBytes = Math.min(store.counters().diskBytes(), COMPACTION_BYTES_MAX);
-    long wanted = WRITING_BYTES + compactionBytes;
+    long wanted =
+        WRITING_BYTES + Math.min(store.counters().diskBytes(), RocksStore.COMPACTION_BYTES_MAX);
     if (free >= wanted) {
       if (checksShort > 0) {
         log.info("The disk has room again");
@@ -43,16 +45,15 @@ public final class Headroom {
       checksShort = 0;
       return false;
     }
-    if (checksShort++ % CHECKS_PER_TIDYING == 0) {
+    long phase = checksShort++ % CHECKS_PER_TIDYING;
+    if (phase == 0) {
       log.warn(
           "The disk has {} MB free, and should have {} MB. A shard refuses its clients' writes"
               + " unless a majority of its replicas have room",
           free >> 20,
           wanted >> 20);
-      // With less, tidying could itself fill the disk and stop a node that still serves reads.
-      if (free >= compactionBytes + WRITING_BYTES / 4) {
-        store.tidy();
-      }
+    } else if (phase == CHECKS_BEFORE_TIDYING) {
+      store.tidy(() -> freeBytes.getAsLong() - UNTOUCHED_BYTES);
     }
     return true;
   }

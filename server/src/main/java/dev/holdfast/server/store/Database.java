@@ -143,6 +143,10 @@ final class Database implements AutoCloseable {
     });
   }
 
+  boolean isPinned() {
+    return use(() -> rocks.getLongProperty("rocksdb.num-snapshots")) > 0;
+  }
+
   void write(Batch batch) {
     use(() -> {
       try (WriteBatch writes = batch.finish()) {
@@ -187,8 +191,12 @@ final class Database implements AutoCloseable {
     return use(() -> tableBytes(rocks));
   }
 
+  long unflushedBytes() {
+    return use(() -> rocks.getLongProperty("rocksdb.size-all-mem-tables"));
+  }
+
   long memoryBytes() {
-    return use(() -> rocks.getLongProperty("rocksdb.size-all-mem-tables") + tuning.cachedBytes());
+    return unflushedBytes() + tuning.cachedBytes();
   }
 
   /** Leaves the database open if a reader never lets go of it, as a looping handler may not. */

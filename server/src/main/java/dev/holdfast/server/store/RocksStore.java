@@ -10,13 +10,14 @@ import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * all who are waiting share one. A fourth is idle unless the disk is short of room.
  */
 public final class RocksStore implements Store, AutoCloseable {
+  /**
+   * A compaction writes its new tables before it deletes the old, but never many more than this.
+   */
+  public static final long COMPACTION_BYTES_MAX = 2L << 30;
+
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;
 
@@ -38,7 +44,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Executor loop;
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
-  private final Semaphore untidy = new Semaphore(0);
+  private final BlockingQueue<Tidying> untidy = new ArrayBlockingQueue<>(1);
   private final List<Thread> threads;
   private volatile boolean closed;
 
@@ -59,7 +65,7 @@ public final class RocksStore implements Store, AutoCloseable {
             repeat("store", this::operate, stopNode),
             repeat("store-drain", this::drain, stopNode),
             repeat("store-flush", this::flush, stopNode),
-            repeat("store-tidy", this::compact, stopNode));
+            repeat("store-tidy", () -> untidy.take().run(), stopNode));
   }
 
   @Override
@@ -129,10 +135,12 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /**
    * Starts to free the room of what has been deleted, which otherwise only new writes bring about.
-   * Any thread may call it.
+   * It does nothing if that could take more than {@code spareBytes}, or if an earlier call is still
+   * waiting. Any thread may call it.
    */
-  public void tidy() {
-    submit(() -> writeBack.filling().whenDrained(untidy::release));
+  public void tidy(LongSupplier spareBytes) {
+    var tidying = new Tidying(database, spareBytes);
+    submit(() -> writeBack.filling().whenDrained(() -> untidy.offer(tidying)));
   }
 
   /** Any thread may ask. */
@@ -191,12 +199,6 @@ public final class RocksStore implements Store, AutoCloseable {
     awaitingFlush.drainTo(callbacks);
     database.flush();
     callbacks.forEach(loop::execute);
-  }
-
-  private void compact() throws InterruptedException {
-    untidy.acquire();
-    untidy.drainPermits();
-    database.compact();
   }
 
   private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {

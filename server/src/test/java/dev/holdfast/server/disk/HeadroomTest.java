@@ -46,6 +46,21 @@ class HeadroomTest {
     }
   }
 
+  @Test
+  void soDoesOneThatHasNoRoomForACopyOfThem() throws Exception {
+    try (var run = new Run(data, 1)) {
+      keepRows(run);
+      run.fold(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
+      var headroom =
+          new Headroom(() -> Headroom.UNTOUCHED_BYTES + KEPT_BYTES / 2, run.folder.store());
+
+      while (run.folder.store().counters().diskBytes() > KEPT_BYTES / 2) {
+        assertThat(headroom.isShort()).isTrue();
+        Thread.sleep(1);
+      }
+    }
+  }
+
   private static boolean isShortWith(long freeBytes, Run run) {
     return new Headroom(() -> freeBytes, run.folder.store()).isShort();
   }

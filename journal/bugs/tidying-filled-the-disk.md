@@ -1,0 +1,19 @@
+# The compaction that was meant to free a short disk filled it
+
+**Fixed, but for a disk that has no room to copy the rows that are left.** No saved write was affected. Found by a tester of the fix for [a full disk](a-stranger-fills-the-disk.md).
+
+**How it showed.** Three nodes had 520 MB free each, and 24 clients stored objects of 1 MB. Within two seconds of the warning, nodes stopped with "No space left on device" in the compaction, in four runs of four.
+Timers then deleted every object. Six minutes later the tables had not shrunk, and every write still got 429.
+
+**The cause.** The compaction began at the first short check, if the tables' size and 64 MB were free. That left out the rows in memory, which it flushes and then copies, and the writes that still got in.
+The same guard counted deleted rows, which a compaction does not write. With no writes, nothing ever changed either side of it.
+
+**The fix.** The first compaction waits ten seconds, until the owners refuse writes. `Tidying` decides on the store's own thread, once the write-back has drained, and counts the rows in memory twice.
+If the tables' size does not fit, it scans the store and goes by the rows that are left, unless a backup has pinned the deleted ones.
+
+**The tests.** `TidyingTest`, and `HeadroomTest.soDoesOneThatHasNoRoomForACopyOfThem`.
+
+**The cost.** Every five minutes, a node that is very short may read as many bytes of live rows as it has free. No format changes.
+
+**What is left.** A compaction needs room for the rows that are left, or 2 GB if that is less, and 64 MB besides. With less, the room of deleted rows does not come back until more are deleted or an operator makes room.
+`TidyingTest.deletedRowsAreFreedThoughThereIsNoRoomToCopyTheOthers` is expected to fail. Compacting a range at a time would not bound it, since each of the newest tables spans all keys.
