@@ -1,16 +1,17 @@
-# A large value with a retired component could not be overwritten
+# A large value with a retired component cannot be overwritten
 
-**Fixed.** Copies that do not fit into a turn's entry are logged just before it, in entries of their own.
+**Open.** The write gets 500 and changes nothing, so no data is lost.
 
-**How it showed.** A cell held 3 MiB, and a jar retired one of its components. Each `set` of a value as large then got 500, as did a turn that removed more than 4 MiB of such entries from a map. Found by a review of the fix.
+**How it shows.** A cell holds 3 MiB, and a jar retires one of its components. Each `set` of a value as large then fails, as does a turn that removes more than 4 MiB of such entries from a map.
 
-**Cause.** [The old value was copied](040-a-retired-component-was-gone.md) in the same entry as the write, and an entry has at most 4 MiB.
+**Cause.** [The old value is copied](040-a-retired-component-was-gone.md) in the same entry as the write, and an entry has at most 4 MiB.
 
-**Fix.** A log survives as a prefix, so the turn is never saved without its copies. They can be saved without the turn, which loses nothing: the value is then in both places, and the repeat finds its copy and makes no second one.
-A copy stays in the turn's own entry if the turn itself has written to its key, since it could otherwise replace an earlier copy.
+**Way round.** Clear the cell in one turn and set it in the next, or change fewer entries in a turn.
 
-**Tests.** `RollbackTest.aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired`, and the two after it.
+**Tried, and undone.** Copies that did not fit were logged just before the turn, in entries of their own, up to 16 MiB a turn. That lost nothing, but it could exhaust the heap. Found by a tester of the fix:
+when 24 objects each removed five such entries of 3 MB, three nodes with heaps of 256 MB died seven times in 90 s. By reading, a turn held its copies in its writes, in its entries and in the overlay, some 45 MB.
+The budgets are checked only before a turn, and leave room for one entry of 4 MiB. A lower bound on copies would still double what a turn may overdraw, so a sound fix must reserve their memory first. A 500 is better than a dead node.
 
-**Cost.** No format changes. A turn's copies are in memory together, so they have a bound of their own, 16 MiB. Beyond that the turn fails, says why in the log, and changes nothing.
+**Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may. Leaving the copy out would lose the component.
 
-**Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may.
+**Test.** `RollbackTest.aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired`, which is expected to fail.

@@ -16,20 +16,15 @@ record Slot(Key part, String name, Key key) {
   static final String RETIRED = "#retired";
 
   /**
-   * Copies a value to the same place in {@code name#retired}, or in {@code name#retired2} and so on
-   * if that is taken. Only a change of jars can take one, so there are few. The copy may be there
-   * already, from a turn that was lost.
+   * Returns the same place in {@code name#retired}, or in {@code name#retired2} and so on if that
+   * is taken. Only a change of jars can take one, so there are few.
    */
-  void keepRetired(ObjectState state, byte[] value) {
+  Key freeKeyForRetired(ObjectState state) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
     for (int count = 1; ; count++) {
       Key kept = part.name(name + RETIRED + (count == 1 ? "" : count)).raw(withinMap);
-      byte[] there = state.get(kept);
-      if (there == null) {
-        state.writeCopy(kept, value);
-      }
-      if (there == null || Arrays.equals(there, value)) {
-        return;
+      if (state.get(kept) == null) {
+        return kept;
       }
     }
   }

@@ -2,15 +2,11 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +15,7 @@ final class Writes {
   /** Few turns write more keys than this, and a look at each is cheaper than a table. */
   private static final int UNINDEXED_MAX = 16;
 
-  /** A turn's copies are all in memory at once. */
-  private static final int COPIED_BYTES_MAX = 4 * Tenure.ENTRY_BYTES_MAX;
-
   private static final int ABSENT = -1;
-
-  /** The places of the writes that may be saved ahead of the others. See {@link #putCopy}. */
-  private final BitSet copies = new BitSet(0);
-
-  private long copiedBytes;
 
   private Key[] keys = new Key[0];
   private byte[] @Nullable [] values = new byte[0][];
@@ -69,35 +57,15 @@ final class Writes {
   void put(Key key, byte @Nullable [] value) {
     int at = indexOf(key);
     if (at != ABSENT) {
-      hold(lengthOf(value) - (copies.get(at) ? 0 : lengthOf(values[at])));
-      copies.clear(at);
+      hold(lengthOf(value) - lengthOf(values[at]));
       values[at] = value;
       return;
     }
-    hold(key.length() + lengthOf(value));
     append(key, value, true);
-  }
-
-  /** Writes, to a key that is free, what does no harm if it is saved and the turn is not. */
-  void putCopy(Key key, byte[] value) {
-    if (indexOf(key) != ABSENT) {
-      put(key, value); // Only this turn has freed the key.
-      return;
-    }
-    long bytes = copiedBytes + key.length() + value.length;
-    if (bytes > COPIED_BYTES_MAX) {
-      throw new IllegalStateException(
-          "a turn may overwrite or remove %d bytes of values with retired components, not %d"
-              .formatted(COPIED_BYTES_MAX, bytes));
-    }
-    append(key, value, true);
-    copiedBytes = bytes;
-    copies.set(count - 1);
   }
 
   /** Adds a write that only the log will see. */
   void putUnread(Key key, byte @Nullable [] value) {
-    hold(key.length() + lengthOf(value));
     append(key, value, false);
   }
 
@@ -115,10 +83,10 @@ final class Writes {
     }
   }
 
-  private long entryBytes(IntPredicate isIncluded) {
+  private long entryBytes() {
     long bytes = 0;
     for (int i = 0; i < count; i++) {
-      bytes += isIncluded.test(i) ? Changes.sizeOf(keys[i].bytes(), values[i]) : 0;
+      bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
     }
     for (Key prefix : abandoned) {
       bytes += Changes.sizeOf(prefix.bytes(), prefix.end().bytes());
@@ -126,42 +94,13 @@ final class Writes {
     return bytes;
   }
 
-  /** Returns one entry, unless the copies do not fit into it. They then come first, in others. */
-  List<byte[]> toEntries(int bytesMax) {
-    if (copies.isEmpty() || entryBytes(_ -> true) <= bytesMax) {
-      return List.of(toEntry(bytesMax));
-    }
-    var entries = new ArrayList<byte[]>();
-    var ahead = new Changes();
-    for (int i = copies.nextSetBit(0); i >= 0; i = copies.nextSetBit(i + 1)) {
-      long bytes = Changes.sizeOf(keys[i].bytes(), values[i]);
-      if (bytes > bytesMax) {
-        throw tooLarge(bytesMax, bytes);
-      } else if (ahead.sizeBytes() + bytes > bytesMax) {
-        entries.add(ahead.toBytes());
-        ahead = new Changes();
-      }
-      ahead.put(keys[i].bytes(), Objects.requireNonNull(values[i]));
-    }
-    entries.add(ahead.toBytes());
-    entries.add(toEntry(bytesMax, i -> !copies.get(i)));
-    return entries;
-  }
-
   byte[] toEntry(int bytesMax) {
-    return toEntry(bytesMax, _ -> true);
-  }
-
-  private byte[] toEntry(int bytesMax, IntPredicate isIncluded) {
-    long bytes = entryBytes(isIncluded);
+    long bytes = entryBytes();
     if (bytes > bytesMax) {
       throw tooLarge(bytesMax, bytes);
     }
     var entry = new Changes((int) bytes);
     for (int i = 0; i < count; i++) {
-      if (!isIncluded.test(i)) {
-        continue;
-      }
       byte[] value = values[i];
       if (value == null) {
         entry.delete(keys[i].bytes());
@@ -186,11 +125,10 @@ final class Writes {
     count = 0;
     unfinished = 0;
     heldBytes = 0;
-    copies.clear();
-    copiedBytes = 0;
   }
 
   private void append(Key key, byte @Nullable [] value, boolean isReadable) {
+    hold(key.length() + lengthOf(value));
     beginChange();
     if (count == keys.length) {
       resize(Math.max(UNINDEXED_MAX, 2 * count));

@@ -35,12 +35,10 @@ final class OutputGate {
   void hold(TurnResult turn) {
     Invariant.check(!fenced, "a turn reached a fenced gate");
     long round = 0;
-    boolean awaited = !turn.wrote() || isAwaited(turn.outputs());
-    if (turn.wrote()) {
+    boolean awaited = turn.entry() == null || isAwaited(turn.outputs());
+    if (turn.entry() != null) {
       turn.outputs().forEach(Output::appending);
-      for (byte[] entry : turn.entries()) {
-        lastWrite = awaited ? tenure.append(entry) : tenure.appendAtLeisure(entry);
-      }
+      lastWrite = awaited ? tenure.append(turn.entry()) : tenure.appendAtLeisure(turn.entry());
     } else {
       // G3: with no entry of its own to be accepted, only a new round can show that no other owner
       // had taken over, and answered for newer writes, before this turn's event arrived.

@@ -1,18 +1,18 @@
 package dev.holdfast.runtime.turn;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker hands back to the loop after a turn.
  *
- * @param entries none if the turn wrote nothing. The last is the turn's own, and there is seldom
- *     another.
+ * @param entry the log entry, or null if the turn wrote nothing
  * @param failed whether the handler threw
  * @param objectBytes roughly how much memory the object now holds
  */
 record TurnResult(
     Event event,
-    List<byte[]> entries,
+    byte @Nullable [] entry,
     List<Output> outputs,
     boolean failed,
     long queuedNanos,
@@ -24,7 +24,7 @@ record TurnResult(
   /** Weighs the turn on the worker, which has just touched all that must be weighed. */
   static TurnResult of(
       Event event,
-      List<byte[]> entries,
+      byte @Nullable [] entry,
       Turn turn,
       boolean failed,
       long queuedNanos,
@@ -36,7 +36,7 @@ record TurnResult(
     }
     return new TurnResult(
         event,
-        entries,
+        entry,
         outputs,
         failed,
         queuedNanos,
@@ -44,17 +44,5 @@ record TurnResult(
         turn.weightBytes(),
         Resident.weightOf(event),
         outputBytes);
-  }
-
-  boolean wrote() {
-    return !entries.isEmpty();
-  }
-
-  long entryBytes() {
-    long bytes = 0;
-    for (byte[] entry : entries) {
-      bytes += entry.length;
-    }
-    return bytes;
   }
 }

@@ -24,7 +24,7 @@ class OverlayTest {
       var version = new Version(key, random.nextInt(5) == 0 ? null : value);
       var writes = new Writes();
       writes.put(key, version.value());
-      overlay.add(writes.toEntries(Integer.MAX_VALUE), writes);
+      overlay.add(writes.toEntry(Integer.MAX_VALUE), writes);
       newest.put(key, version);
       writtenBy.put(key, entry);
       folded = random.nextInt(100) == 0 ? random.nextInt(folded, entry + 1) : folded;
