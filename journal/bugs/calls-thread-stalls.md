@@ -22,3 +22,5 @@ destination fires no timer, however long that lasts, and its requests wait once 
 **Review.** Found by a tester of the fixes: a stall that spanned an attempt's time-out still expired 20 approved holds of 20. The thread woke and reported the time-outs before it had read the answers, and nothing had put those calls in doubt.
 An attempt that fails while its thread is 200 ms behind is now in doubt, so the timer waits for a repeat. `SlowTransportTest.alsoIfItWakesToReportATimeOutInsteadOfTheAnswer` failed first, and the outside case now pays all its holds.
 The cost is that on a node so overloaded, an object with a failing call may have its timers 800 ms late.
+
+That relies on the provider's repeat, so a pool also looks at its sockets once more, 5 ms later, before it gives up what was overdue. `HttpCallsTest.anAnswerThatCameInTimeIsReadThoughTheThreadStoodStillPastTheTimeOut` fails without that, and the outside case holds with it alone.

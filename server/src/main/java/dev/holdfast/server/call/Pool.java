@@ -30,6 +30,8 @@ final class Pool {
   /** Shorter than the minute after which most load balancers drop a connection. */
   private static final long IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
+  private static final long LAST_LOOK_NANOS = Duration.ofMillis(5).toNanos();
+
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
 
@@ -225,21 +227,28 @@ final class Pool {
   private void setTimer() {
     if (!timerSet && !(unsent.isEmpty() && sent.isEmpty())) {
       timerSet = true;
-      long delay = Math.min(nanosLeft(unsent), nanosLeft(sent));
-      thread.schedule(this::expire, delay, NANOSECONDS);
+      long now = System.nanoTime();
+      long delay = Math.min(nanosLeft(unsent, now), nanosLeft(sent, now));
+      thread.schedule(this::lookOnceMore, delay, NANOSECONDS);
     }
   }
 
-  private static long nanosLeft(SequencedCollection<Call> calls) {
-    return calls.isEmpty() ? Long.MAX_VALUE : calls.getFirst().deadlineNanos() - System.nanoTime();
+  private static long nanosLeft(SequencedCollection<Call> calls, long nowNanos) {
+    return calls.isEmpty() ? Long.MAX_VALUE : calls.getFirst().deadlineNanos() - nowNanos;
   }
 
-  private void expire() {
+  /** A thread that has stood still runs its timers before it reads the answers that have come. */
+  private void lookOnceMore() {
+    long dueNanos = System.nanoTime();
+    thread.schedule(() -> expire(dueNanos), LAST_LOOK_NANOS, NANOSECONDS);
+  }
+
+  private void expire(long dueNanos) {
     timerSet = false;
-    while (nanosLeft(unsent) <= 0) {
+    while (nanosLeft(unsent, dueNanos) <= 0) {
       unsent.remove().fail("timed out waiting for a connection");
     }
-    while (nanosLeft(sent) <= 0) {
+    while (nanosLeft(sent, dueNanos) <= 0) {
       sent.removeFirst().fail("timed out waiting for the response");
     }
     setTimer();

@@ -127,6 +127,33 @@ class HttpCallsTest {
   }
 
   @Test
+  void anAnswerThatCameInTimeIsReadThoughTheThreadStoodStillPastTheTimeOut() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      Destination destination = provider.destination();
+      var calls = startHeld(caller, destination, 1);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      CallTransport.Room stalling =
+          _ -> {
+            provider.release();
+            await()
+                .dontCatchUncaughtExceptions()
+                .pollInSameThread()
+                .pollDelay(destination.timeout())
+                .atMost(PATIENCE)
+                .until(() -> true);
+            return false;
+          };
+
+      var _ =
+          caller.start(
+              new Attempt(destination, "/size", "key", "900000".getBytes(UTF_8), null, stalling));
+
+      assertEachEchoes(calls);
+    }
+  }
+
+  @Test
   void callsKeepToTheSocketsThatClientsHaveLeftButAlwaysGetAFew() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {
