@@ -26,3 +26,5 @@ That still let a server with the very same form answer a read or end a watch, an
 in a header of another name, so that an echo does not pass. A watch at an address from the map also needs the subprotocol `holdfast`.
 The tests are `GuideTest.notEvenIfItCopiesANodesError`, the one after it, and `GatewayTest.anErrorNamesTheClusterToThoseWhoHaveNamedIt`.
 Against nodes of an earlier build, this client takes errors and watches only from the addresses that it was given. None of this stops a server that means to pass for a node, which takes TLS.
+
+**A tester's attack on the latest fix.** Against real nodes, with the seed up and then dead, the Java client still believed their 401, 404 and 409, and its watches opened or ended as they should. A server at a dead node's address, which copied a node's final 404 and echoed the cluster's header, was asked 28 times and never believed.

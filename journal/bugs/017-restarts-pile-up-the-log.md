@@ -31,3 +31,5 @@ The next one comes as usual. The tests are `LogStoriesTest.shutShardsWithManyShe
 
 The cost is that each checkpoint writes the shelf again, and live writes share their syncs with those windows. So a checkpoint also waits until the log has grown by half of the shelf. The log can then reach two and a half times the shelf,
 and the disk writes up to three times what the live shards do.
+
+**A tester's attack on the latest fix.** In two runs a node with a 103 MB shelf of shut shards in a 192 MB heap, under live writes, had its unsynced data dropped about 13 times each, around carry-overs and during starts; nothing confirmed was lost and its log stayed under 340 MB. The case of power cuts passed with 11 cuts, and the new CopiesTest failed under each of three mutations.

@@ -19,3 +19,5 @@ and a whole message was not counted until a change came. The mirror now weighs t
 
 **A burst of such views** was still let in by their encoded size, and all were decoded before the next sweep could act. The owner now sends the decoded weight with each view, and the relay counts that from the moment that it arrives
 (`HeavyViewsTest`). It costs the owner one walk of each view that it sends, which we did not time, and it raised the link's version to 5.
+
+**A tester's attack on the latest fix.** Three bursts of 150 watchers, each of another view of 150,000 one-letter strings, killed no node of 256 MB. All but four got 429, small views were still let in, and so was a large one afterwards.

@@ -18,3 +18,5 @@ The two siblings also wait for another jar: a new feed whose part has the name o
 objects that have not changed since, and have an empty cell, wait until a jar retires `type/name.revision`. Nothing tells that row from a renamed counter.
 
 **Not taken.** New names for the parts would have left the same doubt about the old rows, and changed the stored format too.
+
+**A tester's attack on the latest fix.** On real nodes, six changes of jar dropped a feed, renamed a counter that was named like a part, and let a feed and a counter take each other's names, over objects that had changed, only published, done nothing or been deleted. Each read was right or got 503, and the earlier jar found every value; data from an earlier build was not tried.

@@ -12,3 +12,5 @@ While that pace lasts, elections and sessions can stall. Nothing is lost. A revi
 **Tests.** `UnderWayTest`. `StrangersTest.aFloodOfStrangersDoesNotPushOutAMembersHandshake` floods from the member's own address, and is still expected to fail.
 
 **Cost.** At the bound, each new connection looks through up to 512 others. Against a stranger with an address for each connection, a host with two handshakes under way now loses one sooner.
+
+**A tester's attack on the latest fix.** On three ports of a real member with TLS, a waiting handshake survived 800 connections from one other address, and from twenty. From its own address it was pushed out, as is recorded.

@@ -23,3 +23,5 @@ A node tries each second to save the history, until it succeeds.
   (`SchemaRecordTest.aRunningNodePutsBackAJarThatTheCoordinatorHasForgotten`). Until one has reconnected, a jar is checked against less, as after [any rollback with no witness](020-a-rolled-back-coordinator.md).
 
 **Not taken.** A start that waits until other nodes have saved the history would not know whom to wait for, and would hold up a cluster that starts one node at a time.
+
+**A tester's attack on the latest fix.** The outside case passes, and five new jars were brought in under load and faults with no failed save of a history and no wrong count. Learning a jar only from a third node, and putting one back into the coordinator, were read and not staged.

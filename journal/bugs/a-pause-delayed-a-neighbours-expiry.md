@@ -11,3 +11,5 @@ behind each other. These were first attempts, whose answers are read as soon as 
 **Fix.** `Doubts` keeps them out of the `Crowd` until they fail. A timer still waits until the transport has [reported what had come](calls-thread-stalls.md), and for its 800 ms.
 
 **Tests.** `TimeOutsTest.aStallDoesNotMakeATimerWaitForItsNeighboursSlowCalls`. `butACrowdThatTimedOutInTheStallIsAwaited` guards the case in which the answers are really lost.
+
+**A tester's attack on the latest fix.** The tester read the change, and nine pauses under load expired no approved hold; the tester did not rerun its case or time expiries after a pause. After a kill, a neighbour's crowd still delays an expiry by 7 s.

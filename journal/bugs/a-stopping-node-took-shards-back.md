@@ -13,3 +13,5 @@
 **Review.** It held with two nodes leaving, and with a dead owner. It had one more cost: a lender that was leaving ignored a stranded claimant's invitation too, so with a stalled snapshot the shard was shut for 2 s and not 10 ms.
 A leaving node now accepts an invitation in an epoch from which it has had no append, since only a claimant sends one then (`Follower`). It hands the shard on afterwards, as it does any other.
 The test is `HandoverStoriesTest.butItTakesOneFromAClaimantThatIsWaitingForItsSnapshot`.
+
+**A tester's attack on the latest fix.** The tester sent SIGTERM to two of four nodes within 0.3 s, three times under load, and both left within a second with no write lost or doubled. The tester only read the case of a stuck claimant, and did not stage it.

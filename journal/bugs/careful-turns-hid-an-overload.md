@@ -12,3 +12,5 @@
 **The test.** In `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway`, 571 of 1,000 reads ran out of time without the fix. Its disks were [made steady](tests-that-passed-by-luck.md#a-search-for-tests-that-depend-on-timing) afterwards.
 
 **The cost.** Such an object now answers 429 where it used to answer 503 later.
+
+**A tester's attack on the latest fix.** After four quick kills of an object's owners, 80 writers got only 200s, also across a 1.5 s pause of both followers, and the count was exact. That did not overload it, and the tester did not confirm that its turns were waiting for the log.
