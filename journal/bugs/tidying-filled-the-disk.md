@@ -11,9 +11,13 @@ The same guard counted deleted rows, which a compaction does not write. With no 
 **The fix.** The first compaction waits ten seconds, until the owners refuse writes. `Tidying` decides on the store's own thread, once the write-back has drained, and counts the rows in memory twice.
 If the tables' size does not fit, it scans the store and goes by the rows that are left, unless a backup has pinned the deleted ones.
 
-**The tests.** `TidyingTest`, and `HeadroomTest.soDoesOneThatHasNoRoomForACopyOfThem`.
+**That was not enough.** Run again, the case wrote 135 MB a second, and all three nodes stopped in RocksDB's own flushes and compactions, before any tidying. A disk was checked once a second, and an owner acted at its own next check.
+Now a disk that is within 1 GB of being short is looked at twenty times a second, an owner refuses as soon as it hears, and the rows in memory count towards the room for a compaction.
 
-**The cost.** Every five minutes, a node that is very short may read as many bytes of live rows as it has free. No format changes.
+**The tests.** `TidyingTest`, the last three of `HeadroomTest`, and `ShortDisksTest`.
 
-**What is left.** A compaction needs room for the rows that are left, or 2 GB if that is less, and 64 MB besides. With less, the room of deleted rows does not come back until more are deleted or an operator makes room.
+**The cost.** Every five minutes, a node that is very short may read as many bytes of live rows as it has free. Writes are refused up to 192 MB sooner. No format changes.
+
+**What is left.** The reserve is fixed, so writes that are fast enough, or a probe that is kept waiting, can still overrun it.
+A compaction needs room for the rows that are left, or 2 GB if that is less, and 64 MB besides. With less, the room of deleted rows does not come back until more are deleted or an operator makes room.
 `TidyingTest.deletedRowsAreFreedThoughThereIsNoRoomToCopyTheOthers` is expected to fail. Compacting a range at a time would not bound it, since each of the newest tables spans all keys.

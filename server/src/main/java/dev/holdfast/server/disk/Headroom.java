@@ -1,6 +1,7 @@
 package dev.holdfast.server.disk;
 
 import dev.holdfast.server.store.RocksStore;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,9 +24,16 @@ public final class Headroom {
 
   private static final int CHECKS_PER_TIDYING = 300;
 
+  /** More than a second of writes takes, with its log and its compactions. */
+  private static final long NEAR_BYTES = 1L << 30;
+
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int GLANCES_PER_PERIOD = 20;
+
   private final LongSupplier freeBytes;
   private final RocksStore store;
   private long checksShort;
+  private boolean isNearlyShort;
 
   /** The store's own thread asks for {@code freeBytes} too. */
   public Headroom(LongSupplier freeBytes, RocksStore store) {
@@ -33,11 +41,11 @@ public final class Headroom {
     this.store = store;
   }
 
-  /** Call it about once a second. */
+  /** Call it in turn with {@link #awaitNextCheck}. */
   public boolean isShort() {
     long free = freeBytes.getAsLong();
-    long wanted =
-        WRITING_BYTES + Math.min(store.counters().diskBytes(), RocksStore.COMPACTION_BYTES_MAX);
+    long wanted = wantedBytes();
+    isNearlyShort = free >= wanted && free - wanted < NEAR_BYTES;
     if (free >= wanted) {
       if (checksShort > 0) {
         log.info("The disk has room again");
@@ -56,5 +64,25 @@ public final class Headroom {
       store.tidy(() -> freeBytes.getAsLong() - UNTOUCHED_BYTES);
     }
     return true;
+  }
+
+  /**
+   * Waits a second, or until the disk gets short: a second's writes could take all that is left.
+   */
+  public void awaitNextCheck() throws InterruptedException {
+    if (!isNearlyShort) {
+      Thread.sleep(PERIOD);
+      return;
+    }
+    for (int i = 0; i < GLANCES_PER_PERIOD; i++) {
+      Thread.sleep(PERIOD.dividedBy(GLANCES_PER_PERIOD));
+      if (freeBytes.getAsLong() < wantedBytes()) {
+        return;
+      }
+    }
+  }
+
+  private long wantedBytes() {
+    return WRITING_BYTES + Math.min(store.compactableBytes(), RocksStore.COMPACTION_BYTES_MAX);
   }
 }

@@ -3,7 +3,6 @@ package dev.holdfast.server.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -12,21 +11,21 @@ import java.util.function.Consumer;
  * Writing is the only test that also knows of quotas.
  */
 public final class RoomProbe implements AutoCloseable {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int PROBE_BYTES = 4096;
 
   private final Thread thread;
   private volatile boolean closed;
 
   /**
-   * @param eachSecond runs on the probe's thread, so it may wait for the disk
+   * @param onChecked is told, about once a second, whether the disk is short of room
    */
-  public RoomProbe(Path file, Runnable eachSecond, Consumer<Throwable> stopNode) {
+  public RoomProbe(
+      Path file, Headroom headroom, Consumer<Boolean> onChecked, Consumer<Throwable> stopNode) {
     thread =
         Thread.ofPlatform()
             .name("room-probe")
             .daemon()
-            .start(() -> probe(file, eachSecond, stopNode));
+            .start(() -> probe(file, headroom, onChecked, stopNode));
   }
 
   @Override
@@ -40,11 +39,12 @@ public final class RoomProbe implements AutoCloseable {
     }
   }
 
-  private void probe(Path file, Runnable eachSecond, Consumer<Throwable> stopNode) {
+  private void probe(
+      Path file, Headroom headroom, Consumer<Boolean> onChecked, Consumer<Throwable> stopNode) {
     try {
       while (true) {
-        eachSecond.run();
-        Thread.sleep(PERIOD);
+        onChecked.accept(headroom.isShort());
+        headroom.awaitNextCheck();
         // A new file each time: ext4 flushes one that is truncated and written again.
         Files.deleteIfExists(file);
         Files.write(file, new byte[PROBE_BYTES]);

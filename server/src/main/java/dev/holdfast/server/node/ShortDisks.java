@@ -48,6 +48,11 @@ final class ShortDisks {
   Set<Integer> review() {
     reviewsLeft.replaceAll((_, left) -> left - 1);
     reviewsLeft.values().removeIf(left -> left < 0);
+    return refusing();
+  }
+
+  /** Like {@link #review}, but it may be called at any time, since it forgets nothing. */
+  Set<Integer> refusing() {
     if (reviewsLeft.isEmpty()) {
       return Set.of();
     }

@@ -143,6 +143,11 @@ public final class RocksStore implements Store, AutoCloseable {
     submit(() -> writeBack.filling().whenDrained(() -> untidy.offer(tidying)));
   }
 
+  /** The tables, and the rows in memory that will join them. Any thread may ask. */
+  public long compactableBytes() {
+    return database.unflushedBytes() + database.diskBytes();
+  }
+
   /** Any thread may ask. */
   public StoreCounters counters() {
     return spaces.counters();

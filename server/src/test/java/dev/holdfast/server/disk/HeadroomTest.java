@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.log.Changes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,11 +63,40 @@ class HeadroomTest {
     }
   }
 
+  @Test
+  void rowsThatAreStillInMemoryWillNeedRoomForACompactionToo() throws IOException {
+    try (var run = new Run(data, 1)) {
+      foldRows(run);
+      run.folder.store().pin().close(); // Waits until the database has them.
+
+      assertThat(isShortWith(Headroom.WRITING_BYTES + KEPT_BYTES / 2, run)).isTrue();
+    }
+  }
+
+  @Test
+  void aDiskThatIsNearlyShortIsWatchedBetweenChecksUntilItIs() throws Exception {
+    try (var run = new Run(data, 1)) {
+      long enough = Headroom.WRITING_BYTES + KEPT_BYTES;
+      var free = new ArrayDeque<>(List.of(enough, enough, 0L));
+      var headroom = new Headroom(free::remove, run.folder.store());
+      assertThat(headroom.isShort()).isFalse();
+
+      headroom.awaitNextCheck();
+
+      assertThat(free).isEmpty();
+    }
+  }
+
   private static boolean isShortWith(long freeBytes, Run run) {
     return new Headroom(() -> freeBytes, run.folder.store()).isShort();
   }
 
   private static void keepRows(Run run) {
+    foldRows(run);
+    run.checkpoint();
+  }
+
+  private static void foldRows(Run run) {
     var rows = new Changes();
     var random = new Random(1);
     for (int i = 0; i < 64; i++) {
@@ -74,6 +105,5 @@ class HeadroomTest {
       rows.put(new byte[] {1, (byte) i}, value);
     }
     run.fold(3, rows, 10);
-    run.checkpoint();
   }
 }

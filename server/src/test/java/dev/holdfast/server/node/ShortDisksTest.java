@@ -40,6 +40,16 @@ class ShortDisksTest {
   }
 
   @Test
+  void theRefusalIsKnownBetweenReviewsAndAskingForgetsNothing() {
+    disks.onAnnounced(A);
+    disks.onAnnounced(C);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(disks.refusing()).containsExactly(SHARD);
+    }
+  }
+
+  @Test
   void aVoterThatIsDownHasNoRoom() {
     inSync = List.of(A, B);
     disks.onAnnounced(B);
