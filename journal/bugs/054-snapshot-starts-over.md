@@ -1,6 +1,6 @@
 # Re-seeding did not finish under load
 
-**Fixed.** An install may take up to about 32 s, and a shard's writes yield to a new replica that is slower than they are (see the end).
+**Fixed.** An install may take up to about 32 s, and a shard's writes yield to a new replica that is slower than they are (see the end). **Open** for a trusted voter that is always slower than its shard.
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 
@@ -30,10 +30,11 @@ Writes now yield to a newcomer, which is a learner or a copy that is not trusted
 The shard may then write a third of what the newcomer takes, and the snapshot needs no credit. So the entries dwindle, and the keys go twice as fast as the shard can grow.
 The tests are `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` and the four after it.
 
-**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the rest, reads included. It takes only a window of writes during the install. If that newcomer hangs, or dies during its install, the shard waits for up to 32 s.
-A newcomer with a failing disk is best drained or stopped.
+**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the rest, reads included. It takes only a window of writes during the install. If that newcomer hangs, the shard waits for up to 32 s, [and so do its timers](timers-wait-for-a-newcomer.md).
+It does not wait for [one that has died](a-dead-newcomer-stopped-its-shard.md), or [again and again in vain](a-hopeless-newcomer-stopped-its-shard.md). A newcomer with a failing disk is best drained or stopped.
 
 **What we chose not to do.** Writes never yield to a trusted voter, which keeps its old copy meanwhile. Otherwise one bad disk could slow a shard that has a sound majority. One that is always slower than its shard stays behind until the load falls.
+The shard is a copy short meanwhile. `SeedingStoriesTest.aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame` shows that, and is expected to fail.
 
 **What was tried and failed.** We first allowed a window of writes and half of the keys sent, and only from the third snapshot. Where the pin held, the first two lasted so long that the shard had grown out of reach.
 And a patience of one second lost a nearly finished copy to one slow sync.

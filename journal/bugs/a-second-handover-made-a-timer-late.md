@@ -15,5 +15,6 @@ The provider kept failing the hold's charge, and the hold was still open a secon
 
 **What we did not do.** An owner that dies or is stopped cannot wait, so its successor still begins a wait of its own. So does the successor of an older owner whose timer happens to be waiting after a stall.
 To cut that wait short could expire [an approved hold](001-approved-hold-expires.md), which is worse than to be late.
+That remains **open**. `LostAnswerStoriesTest.norDoesThatTimersWaitBeginAgainWhenTheHeirDies` shows it, and is expected to fail.
 
 **A tester's attack on the latest fix.** A drain of a node whose shards had thousands of overdue timers ended in 6 s, with no gap in writes over 0.1 s. The tester did not stage a timer that waits for an inherited call.

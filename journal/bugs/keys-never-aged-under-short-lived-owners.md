@@ -11,4 +11,6 @@ Age is still only what some owner has seen pass on its monotonic clock. An owner
 
 **The test.** `RequestKeysTest.keysLiveAnHourAndGoAwayThoughOwnersLastOnlySoManySeconds`.
 
+**What remains.** Keys do not age while every owner lasts under 3.5 s. `RequestKeysTest.andAlsoIfNoOwnerLastsOverThreeSeconds` shows that, and is expected to fail.
+
 **The cost.** Up to six more log entries of a few bytes after each change of owner.

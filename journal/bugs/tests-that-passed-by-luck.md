@@ -55,5 +55,5 @@ These stories still fail under a few salts. They are deterministic, so they cann
 |---|---|---|
 | `HandoverStoriesTest.theOwnerGoesOnIfTheCoordinatorDiesBeforeTheClaim` | 311, 406, and 4 of the 1,000 from 1000 | The hold takes 100.1 to 103.5 ms, where 100 are allowed. The owner may pause for 70 ms and two ticks; we suppose that a slow sync adds the rest. |
 | `LateReturnStoryTest` | 442, of about 75, and 18 at a later commit | While the returning node has its four copies arriving, the balancer evens out two other nodes, and later moves that replica again. It costs one needless copy. |
-| `SeedingStoriesTest`, the stories of a slow spare that writes wait for | 39, of 40, and 13, of 20 at a later commit | Once 646 writes had passed where the setting allows 600, and once the spare was not a voter in time. Neither was traced. |
+| `SeedingStoriesTest`, the stories of a slow spare that writes wait for | 39, of 40, and 13, of 20 at a later commit | Once 646 writes had passed where the setting allows 600, and once the spare was not a voter in time. One draw in 64 is ten times as long, and the story's slow disk magnifies that. With 39 the spare's snapshot began 1.6 s after the plan, and the writes of that time count against the 600. With 13 its install took 44 s, which is [longer than writes ever wait](a-hopeless-newcomer-stopped-its-shard.md). |
 | `SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` | all | The salt is not passed to the other process. |

@@ -96,6 +96,33 @@ class LostAnswerStoriesTest extends Stories {
     assertThat(awaitOwnerOtherThan(b)).isSameAs(c);
   }
 
+  @Test
+  @KnownBug("a-second-handover-made-a-timer-late")
+  void norDoesThatTimersWaitBeginAgainWhenTheHeirDies() {
+    givenReplicas(3);
+    brief = world.addShow("brief", 10, 0, 100);
+    answer(brief.create(() -> {}).persist());
+    world.provider.setFailureRate(1);
+    var request = brief.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(b);
+    hold = answer(request).json().required("hold").stringValue();
+    long due = world.scheduler.now() + millis(100);
+    proposeHandoverTo(c);
+    awaitOwnerOtherThan(a);
+    pass(millis(600));
+
+    c.kill();
+    long killed = world.scheduler.now();
+    awaitOwnerOtherThan(c);
+    long ownerless = world.scheduler.now() - killed;
+
+    pass(due + ownerless + seconds(1) - world.scheduler.now());
+    var read = brief.readHold(hold).sendTo(b);
+    pass(millis(50));
+    assertThat(read.outcome().map(it -> it.json().required("state").stringValue()))
+        .as("the hold, after a second with an owner")
+        .contains("expired");
+  }
+
   /** As the balancer would, if it ran on the successor's node. */
   private void proposeHandoverTo(Machine successor) {
     byte[] proposal = MessageCodec.encode(new Message.HandOver(record(), successor.id()));

@@ -10,6 +10,7 @@ import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An empty disk is filled while its shards take writes, and harms nobody meanwhile. */
 class SeedingStoriesTest extends Stories {
   private int seats;
+  private BoxOffice brief;
+  private String briefHold;
+  private long dueAt;
 
   @BeforeEach
   void shrinkMemory() {
@@ -130,16 +134,73 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  void neitherWritesNorTimersWaitForOneThatIsKilledDuringItsInstall() {
+    givenAnInstallThatWritesWaitFor();
+
+    d.kill();
+
+    assertThatAHoldExpiresOnTime();
+    seats = 0;
+    holdSeats(100);
+    d.drive().slowTables(0);
+    itEndsWell();
+  }
+
+  @Test
+  @KnownBug("timers-wait-for-a-newcomer")
+  void norDoTimersWaitForOneThatIsStillInstalling() {
+    givenAnInstallThatWritesWaitFor();
+
+    assertThatAHoldExpiresOnTime();
+  }
+
+  @Test
+  void writesThatHaveWaitedInVainDoNotWaitForTheNextInstallToo() {
+    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+
+    for (int second = 0; second < 15; second++) {
+      long version = busy.show().newest();
+      int end = seats + 100;
+      writeTo(busy, () -> seats == end);
+      assertThat(busy.show().newest()).as("in second %d", second).isGreaterThan(version);
+    }
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isGreaterThan(1);
+  }
+
+  @Test
+  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
+  void andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait() {
+    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+
+    writeTo(busy, () -> record().voters().contains(d.replica()) || seats == 6000);
+
+    assertThat(record().voters()).contains(d.replica());
+  }
+
+  @Test
+  void writesYieldToItAgainAfterARespite() {
+    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+    d.drive().slowTables(seconds(2));
+
+    writeTo(busy, () -> record().voters().contains(d.replica()));
+
+    assertThat(record().voters()).contains(d.replica());
+  }
+
+  @Test
+  @KnownBug("054-snapshot-starts-over")
+  void aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame() {
+    BoxOffice busy = givenASlowVoterThatIsBehind();
+
+    writeTo(busy, () -> status(a).inSync().contains(c.id()) || seats == 8000);
+
+    assertThat(status(a).inSync()).as("in sync after a minute").contains(c.id());
+  }
+
+  @Test
   void writesNeverYieldToASlowVoterThatAlreadyCounts() {
-    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
-    givenReplicas(3);
-    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
-    answer(busy.create(() -> {}).persist());
-    c.pause();
-    writeTo(busy, () -> seats == 200);
-    c.drive().slowDown(600);
-    c.resume();
-    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == 4);
+    BoxOffice busy = givenASlowVoterThatIsBehind();
     long version = busy.show().newest();
     int end = seats + 1000;
 
@@ -252,6 +313,68 @@ class SeedingStoriesTest extends Stories {
     writeTo(busy, () -> seats == 600);
     assertThat(busy.show().newest()).as("writes so far").isLessThan(600);
     return busy;
+  }
+
+  private BoxOffice givenASlowVoterThatIsBehind() {
+    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.pause();
+    writeTo(busy, () -> seats == 200);
+    c.drive().slowDown(600);
+    c.resume();
+    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == 4);
+    return busy;
+  }
+
+  /** The longest wait is 3.2 s here, a tenth of the usual, and each install takes longer. */
+  private BoxOffice givenASpareThatWritesHaveWaitedForInVain() {
+    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 10);
+    givenReplicasAndSpares(3, 1);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    writeTo(busy, () -> seats == 100);
+    d.drive().slowSyncs(millis(20));
+    d.drive().slowTables(seconds(5));
+    beginMove(a, b, d);
+    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_INSTALLED) == 1);
+    long until = world.scheduler.now() + seconds(4);
+    writeTo(busy, () -> world.scheduler.now() > until);
+    return busy;
+  }
+
+  /** The spare's install outlasts the story, and a hold of another show is due in a second. */
+  private void givenAnInstallThatWritesWaitFor() {
+    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    givenReplicasAndSpares(3, 1);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    brief = world.addShow("brief", 10, 0, 6_000);
+    answer(brief.create(() -> {}).persist());
+    writeTo(busy, () -> seats == 100);
+    var request = brief.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(a);
+    briefHold = answer(request).json().required("hold").stringValue();
+    dueAt = world.scheduler.now() + seconds(6);
+    d.drive().slowSyncs(millis(20));
+    d.drive().slowTables(seconds(20));
+    beginMove(a, b, d);
+    writeTo(busy, () -> world.scheduler.now() > dueAt - seconds(2));
+    long version = busy.show().newest();
+    writeTo(busy, () -> world.scheduler.now() > dueAt - seconds(1));
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isEqualTo(1);
+    assertThat(busy.show().newest()).as("writes are waiting").isEqualTo(version);
+  }
+
+  private void assertThatAHoldExpiresOnTime() {
+    pass(dueAt + seconds(1) - world.scheduler.now());
+    Errand read = brief.readHold(briefHold).sendTo(a);
+    pass(millis(100));
+
+    assertThat(read.outcome().map(hold -> hold.json().required("state").stringValue()))
+        .as("the hold, a second after its time")
+        .contains("expired");
   }
 
   private void writeTo(BoxOffice busy, BooleanSupplier until) {

@@ -75,6 +75,11 @@ public final class Liveness {
     heartbeatTimes.remove(node);
   }
 
+  /** Whether its link has stayed open since its last heartbeat, however long ago that was. */
+  public boolean isLinked(NodeId node) {
+    return heartbeatTimes.containsKey(node);
+  }
+
   public boolean isUp(NodeId node) {
     Long heardAt = heartbeatTimes.get(node);
     return node.equals(self.node())

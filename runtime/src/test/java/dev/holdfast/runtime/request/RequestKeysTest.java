@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -228,6 +229,18 @@ class RequestKeysTest {
     }
 
     assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+  }
+
+  @Test
+  void andAlsoIfNoOwnerLastsOverThreeSeconds() {
+    rig.a.send(increment.withKey("k", false));
+    for (int second = 3; second <= 5 * 3600; second += 3) {
+      rig.leap(Duration.ofSeconds(3));
+      rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    }
+
+    assertThat(rig.store.count(Layout.REQUEST_KEYS)).as("the known bug still shows").isPositive();
+    Assumptions.abort("known bug: journal/bugs/keys-never-aged-under-short-lived-owners.md");
   }
 
   private ObjectRequest taken(long version) {
