@@ -16,3 +16,5 @@ An auction's closing timer came due under a jar that could not run it. When the 
 
 - A later timer of the same object passed the one that waited, so that lots which had been won were settled as unsold. A timer that cannot run now blocks its lane, also for those already in the mailbox, and the lane starts again in order (`RollbackTest.noLaterTimerPassesOneThatWaits`). That case now holds.
 - Their 15,000 attempts a second made other objects' timers up to 9 s late, as they did before the fix. The rest now grows by 2 ms for each lane of the shard, up to 50 s (`theMoreObjectsWaitTheLessOftenEachIsTried`).
+
+With the longer rests, that case holds too.

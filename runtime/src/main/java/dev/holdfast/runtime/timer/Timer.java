@@ -79,9 +79,9 @@ final class Timer extends Row implements Event {
   public void run(Turn turn) {
     // If the clock has been set back, or something else must go first, the row stays, and comes due
     // again.
-    if (dueMillis > turn.wallMillis()
-        || Objects.requireNonNull(lane).isBlocked()
-        || timers.isHeld(turn.address())) {
+    Lane own = Objects.requireNonNull(lane);
+    if (dueMillis > turn.wallMillis() || own.isBlocked() || timers.isHeld(turn.address())) {
+      own.block();
       turn.emit(new Ending());
     } else if (timers.awaitsAnAnswer(turn)) {
       long lateMillis = turn.wallMillis() - dueMillis;

@@ -107,6 +107,28 @@ class ManyTimersTest {
   }
 
   @Test
+  void timersThatAnAnswerSendsBackKeepTheirOrder() {
+    start(Limits.DEFAULTS);
+    rig.turn("x", it -> it.calls.post("/", "q"));
+    rig.turn("x", it -> IntStream.range(1000, 1700).forEach(i -> it.timers.set("t" + i, SECOND)));
+    rig.poison.add("q=a");
+    rig.onLine =
+        line -> {
+          if (line.equals("t1000")) {
+            rig.calls.getLast().answer(200, "a");
+          }
+        };
+    rig.passMillis(1050);
+    assertThat(rig.diary("x").size()).isBetween(1, 699);
+
+    rig.poison.clear();
+    rig.service = call -> call.answer(200, "a");
+    rig.passMillis(3000);
+
+    assertThat(rig.diary("x")).filteredOn(it -> it.startsWith("t")).hasSize(700).isSorted();
+  }
+
+  @Test
   void dueTimersWaitForRoomInTheLog() {
     start(Limits.DEFAULTS);
     set("x", 200, SECOND);

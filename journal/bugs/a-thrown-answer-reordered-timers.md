@@ -1,0 +1,13 @@
+# When an answer's handler threw, later timers passed earlier ones
+
+An object had 1,500 timers due a millisecond apart, and the handler of one of its answers threw once. 274 later timers then fired before 256 earlier ones, which might have cancelled them.
+
+**Found by** a tester of the fixes, on real processes at 01ba303.
+
+**Cause.** Timers in the mailbox go back to their lane while an answer must go first, and they joined it behind the later ones.
+
+**Fix.** Any timer that goes back blocks its lane, which [then starts again in order](a-waiting-timer-did-not-look-late.md).
+
+**Test.** `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` fails without the fix, and the first case now holds.
+
+**Cost.** The lane waits until all that it had in the mailbox are back.
