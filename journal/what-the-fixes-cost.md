@@ -41,6 +41,7 @@ The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor t
 | On SIGTERM | A node with calls under way takes up to three seconds longer to stop |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |
+| While a follower cannot reach the coordinator | If it has heard of the last takeover only from a peer, and must cut its log or take a snapshot, it [does not catch up](bugs/a-paused-witness.md) |
 | When the coordinator or most disks of a shard have gone back in time | Nodes stop, or the shard stays shut, until an operator acts ([020](bugs/020-a-rolled-back-coordinator.md), [025](bugs/025-all-disks-rolled-back.md)) |
 
 Each bug's own file has its smaller costs, most of which were not measured apart.

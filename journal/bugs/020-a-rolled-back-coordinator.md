@@ -32,6 +32,7 @@ It does not cover a node that noted nothing after the coordinator's copy was mad
 or make up for the lost notes, before the look. So the node compares the count after every read of records and before it uses them, and writes a note only onto a count that it has compared (`RollbackGuard.vouchForReads`).
 The tests are `JoiningTest.soDoesOneThatWasCutOffAndItTakesNoRecordOfThatHistory` and the one after it. It costs one more small read in each claim and each batch of hints, which we did not time.
 A rollback that lost only notes now also stops the cluster if one of a running node's records changes before that node has looked.
+Peers carry records too, which that fix [overlooked](a-paused-witness.md).
 
 **Tests.** Three stories in `RebuildStoriesTest` that roll the coordinator back; `EnsembleMemberTest` for disks that went back; `JoiningTest`, `RecoveryTest`, `ShardMapTest` and `RebuildTest`.
 

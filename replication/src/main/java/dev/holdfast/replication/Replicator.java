@@ -79,7 +79,7 @@ public final class Replicator {
     var recovery = new Recovery(registration, disk, ports.mark().read());
     host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
     for (ShardRecord record : registration.records()) {
-      map.learn(record);
+      map.learnFromCoordinator(record);
       replicas.put(record.shard(), new Replica(host, record, recovery.recover(record)));
     }
     map.onChange(this::onRecord);
@@ -281,6 +281,7 @@ public final class Replicator {
     if (replica != null) {
       replica.onMessage(from, message);
       if (replica.isDisowned()) {
+        retire(replica);
         drop(replica);
       }
     } else if (record != null) {
@@ -298,8 +299,7 @@ public final class Replicator {
       // R6: a copy that a rebuild left out may be the only one. It has no vote, and just waits.
       replica.onRecord(record);
     } else if (ready) {
-      host.keeper().keep(record);
-      drop(replica);
+      leave(replica, record);
     } else {
       putOff.add(record.shard());
     }
@@ -316,7 +316,7 @@ public final class Replicator {
     coordinator.readFresh(
         shard,
         fresh -> {
-          map.learn(fresh);
+          map.learnFromCoordinator(fresh);
           beingRead.remove(shard);
           ShardRecord record = Objects.requireNonNull(map.record(shard));
           if (isMember(record)) {
@@ -327,13 +327,42 @@ public final class Replicator {
   }
 
   /**
+   * D7: a peer's word is enough to stop taking part. The copy, and the record that this node
+   * remembers, are the evidence against a second history, and go only on the coordinator's word.
+   */
+  private void leave(Replica replica, ShardRecord without) {
+    retire(replica);
+    Runnable dropIfVouchedFor =
+        () -> {
+          if (map.isVouchedFor(without)) {
+            host.keeper().keep(without);
+            drop(replica);
+          }
+        };
+    if (map.isVouchedFor(without)) {
+      dropIfVouchedFor.run();
+    } else {
+      coordinator.readFresh(
+          without.shard(),
+          fresh -> {
+            map.learnFromCoordinator(fresh);
+            dropIfVouchedFor.run();
+          });
+    }
+  }
+
+  private void retire(Replica replica) {
+    replicas.remove(replica.record().shard());
+    beingDropped.add(replica.record().shard());
+    replica.retire();
+  }
+
+  /**
    * C3: the next copy waits until this one is gone from the disk. Otherwise a kill could bring back
    * this one's store under the next one's log and trust, and after an accepted loss those differ.
    */
   private void drop(Replica replica) {
     int shard = replica.record().shard();
-    replicas.remove(shard);
-    beingDropped.add(shard);
     replica.drop(() -> {
       beingDropped.remove(shard);
       onRecord(Objects.requireNonNull(map.record(shard)));

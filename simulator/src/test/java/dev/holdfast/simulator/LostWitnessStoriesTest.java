@@ -1,9 +1,13 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeCoordinator;
@@ -24,19 +28,61 @@ class LostWitnessStoriesTest extends Stories {
   @Test
   void aSecondHistoryThatHasOvertakenTheTrueOneDoesNotGetItsCopiesDeleted() {
     moveOnAndPutTheFirstVotersBack();
-    long reached =
-        coordinator().history(0).stream().mapToLong(ShardRecord::version).max().orElse(0);
-    await(() -> world.cluster.service(0).isPresent());
-    while (record().version() <= reached) {
-      restart(owner());
-      pass(seconds(2));
-    }
+    overtake();
 
     Stream.of(d, e).forEach(Machine::start);
     pass(seconds(5));
 
     assertThat(List.of(d, e)).allMatch(it -> it.folder().open().shardsHeld().contains(0));
     assertThat(machines()).noneMatch(Machine::isRunning);
+  }
+
+  @Test
+  void witnessesThatWerePausedDeleteNothingOnAPeersWord() {
+    Runnable goBack = moveOn();
+    hold(a, 14);
+    pass(seconds(6));
+    overtakeThePausedWitnesses(goBack);
+
+    Stream.of(d, e).forEach(Machine::resume);
+    pass(seconds(10));
+
+    assertThat(List.of(d, e)).allMatch(it -> it.folder().open().shardsHeld().contains(0));
+    assertThatARestartOfDStopsAll();
+  }
+
+  @Test
+  void norIsOneOverwrittenWhomTheSecondHistoryRecruits() {
+    Runnable goBack = moveOn();
+    hold(a, 14);
+    pass(seconds(6));
+    LogPoint end = status(d).end();
+    overtakeThePausedWitnesses(goBack);
+
+    recruitD();
+
+    assertThat(d.status(0).map(ShardStatus::end)).contains(end);
+    assertThatARestartOfDStopsAll();
+  }
+
+  @Test
+  void aFollowerCutsItsTailOnlyOnceTheCoordinatorHasNamedTheOwner() {
+    givenReplicas(3);
+    pass(seconds(1));
+    loseCoordinator(a);
+    partition(a);
+    ask(a, 14);
+    awaitOwnerOtherThan(a);
+    LogPoint end = status(a).end();
+
+    healLinks();
+    await(() -> status(a).record().epoch() == record().epoch());
+    pass(seconds(3));
+    assertThat(status(a).end()).isEqualTo(end);
+
+    regainCoordinator(a);
+    awaitNext(Moment.TAIL_TRUNCATED);
+    itEndsWell();
   }
 
   @Test
@@ -84,17 +130,60 @@ class LostWitnessStoriesTest extends Stories {
 
   /** Returns a hold that only d and e still have. They are down, and all else has gone back. */
   private String moveOnAndPutTheFirstVotersBack() {
+    Runnable goBack = moveOn();
+    String hold = hold(a, 14);
+    pass(seconds(6));
+    machines().forEach(Machine::cutPower);
+    goBack.run();
+    return hold;
+  }
+
+  /** Moves the shard to a, d and e. Returns what puts the coordinator and the first voters back. */
+  private Runnable moveOn() {
     givenReplicasAndSpares(3, 2);
     Runnable rollBack = coordinator().snapshot();
     List<DataFolder> old = imagesOf(a, b, c);
     move(a, c, d);
     move(a, d, e);
-    String hold = hold(a, 14);
-    pass(seconds(6));
-    machines().forEach(Machine::cutPower);
-    rollBack.run();
-    rebootOn(old);
-    return hold;
+    return () -> {
+      rollBack.run();
+      rebootOn(old);
+    };
+  }
+
+  /** Once they resume, d and e will hear their peers before the coordinator. */
+  private void overtakeThePausedWitnesses(Runnable goBack) {
+    Stream.of(d, e).forEach(Machine::pause);
+    loseCoordinator(d, e);
+    goBack.run();
+    overtake();
+  }
+
+  private void recruitD() {
+    beginMove(owner(), owner() == a ? b : a, d);
+    pass(millis(50));
+    d.resume();
+    pass(seconds(3));
+    assertThat(status(d).record().epoch()).isEqualTo(record().epoch());
+  }
+
+  private void overtake() {
+    long reached =
+        coordinator().history(0).stream().mapToLong(ShardRecord::version).max().orElse(0);
+    await(() -> world.cluster.service(0).isPresent());
+    while (record().version() <= reached) {
+      restart(owner());
+      pass(seconds(2));
+    }
+  }
+
+  /** The simulated coordinator looks for a rollback only when a node starts. */
+  private void assertThatARestartOfDStopsAll() {
+    d.kill();
+    regainCoordinator(d);
+    d.start();
+    pass(seconds(5));
+    assertThat(machines()).noneMatch(Machine::isRunning);
   }
 
   private void assertShutOrHeldBy(String hold) {

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMap {
   private final @Nullable ShardRecord[] records;
+  private final @Nullable ShardRecord[] vouched;
   private final List<Consumer<ShardRecord>> listeners = new ArrayList<>();
 
   public ShardMap(int shardCount) {
     records = new ShardRecord[shardCount];
+    vouched = new ShardRecord[shardCount];
   }
 
   public int shardCount() {
@@ -39,14 +41,40 @@ public final class ShardMap {
     if (record.shard() >= records.length) {
       throw new MalformedException("no such shard: " + record.shard());
     }
-    ShardRecord known = records[record.shard()];
-    if (known == null || (known.version() < record.version() && record.mayFollow(known))) {
+    if (isNews(record, records[record.shard()])) {
       records[record.shard()] = record;
       listeners.forEach(listener -> listener.accept(record));
     }
   }
 
+  /**
+   * Takes a record that this node has from the coordinator itself. Only those have been checked
+   * against a rollback: a peer's may be of a second history that has overtaken the true one (D7).
+   */
+  public void learnFromCoordinator(ShardRecord record) {
+    if (isNews(record, vouched[record.shard()])) {
+      vouched[record.shard()] = record;
+    }
+    learn(record);
+  }
+
+  /** Whether the coordinator itself has shown this node that record, or one made from it. */
+  public boolean isVouchedFor(ShardRecord record) {
+    ShardRecord shown = vouched[record.shard()];
+    return shown != null && shown.mayFollow(record);
+  }
+
+  /** The same for the record's epoch and owner, whatever has changed within that epoch. */
+  public boolean isEpochVouchedFor(ShardRecord record) {
+    ShardRecord shown = vouched[record.shard()];
+    return shown != null && shown.epoch() == record.epoch() && record.mayFollow(shown);
+  }
+
   public void onChange(Consumer<ShardRecord> listener) {
     listeners.add(listener);
+  }
+
+  private static boolean isNews(ShardRecord record, @Nullable ShardRecord known) {
+    return known == null || (known.version() < record.version() && record.mayFollow(known));
   }
 }

@@ -6,7 +6,8 @@ import java.util.function.Consumer;
 
 /**
  * Keeps the shards' records. Besides answering these calls it offers hints, which may be late or
- * missing: records go to {@code ShardMap.learn}, and the roster to {@code Replicator.onRoster}.
+ * missing: records go to {@code ShardMap.learnFromCoordinator}, and the roster to {@code
+ * Replicator.onRoster}.
  */
 public interface Coordinator {
   /**

@@ -1,5 +1,7 @@
 package dev.holdfast.replication.recovery;
 
+import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.Shelf;
 import dev.holdfast.replication.port.Store;
@@ -66,6 +68,31 @@ public record FoundDisk(
     }
     logged.addAll(folded.keySet());
     return logged;
+  }
+
+  /**
+   * The shards whose copy has entries, but none from the epoch of its remembered record. That
+   * record may be a peer's, of a second history, which has yet to overwrite the copy (D7).
+   */
+  public Set<Integer> shardsBehindTheirRecords() {
+    var epochs = new TreeMap<Integer, Long>();
+    var behind = new TreeSet<Integer>();
+    folded.forEach((shard, point) -> epochs.put(shard, point.epoch()));
+    for (byte[] bytes : records) {
+      switch (LogRecord.decode(bytes)) {
+        case LogRecord.Appended(int shard, _, List<Entry> entries) when !entries.isEmpty() ->
+            epochs.merge(shard, entries.getLast().epoch(), Math::max);
+        case LogRecord.Dropped(int shard) -> epochs.remove(shard);
+        default -> {}
+      }
+    }
+    for (ShardRecord record : Remembered.on(this).records()) {
+      long epoch = epochs.getOrDefault(record.shard(), 0L);
+      if (epoch > 0 && epoch < record.epoch()) {
+        behind.add(record.shard());
+      }
+    }
+    return behind;
   }
 
   /** The latest run that the disk shows, or 0. */

@@ -68,6 +68,26 @@ public record Rollback(String evidence) {
                         describe(known))));
   }
 
+  /**
+   * Finds what {@link #findOvertaken} cannot, at the start of a node that has saved a second
+   * history's record on a peer's word, and so remembers the very one that the coordinator has.
+   *
+   * @param behind see {@link FoundDisk#shardsBehindTheirRecords}
+   */
+  public static Optional<Rollback> findOvertakenCopy(
+      NodeId witness, Collection<Integer> behind, boolean hasLostNotes) {
+    return behind.stream()
+        .filter(_ -> hasLostNotes)
+        .findFirst()
+        .map(shard ->
+            new Rollback(
+                ("it has forgotten what node %s last told it, and has shard %d at an epoch of which"
+                        + " that node's copy holds nothing. These may be two histories, of which a"
+                        + " rebuild would keep the coordinator's, so first copy that node's data"
+                        + " folder")
+                    .formatted(witness, shard)));
+  }
+
   /** What happened, and what the operator must do. */
   public String explanation() {
     return "the coordinator's data is out of date: "

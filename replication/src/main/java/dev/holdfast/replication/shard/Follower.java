@@ -96,6 +96,9 @@ final class Follower implements Role {
       host.send(from, new Message.Gap(replica.shard(), replica.epoch()));
       return;
     }
+    if (wouldCutTail(append) && !replica.mayYieldTo(from)) {
+      return; // The owner will offer these again.
+    }
     if (host.copies.isStoreBehind(copy)) {
       // At one fold a period, like its owner, it would never gain on a shard that is always full.
       host.copies.foldSoon();
@@ -118,7 +121,11 @@ final class Follower implements Role {
 
   private void onSnapshotPart(Peer from, Message.SnapshotPart part) {
     // A claimant that gave up may still hear from its lenders, whose parts must not be mixed.
-    if (from.equals(replica.record().owner()) && admit(from.node(), part.to(), part.last())) {
+    if (!from.equals(replica.record().owner()) || !admit(from.node(), part.to(), part.last())) {
+      return;
+    }
+    // Nothing is given up if the owner's log is known to hold all of this one.
+    if (matched >= copy.log().end() || replica.mayYieldTo(from.node())) {
       lender.stop();
       snapshots.onPart(from.node(), part);
     }
@@ -133,7 +140,9 @@ final class Follower implements Role {
       return false;
     }
     if (theirs != null && copy.contradicts(theirs)) {
-      replica.disown();
+      if (replica.mayYieldTo(from)) {
+        replica.disown();
+      }
       return false;
     }
     return true;
@@ -146,6 +155,12 @@ final class Follower implements Role {
     return count == 0
         ? previous
         : new LogPoint(append.entries().get(count - 1).epoch(), previous.position() + count);
+  }
+
+  private boolean wouldCutTail(Message.Append append) {
+    ShardLog log = copy.log();
+    LogPoint last = lastPointUpTo(log.end(), append);
+    return last.position() > log.base().position() && !log.contains(last);
   }
 
   private void accept(long after, List<Entry> entries) {

@@ -24,10 +24,11 @@ public final class Replica {
   private ShardRecord record;
   private Role role;
   private boolean flushWanted;
-  private boolean dropped;
+  private boolean retired;
   private boolean awake;
   private long stirredAt;
   private boolean disowned;
+  private boolean reading;
 
   public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
     this.host = host;
@@ -133,21 +134,25 @@ public final class Replica {
     return disowned;
   }
 
-  /** Deletes the copy, because it is disowned or a newer record leaves this node out. */
-  public void drop(Runnable done) {
-    dropped = true;
+  /** Ends this node's part, because it is disowned or a newer record leaves it out. */
+  public void retire() {
+    retired = true;
     role.end();
+  }
+
+  /** Deletes the copy of a replica that has retired. */
+  public void drop(Runnable done) {
     host.copies.drop(copy, done);
     report(Event.Kind.COPY_DROPPED);
   }
 
   /** Ticks a replica that is awake, and says whether it stays so. */
   boolean tick() {
-    if (!dropped) {
+    if (!retired) {
       role.tick();
     }
     awake =
-        !dropped && !(role.isAtRest() && host.hasPassed(host.settings.silenceNanos(), stirredAt));
+        !retired && !(role.isAtRest() && host.hasPassed(host.settings.silenceNanos(), stirredAt));
     return awake;
   }
 
@@ -169,7 +174,7 @@ public final class Replica {
 
   /** Whether a callback that {@code asker} left behind may still act. */
   boolean hasRole(Role asker) {
-    return role == asker && !dropped;
+    return role == asker && !retired;
   }
 
   void become(Role next) {
@@ -184,6 +189,29 @@ public final class Replica {
     if (record.provisional()) {
       host.keeper().keepOwned(record);
     }
+  }
+
+  /**
+   * D7: whether the coordinator itself has named this node as the epoch's owner, without which
+   * nothing in the copy gives way to its log. If not, it is asked, since hints may be lost.
+   */
+  boolean mayYieldTo(NodeId sender) {
+    if (host.map.isEpochVouchedFor(record)) {
+      Peer owner = record.owner();
+      return owner != null && owner.node().equals(sender);
+    }
+    if (!reading) {
+      reading = true;
+      host.ports
+          .coordinator()
+          .readFresh(
+              shard(),
+              fresh -> {
+                reading = false;
+                host.map.learnFromCoordinator(fresh);
+              });
+    }
+    return false;
   }
 
   /** The owner's log lacks what is durable here. Only an accepted loss (D4) excuses that. */
@@ -201,7 +229,7 @@ public final class Replica {
         .compareAndSet(
             proposed,
             current -> {
-              host.map.learn(current);
+              host.map.learnFromCoordinator(current);
               settled.run();
             });
   }
@@ -232,7 +260,7 @@ public final class Replica {
 
   void flush() {
     flushWanted = false;
-    if (!dropped) {
+    if (!retired) {
       role.flush();
       copy.write();
     }
@@ -257,7 +285,9 @@ public final class Replica {
   }
 
   private void onProgress() {
-    stir();
-    role.onProgress();
+    if (!retired) {
+      stir();
+      role.onProgress();
+    }
   }
 }

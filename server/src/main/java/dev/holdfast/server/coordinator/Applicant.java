@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * @param markedRun the run for which its mark vouches (D2), or 0
  * @param shardsHeld the shards that its store holds
  * @param remembered the records on its disk (R1)
+ * @param shardsBehind those whose copy holds nothing of its remembered record's epoch (D7)
  */
 public record Applicant(
     NodeId node,
@@ -24,7 +25,8 @@ public record Applicant(
     long markedRun,
     Addresses addresses,
     Set<Integer> shardsHeld,
-    List<ShardRecord> remembered) {
+    List<ShardRecord> remembered,
+    Set<Integer> shardsBehind) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Applicant {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -77,12 +78,18 @@ final class RollbackGuard {
   /** Returns a rollback that some node has reported, or that this one now finds and reports. */
   Optional<Rollback> check(Znodes znodes, NodeId self)
       throws KeeperException, InterruptedException {
+    return check(znodes, self, Set.of());
+  }
+
+  /** The same for a starting node, whose records of the shards in {@code behind} prove nothing. */
+  Optional<Rollback> check(Znodes znodes, NodeId self, Set<Integer> behind)
+      throws KeeperException, InterruptedException {
     witness = self;
     // Copied before the barrier, so that a sound coordinator's answers are at least as new.
     List<ShardRecord> known = List.copyOf(seen.values());
     long owed = receipt.get();
     znodes.barrier(layout);
-    Optional<Rollback> found = compare(znodes, self, known, owed);
+    Optional<Rollback> found = compare(znodes, self, known, behind, owed);
     if (found.isPresent()) {
       report(znodes, found.get());
       return found;
@@ -111,7 +118,8 @@ final class RollbackGuard {
     znodes.commit(List.of(Znodes.create(layout.rollback(), out -> out.text(rollback.evidence()))));
   }
 
-  private Optional<Rollback> compare(Znodes znodes, NodeId self, List<ShardRecord> known, long owed)
+  private Optional<Rollback> compare(
+      Znodes znodes, NodeId self, List<ShardRecord> known, Set<Integer> behind, long owed)
       throws KeeperException, InterruptedException {
     var fresh = new HashMap<Integer, ShardRecord>();
     try {
@@ -125,7 +133,8 @@ final class RollbackGuard {
     long notes = owed == 0 ? 0 : ProgressNotes.count(znodes, layout, self);
     Optional<Rollback> found =
         Rollback.find(self, known, held)
-            .or(() -> Rollback.findOvertaken(self, known, held, notes < owed));
+            .or(() -> Rollback.findOvertaken(self, known, held, notes < owed))
+            .or(() -> Rollback.findOvertakenCopy(self, behind, notes < owed));
     if (found.isEmpty() && notes < owed) {
       receipt.compareAndSet(owed, notes); // Nothing else was lost, so the records may change again.
     }

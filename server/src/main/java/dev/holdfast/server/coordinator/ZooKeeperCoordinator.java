@@ -200,7 +200,8 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   public Registration join(Applicant applicant, LongConsumer beforeCounting)
       throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
-    Optional<Rollback> found = connection.retry(znodes -> guard.check(znodes, applicant.node()));
+    Optional<Rollback> found =
+        connection.retry(znodes -> guard.check(znodes, applicant.node(), applicant.shardsBehind()));
     if (found.isPresent()) {
       throw new JoinRefusedException(found.get().explanation());
     }

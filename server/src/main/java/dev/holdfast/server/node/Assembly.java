@@ -267,7 +267,8 @@ final class Assembly {
         markedRun,
         config.addresses(),
         found.shardsHeld(),
-        Remembered.on(found).records());
+        Remembered.on(found).records(),
+        found.shardsBehindTheirRecords());
   }
 
   private RuntimePorts runtimePorts() {

@@ -317,6 +317,36 @@ class JoiningTest extends CoordinatorFixture {
     assertThatThrownBy(() -> join("n1")).hasMessageContaining("may be two histories");
   }
 
+  @Test
+  void soDoesOneThatHasSavedThatHistorysRecordOnAPeersWord() throws Exception {
+    List<TestNode> founders = form(1, 3);
+    String servers = ensemble.connectString();
+    var receipt = new AtomicLong();
+    try (var witness = new TestNode(servers, TestNode.applicant("n0", 1, Set.of()), receipt)) {
+      ensemble.backUp(1);
+      noteProgress(witness, receipt);
+    }
+
+    rollBack();
+    ShardRecord heard = founders.getLast().claim(founders.getFirst().firstRecord()).get();
+
+    Applicant usual = TestNode.applicant("n0", 2, Set.of(0));
+    var again =
+        new Applicant(
+            usual.node(),
+            "z",
+            1,
+            usual.disk(),
+            2,
+            0,
+            usual.addresses(),
+            Set.of(0),
+            List.of(heard),
+            Set.of(0));
+    assertThatThrownBy(() -> new TestNode(servers, again, receipt))
+        .hasMessageContaining("copy holds nothing");
+  }
+
   /**
    * The witness does not watch for a rollback, so each of its other ways must notice for itself.
    */
@@ -436,7 +466,8 @@ class JoiningTest extends CoordinatorFixture {
             markedRun,
             usual.addresses(),
             Set.of(),
-            List.of());
+            List.of(),
+            Set.of());
     try (TestNode node = join(ensemble.connectString(), applicant)) {
       return node.registration.markedRun();
     }
@@ -445,6 +476,15 @@ class JoiningTest extends CoordinatorFixture {
   private static Applicant onAnotherDisk(String name) {
     Applicant usual = TestNode.applicant(name, 0, Set.of());
     return new Applicant(
-        usual.node(), "z", 1, usual.disk() + 1, 0, 0, usual.addresses(), Set.of(), List.of());
+        usual.node(),
+        "z",
+        1,
+        usual.disk() + 1,
+        0,
+        0,
+        usual.addresses(),
+        Set.of(),
+        List.of(),
+        Set.of());
   }
 }

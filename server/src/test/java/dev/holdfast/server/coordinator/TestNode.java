@@ -53,7 +53,8 @@ final class TestNode implements AutoCloseable {
         0,
         new Addresses(address, address, address),
         shardsHeld,
-        List.of(remembered));
+        List.of(remembered),
+        Set.of());
   }
 
   NodeId id() {

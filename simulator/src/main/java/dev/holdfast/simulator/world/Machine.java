@@ -10,7 +10,6 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
-import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
@@ -125,7 +124,7 @@ public final class Machine {
       tell("refuses a coordinator that has been replaced");
       kill();
     } else if (coordinator.isFoundRolledBack(
-        id, Remembered.on(found).records(), folder().receipt(coordinator.generation()))) {
+        id, found, folder().receipt(coordinator.generation()))) {
       tell("refuses a coordinator that has been rolled back");
       kill();
       cluster.machines().stream().filter(Machine::hasJoined).forEach(Machine::kill);

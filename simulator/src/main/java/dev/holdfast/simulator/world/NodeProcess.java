@@ -268,7 +268,7 @@ public final class NodeProcess {
 
     @Override
     public void learn(ShardRecord record) {
-      replicator().map().learn(record);
+      replicator().map().learnFromCoordinator(record);
     }
 
     @Override
