@@ -13,3 +13,5 @@ A release added a payment provider. When its shards went to nodes of the earlier
 **Cost.** Each takeover makes one more scan for each destination and retired name, and one besides, of ranges that are normally empty. After such a rollback it reads all those calls first. With over 65,536 callers, all the shard's timers wait. Only 262,144 calls are noted, at 6,400 a second. A hold that the provider approves late may then be paid, where it would have expired.
 
 **Review.** The first fix noted only the answers that the earlier owner passed on. A tester found that holds were paid if the provider took 0.4 or 1.5 s, but expired if it took 4 s, since no node had seen that answer.
+
+**A tester's attack on the latest fix.** We killed a canary with 68 calls open to a provider that takes 4 s, let the holds fall overdue under the old jar, killed all nodes, and killed one again under the new jar. All 68 were paid.

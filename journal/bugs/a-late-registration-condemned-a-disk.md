@@ -12,3 +12,5 @@ The third run took its disk for an old copy, and had no vote until it was refill
 **The test.** `JoiningTest.aDiskNotesTheRunThatIsCountedThoughAKilledRunsRegistrationLandsFirst`.
 
 **The cost.** One more synced write of a small file if an attempt is repeated.
+
+**A tester's attack on the latest fix.** We killed nodes 30 times within a second of connecting or registering, about half of the time with the coordinator paused. No disk was taken for old, but we cannot tell whether any registration landed late.

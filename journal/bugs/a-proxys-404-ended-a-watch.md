@@ -11,3 +11,5 @@
 **Tests.** `HoldfastTest.aProxysOwn404EndsNeitherAReadNorAWatchButANodesDoes`, and its twin in `holdfast.test.js`. The test there of leftover timers now marks its 404 as final.
 
 **Cost.** A read from a wrong address, which always says 404, uses up its patience before it fails, and a watch there keeps trying.
+
+**A tester's attack on the latest fix.** We read the fix and reran the first case, which held. The changed TypeScript test still fails when a timer or listener is left behind.

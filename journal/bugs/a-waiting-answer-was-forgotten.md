@@ -16,3 +16,5 @@ Under an old jar an approval could not be handled, so it waited, and the hold's 
 
 **The first fix, which a tester broke in three ways.** It kept the notes in the shard's head, and an owner held them in memory. So they were capped at 16,384, and 858 of 17,000 approved holds expired. An unreadable 200 ended the wait.
 And an earlier build deleted a call but not its note, which then stopped the object for good. The rows have no cap, and a note counts only while its call is open. `RollbackTest` has a test for each of the three, which fails with the first fix, and the tester's three cases now hold.
+
+**A tester's attack on the latest fix.** We read `AnsweredCalls`, and ran it only through calls to a missing destination, where the notes outlasted a kill of all nodes.

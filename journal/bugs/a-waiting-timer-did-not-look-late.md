@@ -18,3 +18,7 @@ An auction's closing timer came due under a jar that could not run it. When the 
 - Their 15,000 attempts a second made other objects' timers up to 9 s late, as they did before the fix. The rest now grows by 2 ms for each lane of the shard, up to 50 s (`theMoreObjectsWaitTheLessOftenEachIsTried`).
 
 With the longer rests, that case holds too.
+
+**A tester's attack on the latest fix.** Objects with 200 to 3,000 timers behind one that waited for another jar fired them all in order. But timers that are sent back because an answer's handler threw do not block the lane, and later ones pass them.
+
+That last one [is mended](a-thrown-answer-reordered-timers.md).

@@ -6,10 +6,14 @@ A follower hung and was paused. An operator started it again on a copy of its vo
 
 **Cause.** `StartNote` takes a mark of an earlier run as proof that the later run never answered a peer. But all runs of a disk mapped one file, so the earlier run could write its mark over the later one's.
 
-**Fix.** A run deletes the file and makes a new one before its first mark. An earlier run can then write only to a file that nobody will find.
+**Fix.** A run puts a new file in place of the old one before its first mark. An earlier run can then write only to a file that nobody will find.
 
 **Test.** `MappedMarkFileTest.aSupersededRunThatWakesCannotPutItsMarkBack` fails without the fix, and the tester's case now loses nothing.
 
-**Cost.** A kill between the deletion and the first mark, which are a few system calls apart, costs what a reboot does.
+**Cost.** A kill between that and the first mark, which are a few system calls apart, costs what a reboot does.
 
 **Not chosen.** A lock on the file says nothing once its holder has died, and a second run that had started beside it would hold none.
+
+**A tester's attack on the latest fix.** We killed starting nodes 30 times, and each still voted afterwards; a run that wakes before its first mark we only read, and found safe. With the run folder's file system full, a restarted node now deletes its mark and cannot start.
+
+The new file is now made first and then renamed, so in that case the mark survives. The node still stops with "No space left on device" until one page is free in the run folder. That is a cost that we keep, since writing to the old file is the bug above. Only the tester's case shows it.

@@ -13,3 +13,7 @@ Calls under way finish on their connections. A greatest age for connections woul
 
 **Cost.** During an outage, connections are made anew every ten seconds. If the name's next address is dead, attempts fail there for up to one time-out before the one after it is tried.
 The JDK remembers a name for 30 s, so following a move takes up to about 45 s.
+
+**A tester's attack on the latest fix.** With one call that is always refused and little other traffic, a node now leaves a healthy address for a silent one, and holds expire unasked.
+
+That is mended. A pool now makes one connection to the next address first, and keeps those that it has unless that succeeds. `HttpCallsTest.butNotIfThatOneCannotBeReached` fails without that, and both outside cases hold. While that trial hangs, a pool that needs more connections dials the silent address too.

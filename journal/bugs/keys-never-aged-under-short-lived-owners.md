@@ -14,3 +14,5 @@ Age is still only what some owner has seen pass on its monotonic clock. An owner
 **What remains.** Keys do not age while every owner lasts under 3.5 s. `RequestKeysTest.andAlsoIfNoOwnerLastsOverThreeSeconds` shows that, and is expected to fail.
 
 **The cost.** Up to six more log entries of a few bytes after each change of owner.
+
+**A tester's attack on the latest fix.** We repeated 901 keys, up to four minutes old, after 12 faults, and each got its first answer. We did not wait out the hour; by reading, age is still only time that an owner saw pass.

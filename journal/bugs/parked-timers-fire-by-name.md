@@ -16,3 +16,5 @@ and `aTimerThatThrowsAgainIsTriedOnceAndHoldsUpNoLaterOne`, in `ReplayTest`.
 
 **The cost.** A replay writes and deletes one more row for each timer, and its requests wait for one more sync for each 1,024 timers. The rows are a new part of an object's keys (`Layout.Part.TIMER_ORDER`).
 They last only as long as a replay, and no earlier build reads them, so the stored format keeps its number.
+
+**A tester's attack on the latest fix.** We suspended an object while its 3,000 timers were coming due, and resumed it, once with its owner killed during the replay. Each fired once, in order.

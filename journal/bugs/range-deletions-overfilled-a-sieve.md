@@ -11,3 +11,5 @@
 **The tests.** `RocksStoreTest.deletingRangesTakesNoRoomHoweverManyKeysTheyHold`. `randomChangesLeaveWhatTheyWouldInASortedMap` compares the store with a model.
 
 **The cost.** A read that finds its key in a sieve now looks through that sieve's deleted ranges too, as one that misses always did. Most sieves have none. We did not measure it.
+
+**A tester's attack on the latest fix.** We ran 3,588 deletions of objects among 14,504 writes on three real nodes, through 12 kills, stops and emptied disks, and compared 9,587 reads with a model. Nothing came back and nothing vanished; we did not fill a sieve.

@@ -14,3 +14,5 @@ The lead never grows beyond 250 ms, so a stall of any length lets only one reque
 **The tests** are `afterAStallQuickTimersStillKeepUpBesideSlowReads` and `aWorkerThatComesLateBeginsWithWhatIsOwed`, in `MailboxTest`. The test of B61 is unchanged.
 
 **The cost.** Beside timers that never let up, slow requests get half of the time, where they had half of the turns.
+
+**A tester's attack on the latest fix.** We ran 100 timers that never let up beside eight readers of 20 ms pages, and paused the owner for 300 ms. No read took over 0.9 s, though most got 429, and the request that cancels the timers took 0.3 s.

@@ -68,7 +68,7 @@ final class LastChances {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(nowNanos));
     if (attempted || !caller.failures.containsKey(call)) {
       caller.forget(call);
-      var failure = new Failure(call, attempted ? call.attemptedAtNanos() : nowNanos);
+      var failure = new Failure(call, attempted ? askedAtNanos(call) : nowNanos);
       caller.failures.put(call, failure);
       caller.byAge.add(failure);
     }
@@ -105,6 +105,12 @@ final class LastChances {
     }
     hasten(caller, nowNanos - REST_NANOS);
     return lateMillis < Doubts.PATIENCE_MILLIS || nowNanos - caller.patientUntilNanos < 0;
+  }
+
+  /** A first attempt that hanging calls had put off stands for one made when it was wanted. */
+  private long askedAtNanos(PendingCall call) {
+    boolean putOff = call.hasFailedOnce() && dispatcher.onlyReserveIsLeft();
+    return call.attemptedAtNanos() - (putOff ? Doubts.PATIENCE_NANOS : 0);
   }
 
   /** An attempt that has hung for long is not worth making every timer late. */

@@ -53,6 +53,27 @@ class FailingNeighboursTest {
     assertThat(hanging).hasSizeLessThanOrEqualTo(CONCURRENCY);
   }
 
+  @Test
+  void andOnceMoreIfItsFirstRepeatIsRefused() {
+    start(Limits.DEFAULTS);
+    refunds("other", 300);
+    charge();
+    rig.service =
+        call -> {
+          if (!call.request().equals("charge")) {
+            hanging.add(call);
+          } else if (attempts++ == 0) {
+            call.answer(503, "later");
+          } else {
+            call.answer(200, "approved");
+          }
+        };
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
   @ParameterizedTest
   @CsvSource({"x, true", "x, false", "other, true", "other, false"})
   void alsoIfItIsOnDiskBehindThem(String refunder, boolean refused) {
@@ -140,6 +161,24 @@ class FailingNeighboursTest {
 
     assertThat(lines).as("the bug still shows").startsWith("expiry");
     abort("known bug: journal/bugs/failing-calls-expire-approved-holds.md");
+  }
+
+  /** Expected to fail, like the one above. */
+  @Test
+  void aChargeThatIsFetchedFromDiskIsRepeatedAfterOneRefusal() {
+    start(Rig.TINY_WINDOWS);
+    refunds("other", 300);
+    charge();
+    rig.service =
+        call -> {
+          boolean approves = call.request().equals("charge") && attempts++ > 0;
+          call.answer(approves ? 200 : 503, approves ? "approved" : "later");
+        };
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(lines).as("the bug still shows").startsWith("expiry");
+    abort("known bug: journal/bugs/a-fetched-call-gets-no-second-try.md");
   }
 
   private void start(Limits limits) {

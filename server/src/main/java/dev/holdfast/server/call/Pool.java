@@ -59,6 +59,7 @@ final class Pool {
   private int dialing;
   private int expectedCapacity;
   private int wanted;
+  private boolean scouting;
   private boolean settling;
   private boolean timerSet;
 
@@ -128,10 +129,21 @@ final class Pool {
     }
     if (call.wasServed()) {
       outages.onAnswer(address);
-    } else if (outages.onFailure(address, System.nanoTime())) {
+    } else if (outages.onFailure(address, System.nanoTime()) && !scouting) {
+      scouting = true;
       dialer.leave(address);
+      Future<Connection> scout = dialer.dial(_ -> {});
+      scout.addListener(_ -> onScouted(scout, address));
+    }
+  }
+
+  /** The fault may be one call's, so working connections stay unless new ones can be made. */
+  private void onScouted(Future<Connection> scout, InetAddress failing) {
+    scouting = false;
+    if (scout.isSuccess()) {
+      scout.getNow().retire();
       open.stream()
-          .filter(connection -> Dialer.addressOf(connection).equals(address))
+          .filter(connection -> Dialer.addressOf(connection).equals(failing))
           .toList()
           .forEach(Connection::retire);
     }

@@ -488,6 +488,26 @@ class HttpCallsTest {
     }
   }
 
+  @Test
+  void butNotIfThatOneCannotBeReached() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.getLoopbackAddress(), InetAddress.ofLiteral("127.0.0.2")
+    };
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, _ -> addresses, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      assertThat(caller.call(destination, "/busy")).isEqualTo("503 later");
+
+      for (long start = System.nanoTime();
+          System.nanoTime() - start < 1.1 * Outages.PATIENCE_NANOS;
+          Thread.sleep(100)) {
+        assertThat(caller.call(destination, "/busy")).isEqualTo("503 later");
+      }
+
+      assertThat(provider.accepted).hasValue(1);
+    }
+  }
+
   private static Caller caller() {
     return new Caller(1, 10_000, Caller.LOOPBACK, new OutsideTls(certificate.trust()));
   }
