@@ -4,4 +4,6 @@
 
 **Found by** the simulator, in one of 25,000 fresh seeds at 01ba303. Of 40,000 at 4965c29, two others failed: [a late reseating](a-late-reseating.md), and seed 28127385, whose trace shows [a show that waits behind its backlog](expiry-behind-a-backlog.md).
 
+**A lead.** In the trace b keeps telling c of gaps in what it gets. The frames between a and c now go by way of b, so they may be crowding b's own out. That is a guess.
+
 **Test.** `faults/outside/open/a-seed-fails.py` runs the seed, and is expected to fail.

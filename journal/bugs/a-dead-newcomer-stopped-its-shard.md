@@ -11,3 +11,5 @@
 **The test.** `SeedingStoriesTest.neitherWritesNorTimersWaitForOneThatIsKilledDuringItsInstall`.
 
 **The cost.** If a live newcomer's link breaks during its install, its snapshot may start over.
+
+**A tester's attack on the latest fix.** With the newcomer killed during its third snapshot, the longest gap in writes was 0.2 s. With it paused instead, the gap was 2.2 s and a timer was 2.9 s late; one run each.

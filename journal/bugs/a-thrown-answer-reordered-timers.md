@@ -11,3 +11,5 @@ An object had 1,500 timers due a millisecond apart, and the handler of one of it
 **Test.** `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` fails without the fix, and the first case now holds.
 
 **Cost.** The lane waits until all that it had in the mailbox are back.
+
+**A tester's attack on the latest fix.** The tester only reran the outside case, in which all 1,500 timers fired in order.

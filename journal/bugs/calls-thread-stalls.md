@@ -24,3 +24,5 @@ An attempt that fails while its thread is 200 ms behind is now in doubt, so the 
 The cost is that on a node so overloaded, an object with a failing call may have its timers 800 ms late.
 
 That relies on the provider's repeat, so a pool also looks at its sockets once more, 5 ms later, before it gives up what was overdue. `HttpCallsTest.anAnswerThatCameInTimeIsReadThoughTheThreadStoodStillPastTheTimeOut` fails without that, and the outside case holds with it alone.
+
+**A tester's attack on the latest fix.** The tester reran the outside case at 78c4f595, with the thread standing still for up to 11 s and across the attempts' time-out, and all 20 holds were paid in each of its three variants. No new attack on the last look was staged.

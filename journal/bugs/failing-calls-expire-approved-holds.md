@@ -23,3 +23,7 @@ Calls on disk cost a further scan, and one may be sent twice, once fetched and o
 **What remains.** The provider refuses the new owner's repeat of a charge, and then recovers for charges but goes on refusing hundreds of the show's other calls. The charge's last chance queues with theirs, at 50 a second, and the timer fires after 800 ms without it.
 `FailingNeighboursTest.aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires` is expected to fail. We did not extend the rule to last chances, since every timer asks for them anew. In a long outage a show with a stream of expiries would
 then either send its whole backlog five times a second, or stay shut. An answer to any call ends the limit of 50, so this needs a provider that is answering nothing else.
+
+**A tester's attack on the latest fix.** On real nodes, calls that were on disk were fetched and answered before their timers, no show stayed shut for good, and a destination with 64 slots never had more than 64 calls at once (at a rate of 50, the provider counted at most 55 in a second). But with 7,400 refunds hanging, the new reserve held back a charge's repeat and five approved holds expired that 88691567 paid, and a fetched call that met one 503, or whose handler threw once, was not sent again before its timer fired.
+
+The first of those [is mended](the-reserve-starved-a-retry.md), and the second [is open](a-fetched-call-gets-no-second-try.md).

@@ -13,3 +13,5 @@
 **Test.** `FailingNeighboursTest.andOnceMoreIfItsFirstRepeatIsRefused` fails without the fix, and the tester's case now holds. Nobody else has tried to break this fix.
 
 **Cost.** A last chance that then hangs takes a reserved slot for a time-out.
+
+**What remains.** With seven eighths of the slots hanging, a first repeat still waits until its timer is due. The tester also saw holds expire when that repeat took 1.2 s, which the build before the reserve had paid. That is [the gap of 800 ms](001-approved-hold-expires.md), reached in one more way, and this fix does not touch it.
