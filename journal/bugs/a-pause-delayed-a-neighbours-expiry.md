@@ -14,4 +14,4 @@ behind each other. These were first attempts, whose answers are read as soon as 
 
 **A tester's attack on the latest fix.** The tester read the change, and nine pauses under load expired no approved hold; the tester did not rerun its case or time expiries after a pause. After a kill, a neighbour's crowd still delays an expiry by 7 s.
 
-That is mended: a call that has failed since the timer's time no longer counts as in the crowd (`SharedServiceTest`).
+That [is mended](a-neighbours-crowd-shuts-a-show.md).

@@ -15,4 +15,4 @@ That also counts the time in which a killed node's disk is emptied or put back, 
 
 **The cost.** The check asks a node's admin port twenty times a second while that node stops.
 
-**A tester's attack on the latest fix.** We read the change, and the judge is as strict, except that a pause is dated some milliseconds before the node stops (review-e-tests.md).
+**A tester's attack on the latest fix.** We read the change, and the judge is as strict, except that a pause is dated some milliseconds before the node stops.
