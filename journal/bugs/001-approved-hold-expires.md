@@ -20,7 +20,7 @@ the hold's deadline, whichever is later. The hold expires, and the buyer is refu
 No fix is possible. Take two runs that differ only in whether the provider said 200 to the dead owner. Every node that is left sees the same in both, until the provider answers again.
 In one the contract has the hold expire within a second, and in the other never. Saving the answer sooner only narrows the gap, since the owner can die while the answer is on the wire.
 
-The same happens if the new owner needs over ten seconds to find room for a large answer, and a failing call that has been set aside on disk gets no last chance. Neither has a test of its own.
+A call that the provider has refused to the new owner [may get no last chance](failing-calls-expire-approved-holds.md). One whose answer the new owner had to let go [is awaited without bound](a-missed-answer-found-no-slot.md).
 
 **The bound of ten seconds on reaching a call is gone.** A timer waits for its object's calls in doubt for as long as their queue moves (`InheritedCallsTest.aTimerWaitsForItsCallHoweverLongItsOwnObjectsBacklog`).
 When that was first tried, a show refused every request for as long as any backlog lasted, and seed 17 of the simulator broke `SERVICE_GOES_ON`. Owners now [save how far their attempts have gone](expiry-behind-a-backlog.md),

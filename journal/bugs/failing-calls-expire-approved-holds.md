@@ -20,10 +20,15 @@ Both kinds of storm failed before the fix. It used to excuse a hold if any call 
 If the calls of waiting objects, or new calls, hang in all the slots, those objects' timers wait for the time-outs, ten seconds for each round, and so do their requests. That is [the lateness behind a backlog](expiry-behind-a-backlog.md).
 Calls on disk cost a further scan, and one may be sent twice, once fetched and once from the window.
 
-**What remains.** The provider refuses the new owner's repeat of a charge, and then recovers for charges but goes on refusing hundreds of the show's other calls. The charge's last chance queues with theirs, at 50 a second, and the timer fires after 800 ms without it.
-`FailingNeighboursTest.aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires` is expected to fail. We did not extend the rule to last chances, since every timer asks for them anew. In a long outage a show with a stream of expiries would
-then either send its whole backlog five times a second, or stay shut. An answer to any call ends the limit of 50, so this needs a provider that is answering nothing else.
+**Narrowed since.** A last chance used to queue behind all of its object's refused calls. Each kind of call now has [its own turns](the-reserve-starved-a-retry.md), so refused refunds delay no charge
+(`FailingKindTest.aLastChanceDoesNotQueueBehindItsObjectsRefusedRefunds`, which failed before).
+
+**What remains.** The provider refuses the new owner's repeat of a charge. It then recovers for that charge, but goes on refusing hundreds of the show's other charges and answers nothing. The last chance queues with theirs, at 50 a second, and the timer fires after 800 ms without it.
+So it does if hanging calls leave it no slot, or if failing calls have pushed it out to disk. `FailingNeighboursTest.aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires` is expected to fail.
+
+**No fix for that keeps every promise.** The runtime cannot tell which of an object's calls a timer goes with, nor which of many alike the provider would answer now. It would have to repeat all of them after each timer's time.
+In a long outage, a show with a stream of expiries would then either send its whole backlog five times a second, which floods a provider that is down, or stay shut until the outage ends.
 
 **A tester's attack on the latest fix.** On real nodes, calls that were on disk were fetched and answered before their timers, no show stayed shut for good, and a destination with 64 slots never had more than 64 calls at once (at a rate of 50, the provider counted at most 55 in a second). But with 7,400 refunds hanging, the new reserve held back a charge's repeat and five approved holds expired that 88691567 paid, and a fetched call that met one 503, or whose handler threw once, was not sent again before its timer fired.
 
-The first of those [is mended](the-reserve-starved-a-retry.md), and the second [is open](a-fetched-call-gets-no-second-try.md).
+[The first](the-reserve-starved-a-retry.md) and [the second](a-fetched-call-gets-no-second-try.md) of those are mended.

@@ -114,7 +114,9 @@ final class Doubts {
     tickedAtNanos = nowNanos;
   }
 
-  /** An earlier owner's call has been read from the store. */
+  /**
+   * An earlier owner's call has been read from the store, or a time-out may have hidden an answer.
+   */
   void inherit(PendingCall call) {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
     caller.unsent.put(call.key(), call);

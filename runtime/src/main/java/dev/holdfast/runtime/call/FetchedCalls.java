@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the {@linkplain UnreadCalls unread} calls in doubt of objects whose timers are waiting,
- * for one attempt outside the window. Behind calls that keep failing, the window could take hours
- * to reach them. One pass over the store serves all the objects that were waiting when it began.
- * For the loop only.
+ * and keeps each outside the window for as long as a timer waits after its first attempt. Behind
+ * calls that keep failing, the window could take hours to reach them. One pass over the store
+ * serves all the objects that were waiting when it began. For the loop only.
  */
 final class FetchedCalls {
   /** Beyond this, an object waits for the next pass, or has its calls fetched again. */
@@ -22,6 +22,7 @@ final class FetchedCalls {
 
   private static final int SCANNED_BYTES_PER_STEP = 2 << 20;
   private static final int FETCHED_BYTES_PER_STEP = 256 << 10;
+  private static final int KEPT_BYTES_MAX = 2 << 20;
   private static final int ROW_BYTES = 256;
 
   private final CallOutbox outbox;
@@ -32,12 +33,18 @@ final class FetchedCalls {
   /** The last step's calls. The next step waits until each has had its attempt. */
   private final ArrayDeque<PendingCall> unsent = new ArrayDeque<>();
 
+  /** The calls that have had an attempt. No step is read while they fill their bound. */
+  private final List<Kept> kept = new ArrayList<>();
+
+  private long keptBytes;
   private Set<ObjectAddress> inPass = Set.of();
 
   /** Where the pass goes on, or null while a step is being read. */
   private @Nullable Key next;
 
   private record Step(List<PendingCall> calls, Key next) {}
+
+  private record Kept(PendingCall call, long untilNanos) {}
 
   FetchedCalls(CallOutbox outbox, UnreadCalls unread) {
     this.outbox = outbox;
@@ -60,17 +67,20 @@ final class FetchedCalls {
     return served.contains(object);
   }
 
-  void tick() {
+  void tick(long nowNanos) {
     while (!unsent.isEmpty() && !outbox.doubts().isUnsent(unsent.getFirst())) {
-      unsent.removeFirst();
+      PendingCall call = unsent.removeFirst();
+      kept.add(new Kept(call, nowNanos + Doubts.PATIENCE_NANOS));
+      keptBytes += call.weightBytes();
     }
+    kept.removeIf(it -> tryRelease(it, nowNanos));
     if (inPass.isEmpty() && !waiting.isEmpty() && unread.isSurveyOver()) {
       waiting.removeIf(it -> !unread.mayConcern(it) || hasServed(it));
       inPass = Set.copyOf(waiting);
       waiting.clear();
       next = unread.first();
     }
-    if (!inPass.isEmpty() && next != null && unsent.isEmpty()) {
+    if (!inPass.isEmpty() && next != null && unsent.isEmpty() && keptBytes < KEPT_BYTES_MAX) {
       Key from = next;
       Set<ObjectAddress> callers = inPass;
       next = null;
@@ -78,9 +88,21 @@ final class FetchedCalls {
     }
   }
 
+  private boolean tryRelease(Kept it, long nowNanos) {
+    boolean makesRoom = keptBytes >= KEPT_BYTES_MAX && it.call.isAnswered();
+    if (outbox.missed().contains(it.call) || (nowNanos - it.untilNanos < 0 && !makesRoom)) {
+      return false;
+    }
+    it.call.keep(false);
+    outbox.lastChances().remove(it.call);
+    keptBytes -= it.call.weightBytes();
+    return true;
+  }
+
   private void merge(Step step) {
     for (PendingCall call : step.calls) {
       if (!call.key().isBelow(unread.first())) {
+        call.keep(true);
         outbox.doubts().inherit(call);
         outbox.dispatcher().hasten(call);
         unsent.add(call);

@@ -15,7 +15,8 @@ import java.util.TreeSet;
  * One outbox's calls that were in {@linkplain Doubts doubt}, and have failed since. Such a call
  * backs off for seconds, in which its service may have recovered. So a timer of its caller waits,
  * for under a second, until an attempt that began after the timer's time has failed too. Meanwhile
- * the call hardly backs off. It holds only calls that are in the window. For the loop only.
+ * the call hardly backs off. It holds only calls that are in the window, or were fetched just now.
+ * For the loop only.
  */
 final class LastChances {
   /** However many timers wait for a call, it rests for this long after a failure. */
@@ -68,14 +69,14 @@ final class LastChances {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(nowNanos));
     if (attempted || !caller.failures.containsKey(call)) {
       caller.forget(call);
-      var failure = new Failure(call, attempted ? askedAtNanos(call) : nowNanos);
+      var failure = new Failure(call, attempted ? call.attemptedAtNanos() : nowNanos);
       caller.failures.put(call, failure);
       caller.byAge.add(failure);
     }
     caller.resting.putLast(call, nowNanos);
   }
 
-  /** The call has been answered, or has left the window. */
+  /** The call has been answered, or has left memory. */
   void remove(PendingCall call) {
     Caller caller = callers.isEmpty() ? null : callers.get(call.caller());
     if (caller != null) {
@@ -107,10 +108,12 @@ final class LastChances {
     return lateMillis < Doubts.PATIENCE_MILLIS || nowNanos - caller.patientUntilNanos < 0;
   }
 
-  /** A first attempt that hanging calls had put off stands for one made when it was wanted. */
-  private long askedAtNanos(PendingCall call) {
-    boolean putOff = call.hasFailedOnce() && dispatcher.onlyReserveIsLeft();
-    return call.attemptedAtNanos() - (putOff ? Doubts.PATIENCE_NANOS : 0);
+  /** A timer is waiting anyway, so an attempt costs it nothing. */
+  void hasten(ObjectAddress object, long nowNanos) {
+    Caller caller = callers.get(object);
+    if (caller != null) {
+      hasten(caller, nowNanos - REST_NANOS);
+    }
   }
 
   /** An attempt that has hung for long is not worth making every timer late. */

@@ -41,6 +41,12 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return number == 0 ? handler : handler + "#" + number;
   }
 
+  /** Returns the name that a handler had before any life signed it. */
+  public static String unsigned(String signed) {
+    int mark = signed.indexOf('#');
+    return mark < 0 ? signed : signed.substring(0, mark);
+  }
+
   /**
    * Returns whether an answer that was awaited under {@code signed} is this life's. After an
    * accepted loss, it may be for a later life as well as for an earlier one.

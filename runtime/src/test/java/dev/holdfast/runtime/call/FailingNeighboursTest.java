@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -66,6 +67,28 @@ class FailingNeighboursTest {
             call.answer(503, "later");
           } else {
             call.answer(200, "approved");
+          }
+        };
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void andAgainAfterThatWhileRetriesHangToo() {
+    start(Limits.DEFAULTS);
+    refunds("other", 300);
+    charge();
+    var refused = new HashSet<String>();
+    rig.service =
+        call -> {
+          if (call.request().equals("charge")) {
+            call.answer(attempts++ < 3 ? 503 : 200, "approved");
+          } else if (refused.size() < 30 && refused.add(call.attempt().idempotencyKey())) {
+            call.answer(503, "later");
+          } else {
+            hanging.add(call);
           }
         };
     rig.takeOver(rig.b);
@@ -163,7 +186,6 @@ class FailingNeighboursTest {
     abort("known bug: journal/bugs/failing-calls-expire-approved-holds.md");
   }
 
-  /** Expected to fail, like the one above. */
   @Test
   void aChargeThatIsFetchedFromDiskIsRepeatedAfterOneRefusal() {
     start(Rig.TINY_WINDOWS);
@@ -177,8 +199,27 @@ class FailingNeighboursTest {
     rig.takeOver(rig.b);
     rig.passMillis(2000);
 
-    assertThat(lines).as("the bug still shows").startsWith("expiry");
-    abort("known bug: journal/bugs/a-fetched-call-gets-no-second-try.md");
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void andAfterItsHandlerHasThrown() {
+    start(Rig.TINY_WINDOWS);
+    refunds("other", 300);
+    charge();
+    rig.service =
+        call -> {
+          boolean isCharge = call.request().equals("charge");
+          if (isCharge && attempts++ > 0) {
+            rig.poison.clear();
+          }
+          call.answer(isCharge ? 200 : 503, "approved");
+        };
+    rig.poison.add("charge=approved");
+    rig.takeOver(rig.b);
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }
 
   private void start(Limits limits) {

@@ -1,0 +1,17 @@
+# A timer passed an answer that its owner had let go, and could not ask for again
+
+**Mended.** A timer now waits until the repeat of such a call has been answered or has failed, however long the repeat waits for a slot or for room.
+
+**How it showed.** Found by reading the fixes to [001](001-approved-hold-expires.md), and reproduced in unit tests only. A charge was approved, but the answer found no room, or its handler threw, or a time-out hid it while the node stood still.
+Other calls were hanging in every slot, or there was no room for over ten seconds. The hold expired before the charge had been sent again.
+
+**Cause.** The timer's 800 ms ran from the moment of the loss, as if the repeat had begun then.
+
+**Fix.** `MissedAnswers` holds the calls whose answers were dropped or made their handler throw. A call that times out in or just after a stall counts as unsent, like an inherited one (`PendingCall.distrustTimeOut`).
+Two bounds keep a timer from waiting for ever. A call that was first sent after the timer's time does not count, and a call's time-out is distrusted only once.
+
+**Tests.** Five tests of `MissedAnswersTest` failed without the fix. The other two keep the bounds.
+
+**Cost.** The timers of such an object, and so its requests, wait for a slot, for room, and for up to the destination's time-out while the repeat is under way. After a long pause, every call that timed out in it is sent once more at full speed if its object's timer is due.
+
+**What we did not do.** Once the service has failed the repeat, the usual 800 ms apply. To wait on would shut the object for good at a service that refuses every repeat.

@@ -1,0 +1,123 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Refunds are a kind of call of their own, and the service fails for that kind alone. */
+class FailingKindTest {
+  private static final int CONCURRENCY = 160;
+
+  /** More than repeats may leave hanging, and fewer than there are slots. */
+  private static final int NEARLY_ALL_SLOTS = 145;
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(CONCURRENCY));
+  private final List<String> lines = new ArrayList<>();
+  private final List<Rig.Call> charges = new ArrayList<>();
+  private final Map<String, Calls<String>> refundsOf = new HashMap<>();
+  private Consumer<Rig.Call> onRefund = _ -> {};
+
+  @BeforeEach
+  void declare() {
+    rig.onLine = lines::add;
+    rig.declarations =
+        self ->
+            refundsOf.put(
+                self.id(),
+                self.calls("refunds", "service", String.class, Void.class, (_, _) -> {}));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 0, 1200", "x, 1, 1200", "x, 3, 400", "other, 0, 1200", "other, 3, 400"})
+  void aChargeHasAllTheTimeUntilItsTimerThoughRefundsHang(
+      String refunder, int refusals, int takesMillis) {
+    refunds(refunder, NEARLY_ALL_SLOTS);
+    charge("x", 4000);
+    takeOver();
+    for (int attempt = 0; attempt <= refusals; attempt++) {
+      rig.passMillis(400);
+      assertThat(charges).as("attempt %d", attempt).hasSize(1);
+      rig.passMillis(takesMillis);
+      charges.removeFirst().answer(attempt < refusals ? 502 : 200, "approved");
+    }
+    rig.passMillis(5000);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void lastChancesThatHangLeaveSlotsForNewCalls() {
+    refunds("x", 300);
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    onRefund = call -> call.answer(503, "down");
+    takeOver();
+    rig.passMillis(990);
+    onRefund = _ -> {};
+    for (int i = 0; i < 20; i++) {
+      // The first answer ends the slow rate for a service that is down.
+      charge("other", 60_000);
+      rig.passMillis(100);
+      assertThat(charges).as("charge %d", i).hasSize(1);
+      charges.removeFirst().answer(200, "approved");
+      rig.passMillis(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLastChanceDoesNotQueueBehindItsObjectsRefusedRefunds(boolean chargeIsNewest) {
+    refunds("x", chargeIsNewest ? 1000 : 1);
+    charge("x", 5000);
+    refunds("x", chargeIsNewest ? 1 : 1000);
+    onRefund = call -> call.answer(503, "down");
+    takeOver();
+    for (int millis = 0; millis < 7000; millis += 10) {
+      int status = millis < 4990 ? 503 : 200;
+      charges.forEach(call -> call.answer(status, "approved"));
+      charges.clear();
+      rig.passMillis(10);
+    }
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  private void takeOver() {
+    rig.service =
+        call -> {
+          if (call.request().equals("charge")) {
+            charges.add(call);
+          } else {
+            onRefund.accept(call);
+          }
+        };
+    rig.takeOver(rig.b);
+  }
+
+  private void charge(String id, int expiryMillis) {
+    rig.turn(
+        id,
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", Duration.ofMillis(expiryMillis));
+        });
+  }
+
+  private void refunds(String id, int count) {
+    rig.turn(
+        id, _ -> IntStream.range(0, count).forEach(_ -> refundsOf.get(id).post("/", "refund")));
+  }
+}
