@@ -15,3 +15,6 @@ Two bounds keep a timer from waiting for ever. A call that was first sent after 
 **Cost.** The timers of such an object, and so its requests, wait for a slot, for room, and for up to the destination's time-out while the repeat is under way. After a long pause, every call that timed out in it is sent once more at full speed if its object's timer is due.
 
 **What we did not do.** Once the service has failed the repeat, the usual 800 ms apply. To wait on would shut the object for good at a service that refuses every repeat.
+
+**Two tests had to be staged anew,** with their assertions unchanged. `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` left a repeat unanswered for ever, and relied on its timers passing it.
+`TimeOutsTest.butACrowdThatTimedOutInTheStallIsAwaited` answered the first repeat, which is now the very charge that it means to hold back.

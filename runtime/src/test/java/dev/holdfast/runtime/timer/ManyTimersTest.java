@@ -123,6 +123,8 @@ class ManyTimersTest {
 
     rig.poison.clear();
     rig.service = call -> call.answer(200, "a");
+    // The timers wait for a repeat that is already under way, too.
+    rig.calls.stream().skip(1).forEach(rig.service);
     rig.passMillis(3000);
 
     assertThat(rig.diary("x")).filteredOn(it -> it.startsWith("t")).hasSize(700).isSorted();
