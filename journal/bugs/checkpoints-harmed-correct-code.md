@@ -14,7 +14,7 @@ In the other direction, `new long[a][b]` met no checkpoint.
 **The cause.** A throw at a place that its author could not foresee is as unsafe as `Thread.stop` was, and it came after only two seconds, which a busy machine can cost any code.
 
 **The fix.** A late call has half a minute more before it is stopped. A loop never throws while the stack holds an application's method that takes a lock: one that is `synchronized`,
-has such a block, or calls any `unlock`. A full heap counts against a call only if it has grown during that call. A huge array is refused even under a lock, since a negative length would throw there too.
+has such a block, or calls any `unlock`. A full heap counts against a call only if it has grown during that call. A huge array was still refused under a lock, until [a later fix](stopped-half-way.md) replaced these guesses with one rule.
 
 **What we rejected.** The JVM can say which locks a thread really holds, but for those of `java.util.concurrent` it walks the whole heap in a pause, which a stranger could set off every two seconds.
 

@@ -98,7 +98,7 @@ final class Authentication {
       Exchange request = caller.exchange;
       verdicts.add(
           doorkeeper.admit(caller.routed, request.method(), request.target(), request::header));
-      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS) {
+      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS || HelperThread.isStopped()) {
         return;
       }
     }

@@ -11,9 +11,7 @@ import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.jar.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,30 +28,32 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  private final Map<String, Set<String>> fragileMethodsByClass = new ConcurrentHashMap<>();
-  private final Map<String, Set<String>> refillingMethodsByClass = new ConcurrentHashMap<>();
+  private final Map<String, FragileMethods> fragileMethodsByClass = new ConcurrentHashMap<>();
 
   public ApplicationLoader(URL jar, ClassLoader parent) {
     super("application", new URL[] {jar}, parent);
   }
 
-  /** Returns whether a frame's method may hold a lock, or be refilling a static field. */
-  static boolean isFragile(StackFrame frame) {
-    return isAmong(frame, loader -> loader.fragileMethodsByClass);
+  static boolean hasLoaded(StackFrame frame) {
+    return frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader;
   }
 
-  /** Returns whether a frame's method may be refilling an object's field. */
-  static boolean isRefilling(StackFrame frame) {
-    return isAmong(frame, loader -> loader.refillingMethodsByClass);
-  }
-
-  private static boolean isAmong(
-      StackFrame frame, Function<ApplicationLoader, Map<String, Set<String>>> methodsByClass) {
-    return frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
-        && methodsByClass
-            .apply(loader)
-            .getOrDefault(frame.getClassName(), Set.of())
-            .contains(frame.getMethodName() + frame.getDescriptor());
+  /**
+   * Returns whether a frame's method must not be stopped half way.
+   *
+   * @param shared whether the objects that it works on outlive a throw
+   */
+  static boolean isFragile(StackFrame frame, boolean shared) {
+    FragileMethods methods =
+        frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
+            ? loader.fragileMethodsByClass.get(frame.getClassName())
+            : null;
+    if (methods != null) {
+      return methods.includes(frame, shared);
+    }
+    // Holdfast's own code expects any throw from an application's.
+    boolean ours = !hasLoaded(frame) && frame.getClassName().startsWith("dev.holdfast.");
+    return !ours && FragileMethods.includesUnchanged(frame);
   }
 
   @Override
@@ -66,10 +66,9 @@ public final class ApplicationLoader extends URLClassLoader {
       URLConnection connection = file.openConnection();
       byte[] rewritten;
       try (InputStream in = connection.getInputStream()) {
-        var rewriter = new Rewriter(in.readAllBytes());
-        fragileMethodsByClass.put(name, rewriter.fragileMethods());
-        refillingMethodsByClass.put(name, rewriter.refillingMethods());
-        rewritten = rewriter.rewritten();
+        byte[] original = in.readAllBytes();
+        rewritten = new Rewriter(original).rewritten();
+        fragileMethodsByClass.put(name, FragileMethods.of(original));
       } catch (IllegalArgumentException e) {
         log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);
         return super.findClass(name);

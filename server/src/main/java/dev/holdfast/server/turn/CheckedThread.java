@@ -4,7 +4,9 @@ import com.sun.management.ThreadMXBean;
 import dev.holdfast.runtime.app.Doorkeeper;
 import java.lang.StackWalker.StackFrame;
 import java.lang.management.ManagementFactory;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A thread that acts at the {@link Checkpoints} in an application's code. */
 abstract class CheckedThread extends Thread {
@@ -26,6 +28,8 @@ abstract class CheckedThread extends Thread {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private @Nullable Aborted aborted;
+
   CheckedThread(Runnable work, String name) {
     super(work, name);
     setDaemon(true);
@@ -35,13 +39,32 @@ abstract class CheckedThread extends Thread {
 
   abstract void beforeAllocating(long bytes);
 
+  /** Whether a checkpoint has thrown. Its thread-locals may be half changed, so it must retire. */
+  final boolean hasAborted() {
+    return aborted != null;
+  }
+
+  /** Returns what a checkpoint throws. */
+  final Aborted abort(String why) {
+    aborted = new Aborted(why);
+    return aborted;
+  }
+
+  /** Code that ran because of a stop could let other threads at what is half changed. */
+  final void beforeCatching() {
+    if (aborted != null && !isSpared()) {
+      throw aborted;
+    }
+  }
+
   /** Whether a throw from here could leave a class unusable, or shared state half changed. */
   static boolean isSpared() {
-    return isWithin(frame ->
-        initializesClass(frame)
-            || ApplicationLoader.isFragile(frame)
-            || isSynchronizedCollection(frame))
-        || (isWithin(CheckedThread::authenticates) && isWithin(ApplicationLoader::isRefilling));
+    List<StackFrame> outermostFirst = STACK.walk(Stream::toList).reversed();
+    boolean shared = outermostFirst.stream().anyMatch(CheckedThread::authenticates);
+    return outermostFirst.stream().anyMatch(CheckedThread::initializesClass)
+        || outermostFirst.stream()
+            .dropWhile(frame -> !ApplicationLoader.hasLoaded(frame))
+            .anyMatch(frame -> ApplicationLoader.isFragile(frame, shared));
   }
 
   /** An object or a feed's copy is dropped once it has thrown, but an authenticator is not. */
@@ -49,23 +72,14 @@ abstract class CheckedThread extends Thread {
     return frame.getDeclaringClass() == Doorkeeper.class;
   }
 
-  /** These hold their lock while they run a lambda, as in {@code removeIf}. */
-  private static boolean isSynchronizedCollection(StackFrame frame) {
-    return frame.getClassName().startsWith("java.util.Collections$Synchronized");
-  }
-
-  static boolean isWithin(Predicate<StackFrame> method) {
-    return STACK.walk(frames -> frames.anyMatch(method));
-  }
-
   /** A class whose initializer throws could never be used again. */
-  static boolean initializesClass(StackFrame frame) {
+  private static boolean initializesClass(StackFrame frame) {
     return frame.getMethodName().equals(INITIALIZER);
   }
 
   /** An {@code Error}, so that code which catches exceptions lets it pass. */
   static final class Aborted extends Error {
-    Aborted(String why) {
+    private Aborted(String why) {
       super(why);
     }
   }

@@ -34,6 +34,13 @@ public final class Checkpoints {
     }
   }
 
+  /** Comes first in each {@code catch}, and in what closes the resources of a {@code try}. */
+  public static void beforeCatching() {
+    if (Thread.currentThread() instanceof CheckedThread thread) {
+      thread.beforeCatching();
+    }
+  }
+
   /** Replaces {@link System#exit}. */
   @SuppressWarnings("DoNotCallSuggester") // Rewritten classes do call it.
   public static void exit(int status) {

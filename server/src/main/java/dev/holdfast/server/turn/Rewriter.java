@@ -4,10 +4,8 @@ import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 import static java.util.Map.entry;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.io.InputStream;
 import java.lang.classfile.Attributes;
@@ -19,7 +17,6 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
@@ -28,7 +25,6 @@ import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
@@ -38,15 +34,11 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 
 /** Puts {@link Checkpoints} into one class file. */
 final class Rewriter {
@@ -87,14 +79,6 @@ final class Rewriter {
           entry("java/util/Arrays.copyOf([DI)", TypeKind.DOUBLE),
           entry("java/util/Arrays.copyOf([Ljava/lang/Object;I)", TypeKind.REFERENCE));
 
-  /** What opens a {@code try} that holds a lock, as {@code lockRead} or {@code withLock}. */
-  private static final Pattern OF_A_LOCK = Pattern.compile("^lock|Lock");
-
-  private static final Pattern CLEARS = Pattern.compile("clear");
-
-  /** The constructors and factories of collections that can be filled. */
-  private static final Pattern MAKES = Pattern.compile("<init>|new.*|synchronized.*|noneOf");
-
   /**
    * No branch is added, so the old stack maps still hold. Making new ones would need every class
    * that a method mentions, and libraries mention optional ones.
@@ -109,56 +93,6 @@ final class Rewriter {
 
   Rewriter(byte[] classFile) {
     original = CLASS_FILES.parse(classFile);
-  }
-
-  /** Returns each method that must never be stopped half way, by its name and descriptor. */
-  Set<String> fragileMethods() {
-    return methods(it -> takesLock(it) || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC));
-  }
-
-  /** Returns each method that must not be stopped half way if its object is shared. */
-  Set<String> refillingMethods() {
-    return methods(it ->
-        !it.methodName().equalsString(INIT_NAME) && empties(it, Opcode.GETFIELD, Opcode.PUTFIELD));
-  }
-
-  private Set<String> methods(Predicate<MethodModel> kind) {
-    return original.methods().stream()
-        .filter(kind)
-        .map(it -> it.methodName().stringValue() + it.methodType().stringValue())
-        .collect(toUnmodifiableSet());
-  }
-
-  /** A lock may be of any class, so the names of the methods that are called decide. */
-  private static boolean takesLock(MethodModel method) {
-    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
-    return method.flags().has(AccessFlag.SYNCHRONIZED)
-        || code.stream().anyMatch(MonitorInstruction.class::isInstance)
-        || calls(code, it -> it.name().stringValue().startsWith("unlock"))
-        || calls(code, it -> nameOf(it).equals("java/util/concurrent/Semaphore.release"))
-        || (calls(code, it -> it.name().equalsString("close"))
-            && calls(code, it -> OF_A_LOCK.matcher(it.name().stringValue()).find()));
-  }
-
-  /** Whether it clears a field's collection, or puts a new one there, as before filling it. */
-  private static boolean empties(MethodModel method, Opcode read, Opcode write) {
-    return method.code().map(CodeModel::elementList).orElse(List.of()).stream()
-        .filter(Instruction.class::isInstance)
-        .map(Instruction.class::cast)
-        .gather(Gatherers.windowSliding(2))
-        .anyMatch(pair ->
-            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), CLEARS))
-                || (isOfJavaUtil(pair.getFirst(), MAKES) && pair.getLast().opcode() == write));
-  }
-
-  private static boolean isOfJavaUtil(CodeElement element, Pattern method) {
-    return element instanceof InvokeInstruction call
-        && method.matcher(call.name().stringValue()).matches()
-        && call.owner().asInternalName().startsWith("java/util/");
-  }
-
-  private static boolean calls(List<CodeElement> code, Predicate<InvokeInstruction> method) {
-    return code.stream().anyMatch(it -> it instanceof InvokeInstruction call && method.test(call));
   }
 
   byte[] rewritten() {
@@ -179,9 +113,19 @@ final class Rewriter {
       out.invokestatic(CHECKPOINTS, "pass", MTD_void);
     }
     var passed = new HashSet<Label>();
+    Set<Label> catches = catchesOf(code);
+    boolean catching = false;
     for (CodeElement element : code) {
+      // A stack map knows an object that is not yet constructed by the label of its instruction.
+      if (catching && element instanceof Instruction it && it.opcode() != Opcode.NEW) {
+        out.invokestatic(CHECKPOINTS, "beforeCatching", MTD_void);
+        catching = false;
+      }
       switch (element) {
-        case LabelTarget target -> passed.add(target.label());
+        case LabelTarget target -> {
+          passed.add(target.label());
+          catching |= catches.contains(target.label());
+        }
         case BranchInstruction branch when passed.contains(branch.target()) ->
             out.invokestatic(CHECKPOINTS, "pass", MTD_void);
         case NewPrimitiveArrayInstruction array -> beforeArray(array.typeKind(), out);
@@ -209,6 +153,16 @@ final class Rewriter {
         .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
   }
 
+  /** A {@code finally} is left out. It may guard itself, and no stop comes within its method. */
+  private static Set<Label> catchesOf(CodeModel code) {
+    var catches = new HashSet<Label>();
+    code.exceptionHandlers().forEach(it -> catches.add(it.handler()));
+    code.exceptionHandlers().stream()
+        .filter(it -> it.catchType().isEmpty())
+        .forEach(it -> catches.remove(it.handler()));
+    return catches;
+  }
+
   private static void beforeCall(InvokeInstruction call, CodeBuilder out) {
     String method = nameOf(call);
     String type = call.type().stringValue();
@@ -226,7 +180,7 @@ final class Rewriter {
     }
   }
 
-  private static String nameOf(InvokeInstruction call) {
+  static String nameOf(InvokeInstruction call) {
     return call.owner().asInternalName() + "." + call.name().stringValue();
   }
 

@@ -5,9 +5,9 @@ import java.lang.management.ManagementFactory;
 
 /**
  * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
- * checkpoint} once it has been given up, or if it is about to exhaust the heap. Code that may hold
- * a lock or be refilling a field is left to go on, even if that costs the node a restart: a throw
- * would hand that state to the next caller half changed.
+ * checkpoint} once it has been given up, or if it is about to exhaust the heap. {@linkplain
+ * FragileMethods Some code} is left to go on, even if that costs the node a restart: a throw would
+ * hand its state to the next caller half changed.
  */
 final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;
@@ -67,12 +67,11 @@ final class StoppableThread extends CheckedThread {
     }
   }
 
-  /** No lock excuses a huge array, since a length that is negative would throw there too. */
   @Override
   void beforeAllocating(long bytes) {
-    if (bytes > ARRAY_BYTES_MAX && !isWithin(CheckedThread::initializesClass)) {
+    if (bytes > ARRAY_BYTES_MAX && !isSpared()) {
       outOfMemory = true;
-      throw new Aborted("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+      throw abort("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
     }
     if (bytes >= LARGE_BYTES || --untilReading <= 0) {
       read(bytes);
@@ -80,7 +79,6 @@ final class StoppableThread extends CheckedThread {
   }
 
   private void read(long askedBytes) {
-    // The count is not reset before a throw, so code that catches it meets another at once.
     untilReading = 0;
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;
@@ -142,7 +140,7 @@ final class StoppableThread extends CheckedThread {
   private void stopUnlessSpared(String why) {
     if (!isSpared()) {
       outOfMemory = !givenUp;
-      throw new Aborted(why);
+      throw abort(why);
     }
     untilReading = STRIDE_MAX; // Walking the stack is dear.
   }

@@ -75,10 +75,9 @@ final class TurnThread extends CheckedThread {
   }
 
   private void check(long comingBytes) {
-    // The count is not reset before a throw, so code that catches it meets another at once.
     untilReading = 0;
     if (stopped && !isSpared()) {
-      throw new Aborted("Its turn has been given up.");
+      throw abort("Its turn has been given up.");
     }
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;

@@ -9,6 +9,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.turn.Checkpoints;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,37 @@ class AuthenticationTest {
 
       assertThat(loop.ask(() -> passedOn).join()).doesNotContain(new Routed.ToAtlas());
     }
+  }
+
+  @Test
+  void theNextCallerDoesNotMeetTheThreadLocalsOfACallThatWasStopped() throws Exception {
+    ThreadLocal<Boolean> halfChanged = ThreadLocal.withInitial(() -> false);
+    var met = new AtomicBoolean();
+    var keeper =
+        new Doorkeeper(_ -> {
+          met.compareAndSet(false, halfChanged.get());
+          halfChanged.set(true);
+          Checkpoints.beforeAllocating(Long.MAX_VALUE / 2);
+          return Optional.of("me");
+        });
+    Function<Loop, Service> service =
+        loop -> {
+          var authentication =
+              new Authentication(loop, keeper, (it, _) -> it.respond(Problems.NODE_FAILED));
+          return exchange -> authentication.add(exchange, new Routed.ToAtlas());
+        };
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
+
+    try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
+        var client = new RawClient(server.address())) {
+      client.send("GET / HTTP/1.1\r\n\r\n".repeat(20));
+      for (int i = 0; i < 20; i++) {
+        assertThat(client.read().status()).isIn(500, 429);
+      }
+    }
+
+    assertThat(met).isFalse();
   }
 
   @Test

@@ -29,7 +29,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -88,7 +90,20 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"method", "block", "lock", "wrapper", "semaphore", "collection"})
+  @ValueSource(
+      strings = {
+        "method",
+        "block",
+        "lock",
+        "wrapper",
+        "semaphore",
+        "collection",
+        "flag",
+        "permit",
+        "compute",
+        "copyOnWrite",
+        "future"
+      })
   void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
     assertThat(failureOnceGivenUp(load(Careful.class), lock)).isNull();
@@ -108,6 +123,28 @@ class ApplicationLoaderTest {
   @Test
   void codeThatRefillsAStaticFieldIsNotStoppedHalfWay() throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"caught", "wrapped"})
+  void aStopRunsNoCodeThatCouldShowOthersWhatIsHalfChanged(String way) throws Exception {
+    Consumer<String> code = load(Careful.class);
+
+    assertThat(failureOnceGivenUp(code, way)).hasMessageContaining("longer");
+
+    code.accept("checkUnlessBusy");
+  }
+
+  @Test
+  void aHugeArrayIsNotRefusedUnderALock() throws Exception {
+    // The checkpoint is called by hand, since the array would really be made.
+    assertThat(failureOnAHelper(load(Careful.class), "huge")).hasMessageContaining("an eighth");
+    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderALock")).isNull();
+  }
+
+  @Test
+  void codeThatOnlyReadsAStreamIsStillStopped() throws Exception {
+    assertThat(failureOnceGivenUp(load(Careful.class), "reading")).hasMessageContaining("longer");
   }
 
   @Test
@@ -288,6 +325,7 @@ class ApplicationLoaderTest {
 
     private Set<Integer> revoked = new HashSet<>();
     private final Lock lock = new ReentrantLock();
+    private final AtomicBoolean busy = new AtomicBoolean();
 
     @Override
     public void accept(String work) {
@@ -304,6 +342,17 @@ class ApplicationLoaderTest {
         case "semaphore" -> refillUnderASemaphore();
         case "collection" ->
             Collections.synchronizedList(new ArrayList<>(List.of(1))).forEach(_ -> refill());
+        case "flag" -> refillUnderAFlag();
+        case "permit" -> refillUnderAPermit();
+        case "compute" -> new ConcurrentHashMap<>().compute(1, (_, _) -> refilled());
+        case "copyOnWrite" -> new CopyOnWriteArrayList<>(List.of(1)).removeIf(_ -> refilled());
+        case "future" -> CompletableFuture.completedFuture(1).thenApply(_ -> refilled()).join();
+        case "caught" -> refillAndCatch();
+        case "wrapped" -> refillThroughReflection();
+        case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
+        case "huge" -> Checkpoints.beforeAllocating(Long.MAX_VALUE / 2);
+        case "hugeUnderALock" -> askForAHugeArrayUnderALock();
+        case "reading" -> refillFromAStream();
         case "sizes" -> {
           assertThat(ByteBuffer.allocate(3).limit()).isEqualTo(3);
           assertThat(new StringBuilder(work.isEmpty() ? 1 : 5).capacity()).isEqualTo(5);
@@ -358,6 +407,59 @@ class ApplicationLoaderTest {
       } finally {
         semaphore.release();
       }
+    }
+
+    private void refillUnderAFlag() {
+      busy.set(true);
+      try {
+        refill();
+      } finally {
+        busy.set(false);
+      }
+    }
+
+    private void refillUnderAPermit() {
+      busy.set(true);
+      try (Held _ = () -> busy.set(false)) {
+        refill();
+      }
+    }
+
+    private void refillAndCatch() {
+      busy.set(true);
+      try {
+        refill();
+      } catch (Throwable ignored) {
+        Thread.onSpinWait();
+      }
+      busy.set(false);
+    }
+
+    private void refillThroughReflection() {
+      busy.set(true);
+      try {
+        Careful.class.getDeclaredMethod("refill").invoke(this);
+      } catch (ReflectiveOperationException ignored) {
+        Thread.onSpinWait();
+      }
+      busy.set(false);
+    }
+
+    private synchronized void askForAHugeArrayUnderALock() {
+      accept("huge");
+    }
+
+    private void refillFromAStream() {
+      try (InputStream _ = InputStream.nullInputStream()) {
+        refill();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private boolean refilled() {
+      refill();
+      return true;
     }
 
     /** Reflection judges access by its caller, which must stay this class. */

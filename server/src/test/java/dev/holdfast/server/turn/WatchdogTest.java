@@ -48,6 +48,20 @@ class WatchdogTest {
   }
 
   @Test
+  void theThreadOfAStoppedTurnTakesItsThreadLocalsWithIt() {
+    var thread = new CompletableFuture<TurnThread>();
+    Turns turns =
+        start(() -> {
+          thread.complete((TurnThread) Thread.currentThread());
+          loop(false);
+        });
+    thread.join().stopTask();
+
+    assertThat(turns.thrown.join()).isPresent();
+    await().atMost(Duration.ofSeconds(50)).until(() -> !thread.join().isAlive());
+  }
+
+  @Test
   void aFencedTurnIsStoppedInTheEnd() {
     Turns turns = start(() -> loop(true));
     turns.fenced = true;

@@ -1,0 +1,159 @@
+package dev.holdfast.server.turn;
+
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.StackWalker.StackFrame;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * The methods of one class that must not be stopped half way, each by its name and descriptor.
+ *
+ * <p>A stop must look to other threads like a pause that never ends, which thread-safe code
+ * survives. So it may release nothing and run no code: that rule is exact. The guesses at locks and
+ * at refills only spare more.
+ *
+ * @param always those that are never stopped
+ * @param ifShared those that are not stopped if their object is shared
+ */
+record FragileMethods(Set<String> always, Set<String> ifShared) {
+  /** What may be left unclosed, for the collector. Anything else may be a lock, or a pool's. */
+  private static final Pattern STREAMS =
+      Pattern.compile("java/(io/(?!Closeable)|util/zip/|util/stream/).*");
+
+  private static final Pattern CLEARS = Pattern.compile("clear");
+
+  /** The constructors and factories of collections that can be filled. */
+  private static final Pattern MAKES = Pattern.compile("<init>|new.*|synchronized.*|noneOf");
+
+  private static final Set<String> CATCH_A_STOP = Set.of("java/lang/Throwable", "java/lang/Error");
+
+  private static final ClassValue<Optional<Set<String>>> OF_UNCHANGED_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Set<String>> computeValue(Class<?> type) {
+          return classFileOf(type)
+              .map(file -> methods(file, it -> releasesAtAThrow(it) || catchesAStop(it)));
+        }
+      };
+
+  /** Finds those of a class that is rewritten, whose {@code catch} blocks a stop passes by. */
+  static FragileMethods of(byte[] classFile) {
+    ClassModel file = ClassFile.of().parse(classFile);
+    return new FragileMethods(
+        methods(
+            file,
+            it ->
+                releasesAtAThrow(it)
+                    || takesLock(it)
+                    || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC)),
+        methods(
+            file,
+            it ->
+                !it.methodName().equalsString(INIT_NAME)
+                    && empties(it, Opcode.GETFIELD, Opcode.PUTFIELD)));
+  }
+
+  /**
+   * Judges a frame of a class that is not rewritten, such as {@code ConcurrentHashMap.compute},
+   * which holds a lock around the application's function. One that cannot be read is spared.
+   */
+  static boolean includesUnchanged(StackFrame frame) {
+    return OF_UNCHANGED_CLASSES
+        .get(frame.getDeclaringClass())
+        .map(it -> it.contains(methodOf(frame)))
+        .orElse(true);
+  }
+
+  boolean includes(StackFrame frame, boolean shared) {
+    return always.contains(methodOf(frame)) || (shared && ifShared.contains(methodOf(frame)));
+  }
+
+  private static String methodOf(StackFrame frame) {
+    return frame.getMethodName() + frame.getDescriptor();
+  }
+
+  private static Optional<ClassModel> classFileOf(Class<?> type) {
+    try (InputStream in =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+      return in == null ? Optional.empty() : Optional.of(ClassFile.of().parse(in.readAllBytes()));
+    } catch (IOException | IllegalArgumentException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private static Set<String> methods(ClassModel file, Predicate<MethodModel> kind) {
+    return file.methods().stream()
+        .filter(kind)
+        .map(it -> it.methodName().stringValue() + it.methodType().stringValue())
+        .collect(toUnmodifiableSet());
+  }
+
+  /** A {@code finally} and a {@code synchronized} block both compile to a handler with no type. */
+  private static boolean releasesAtAThrow(MethodModel method) {
+    return method.flags().has(AccessFlag.SYNCHRONIZED)
+        || handlersOf(method).anyMatch(it -> it.catchType().isEmpty());
+  }
+
+  private static boolean catchesAStop(MethodModel method) {
+    return handlersOf(method)
+        .flatMap(it -> it.catchType().stream())
+        .anyMatch(it -> CATCH_A_STOP.contains(it.asInternalName()));
+  }
+
+  private static Stream<ExceptionCatch> handlersOf(MethodModel method) {
+    return method.code().stream().flatMap(it -> it.exceptionHandlers().stream());
+  }
+
+  /** A stop would leave such a lock held for good. It may be of any class, so names decide. */
+  private static boolean takesLock(MethodModel method) {
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
+    return calls(code, it -> it.name().stringValue().startsWith("unlock"))
+        || calls(code, it -> Rewriter.nameOf(it).equals("java/util/concurrent/Semaphore.release"))
+        || (catchesAStop(method) && calls(code, FragileMethods::closesMoreThanAStream));
+  }
+
+  private static boolean closesMoreThanAStream(InvokeInstruction call) {
+    return call.name().equalsString("close")
+        && !STREAMS.matcher(call.owner().asInternalName()).matches();
+  }
+
+  /** Whether it clears a field's collection, or puts a new one there, as before filling it. */
+  private static boolean empties(MethodModel method, Opcode read, Opcode write) {
+    return method.code().map(CodeModel::elementList).orElse(List.of()).stream()
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .gather(Gatherers.windowSliding(2))
+        .anyMatch(pair ->
+            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), CLEARS))
+                || (isOfJavaUtil(pair.getFirst(), MAKES) && pair.getLast().opcode() == write));
+  }
+
+  private static boolean isOfJavaUtil(CodeElement element, Pattern method) {
+    return element instanceof InvokeInstruction call
+        && method.matcher(call.name().stringValue()).matches()
+        && call.owner().asInternalName().startsWith("java/util/");
+  }
+
+  private static boolean calls(List<CodeElement> code, Predicate<InvokeInstruction> method) {
+    return code.stream().anyMatch(it -> it instanceof InvokeInstruction call && method.test(call));
+  }
+}
