@@ -30,7 +30,7 @@ Writes now yield to a newcomer, which is a learner or a copy that is not trusted
 The shard may then write a third of what the newcomer takes, and the snapshot needs no credit. So the entries dwindle, and the keys go twice as fast as the shard can grow.
 The tests are `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` and the four after it.
 
-**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the rest, reads included. It takes only a window of writes during the install. If that newcomer hangs, the shard waits for up to 32 s, [and so do its timers](timers-wait-for-a-newcomer.md).
+**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the other writes. It takes only a window of writes during the install. If that newcomer hangs, the shard's writes wait for up to 32 s, [though its reads and timers do not](timers-wait-for-a-newcomer.md).
 It does not wait for [one that has died](a-dead-newcomer-stopped-its-shard.md), or [again and again in vain](a-hopeless-newcomer-stopped-its-shard.md). A newcomer with a failing disk is best drained or stopped.
 
 **What we chose not to do.** Writes never yield to a trusted voter, which keeps its old copy meanwhile. Otherwise one bad disk could slow a shard that has a sound majority. One that is always slower than its shard stays behind until the load falls.

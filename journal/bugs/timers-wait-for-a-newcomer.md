@@ -1,13 +1,16 @@
-# Timers wait for a slow newcomer's install
+# Timers waited for a slow newcomer's install
 
-**Open.** A busy shard's timers can be up to 32 s late while a new replica with a slow disk installs its snapshot. Nothing is lost.
+**Fixed.** While a shard's writes wait for a replica, its timers, its calls and its reads go on. Before, its timers could be 32 s late. Nothing was lost.
 
 **How it showed.** Found by a tester of the fix of [054](054-snapshot-starts-over.md), by reading, and then shown in the simulator.
 
-**The cause.** Once writes yield to a newcomer, the shard may write only a window during the install (`Pacer`). Requests use that up. A timer's turn writes too, so it waits for room like any other (`Lane`).
+**The cause.** Once writes yield to a newcomer, the shard may write only a window during the install (`Pacer`). Requests used that up, and every turn waited for the same room.
+So it was when pinned entries had filled the node's memory.
 
-**The test.** `SeedingStoriesTest.norDoTimersWaitForOneThatIsStillInstalling`, which is expected to fail.
+**The fix.** There are two limits (`Copies`). Requests that may write, messages and a restore stop at the old one. All other turns may overdraw it by a reserve, which is a quarter of what the shard may hold unfolded, or 16 MB on a large heap.
+Calls' answers share the reserve with timers, so a charge is still made, and its approval handled, before its hold expires. New writes wait until the overdraft has been made good, so the newcomer is filled all the same.
 
-**What to do.** Stop the newcomer, and the shard [goes on at once](a-dead-newcomer-stopped-its-shard.md).
+**The tests.** `SeedingStoriesTest.norDoTimersWaitForOneThatIsStillInstalling` failed before the fix. `CopiesTest.whatIsOwedMayOverdrawThatRoomByAReserve` and the three after it check the bounds.
 
-**What might mend it.** Timers could have an allowance of their own. They would need room in memory too, which the pinned entries take. That has not been tried.
+**The cost.** A node may hold four reserves more in memory, which is a quarter of its share for unfolded entries. A shard whose timers and answers alone write more than the reserve during one wait is overloaded, and they then wait as before.
+Without that bound they could fill the heap, or keep the newcomer from ever being filled.

@@ -39,6 +39,12 @@ public interface Tenure {
   /** False while so much awaits a majority or the store that new turns should be refused. */
   boolean hasRoom();
 
+  /**
+   * As {@link #hasRoom}, for writes that can be refused. While the shard waits for a replica they
+   * stop first, and leave a reserve to reads and to what is owed, such as timers.
+   */
+  boolean hasRoomForNewWrites();
+
   /** True while something has long waited for a majority in vain. It may yet get one. */
   boolean isAtStandstill();
 

@@ -147,7 +147,6 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("timers-wait-for-a-newcomer")
   void norDoTimersWaitForOneThatIsStillInstalling() {
     givenAnInstallThatWritesWaitFor();
 

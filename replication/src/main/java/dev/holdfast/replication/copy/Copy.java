@@ -41,6 +41,7 @@ public final class Copy {
   private long retainAfter;
   private long pinAfter = NO_PIN;
   private long writableBytes = NO_LIMIT;
+  private long withinBoundsThrough;
   private long truncations;
   private long revision;
   private boolean installing;
@@ -266,8 +267,19 @@ public final class Copy {
     return log.weight(folding, log.shelvedThrough());
   }
 
-  boolean isWithinWriteLimit() {
-    return writableBytes > 0;
+  /** It is negative once the owner has written more than its limit. */
+  long writableBytes() {
+    return writableBytes;
+  }
+
+  /** Notes that the node has room for all that the log now holds. */
+  void markWithinBounds() {
+    withinBoundsThrough = log.end();
+  }
+
+  /** What has been written since pinned entries took the last of the room. */
+  long overdrawnBytes() {
+    return pinAfter == NO_PIN ? 0 : log.weight(withinBoundsThrough, log.end());
   }
 
   long pinnedBytes() {

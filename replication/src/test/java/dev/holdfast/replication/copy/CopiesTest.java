@@ -1,6 +1,7 @@
 package dev.holdfast.replication.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.log.Entry;
@@ -18,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +57,7 @@ class CopiesTest {
     Copy copy = open(0);
     copy.pinAfter(0);
     long bytesMax = Settings.DEFAULTS.retainedBytesMax();
-    while (copies.hasRoom(copy) && copy.retainedBytes() < 2 * bytesMax) {
+    while (copies.hasRoomForNewWrites(copy) && copy.retainedBytes() < 2 * bytesMax) {
       copy.append(ENTRY);
       copy.endFold(copy.log().end());
       copies.tick();
@@ -66,7 +68,53 @@ class CopiesTest {
     copy.pinAfter(Copy.NO_PIN);
     copies.tick();
     assertThat(copy.retainedBytes()).isLessThan(bytesMax);
-    assertThat(copies.hasRoom(copy)).isTrue();
+    assertThat(copies.hasRoomForNewWrites(copy)).isTrue();
+  }
+
+  @Test
+  void whatIsOwedMayOverdrawThatRoomByAReserve() {
+    Copy copy = open(0);
+    copy.pinAfter(0);
+    writeWhile(copy, copies::hasRoomForNewWrites);
+
+    long owedBytes = writeWhile(copy, copies::hasRoom);
+
+    assertThat(owedBytes).isCloseTo(SHARD_BYTES_MAX / 4, within(2L * ENTRY.weight()));
+    assertThat(copy.log().base()).isEqualTo(LogPoint.ORIGIN);
+  }
+
+  @Test
+  void andAllOfANodesShardsTogetherByOnlyAFewReserves() {
+    List<Copy> owned = IntStream.range(0, 48).mapToObj(this::open).toList();
+    owned.forEach(copy -> copy.pinAfter(0));
+    owned.forEach(copy -> writeWhile(copy, copies::hasRoomForNewWrites));
+
+    long owedBytes = owned.stream().mapToLong(copy -> writeWhile(copy, copies::hasRoom)).sum();
+
+    assertThat(owedBytes).isBetween(SHARD_BYTES_MAX / 2, SHARD_BYTES_MAX);
+  }
+
+  @Test
+  void whatIsOwedMayOverdrawAShardsPaceByAReserve() {
+    Copy copy = open(0);
+    copy.limitWrites(0);
+    assertThat(copies.hasRoomForNewWrites(copy)).isFalse();
+
+    long owedBytes = writeWhile(copy, copies::hasRoom);
+
+    assertThat(owedBytes).isCloseTo(SHARD_BYTES_MAX / 4, within(2L * ENTRY.weight()));
+  }
+
+  @Test
+  void butThereIsNoReserveForWhatTheStoreHasYetToTake() {
+    Copy copy = open(0);
+    copy.pinAfter(0);
+    while (copies.hasRoomForNewWrites(copy)) {
+      copy.append(ENTRY);
+      copies.tick();
+    }
+
+    assertThat(copies.hasRoom(copy)).isFalse();
   }
 
   @Test
@@ -232,6 +280,17 @@ class CopiesTest {
 
     @Override
     public void trim(long offset) {}
+  }
+
+  /** Returns how much was written. The store takes each entry at once. */
+  private long writeWhile(Copy copy, Predicate<Copy> hasRoom) {
+    long bytes = 0;
+    for (; hasRoom.test(copy) && bytes < 8 * SHARD_BYTES_MAX; bytes += ENTRY.weight()) {
+      copy.append(ENTRY);
+      copy.endFold(copy.log().end());
+      copies.tick();
+    }
+    return bytes;
   }
 
   private Copy open(int shard) {

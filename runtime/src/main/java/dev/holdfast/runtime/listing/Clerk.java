@@ -91,6 +91,11 @@ public final class Clerk {
     }
 
     @Override
+    public boolean isRead() {
+      return true;
+    }
+
+    @Override
     public int weightBytes() {
       return request.weightBytes();
     }

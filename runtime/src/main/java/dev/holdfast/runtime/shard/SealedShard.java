@@ -33,7 +33,7 @@ public final class SealedShard {
 
   /** Returns whether the log can take another entry now. */
   public boolean hasRoom() {
-    return tenure.hasRoom();
+    return tenure.hasRoomForNewWrites();
   }
 
   /** Returns whether this tenure has logged the first {@code count} chunks of the backup. */

@@ -22,6 +22,11 @@ public interface Arrival extends Event {
     return false;
   }
 
+  /** Returns whether this changes nothing, and so need not wait for a replica as writes do. */
+  default boolean isRead() {
+    return false;
+  }
+
   /** Returns roughly how much memory this keeps alive while it waits. */
   int weightBytes();
 }
