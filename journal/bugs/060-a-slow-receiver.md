@@ -13,7 +13,7 @@ A pair has at most 1 MiB in flight, or a few large messages would fill the windo
 
 **Cost.** A backlog that overflows is read twice, and each pair's reading passes over the other pairs' rows.
 
-**What is left.** [More than 256 slow pairs](hundreds-of-slow-receivers.md) in one shard still delay its other messages.
+**What is left.** [Thousands of slow pairs](hundreds-of-slow-receivers.md) in one shard still delay its other messages. That file also tells how the limit of 256, and the cost of the reading, went.
 
 **What failed first.** The first version asked for the pair's share at each row. Spilling one row could bring the node under its bound and raise the share, so a later row stayed, passed
 the spilled one, and made its receiver drop that as a repeat. `LossSimulationTest` caught it. An invariant now checks each attempt against the overflow.

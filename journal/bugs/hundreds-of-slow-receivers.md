@@ -1,15 +1,24 @@
-# Hundreds of slow receivers delay their shard's other messages
+# Hundreds of slow receivers delayed their shard's other messages
 
-**This is open.** When more than 256 pairs of one shard each have a backlog for a receiver that is slow but never stands still, the shard's later messages wait behind them, oldest first. None is lost, repeated or reordered.
+**Fixed for hundreds, and open for many thousands.** Up to 4,096 slow pairs of one shard now make way for its other messages. Beyond that, or when each has only a message or two in the window,
+later messages still wait behind them, oldest first. None is lost, repeated or reordered.
 
-**How it showed.** On real processes, beside 300 receivers with 400 messages of 25 ms each, a neighbour's message took 7.7 s. A longer backlog makes it longer.
+**How it showed.** Found by a review of the fix of [060](060-a-slow-receiver.md). On real processes, beside 300 receivers with 400 messages of 25 ms each, a neighbour's message took 7.7 s. A longer backlog made it longer.
 
-**Cause.** The index of messages is ordered by age, so each pair that [overflows](060-a-slow-receiver.md) reads past the rows of all the others. That is why only 256 may.
+**There were three causes.**
 
-**What was tried.** Shrinking the pairs' shares raised the limit from about three dozen. Lifting it needs an index by pair, which changes the stored layout, and was not attempted.
+1. Only 256 pairs could overflow, since each read past the rows of all the others.
+2. The window reached a later message only by loading every row before it, a page at a time, and spilling it again. Each page waited for a worker, behind the slow receivers' turns.
+3. Once receivers waited over a second for a thread, they looked stuck, and only 16 stuck pairs may overflow.
 
-A second attempt failed too. In the test's own setting, with 350 receivers that share one thread and 80 s of work, the neighbour's message took 32 s. Setting aside the slow pairs that find no overflow changed nothing,
-and allowing 2,048 overflows made it 31 s. With 200 receivers it took 18 s, so the limit of 256 is not the only cause, at least when receivers must wait for a thread.
-We think that each pair then has less than its share of the window, and never looks slow at a tick, so none makes way. Both changes were undone.
+**The fix.** The pairs that want more rows share one scan (`ReadBack`), of which four may be under way (`ReadBacks`), so 4,096 may overflow. A page passes over the rows of the pairs that overflow on the worker, up to 64 pages' worth (`PairSieve`).
+A pair that looks stuck, but has several messages in flight, overflows like a slow one. The stored layout is the same.
 
-**Test.** `BusyPairsTest.hundredsOfSlowReceiversDoNotHoldUpANeighbour` is expected to fail.
+**What failed first.** Setting aside the slow pairs that found no overflow changed nothing, and neither did allowing 2,048 overflows. Both left the second cause: 40,000 rows were 51 pages, and each page took a round of all the receivers.
+
+**Tests.** `BusyPairsTest.hundredsOfSlowReceiversDoNotHoldUpANeighbour` fails without the sieve, and `andTheirBacklogIsReadOnlyAFewTimesThoughEachOfThemOverflows` fails if each pair reads for itself. `ReadBackTest` checks the shared scan.
+`MessageStormTest` guards the order, and fails if the sieve leaves out a row that no overflow covers. It passed 600 seeds, and 30 with fifteen times as many messages in each step.
+
+**Cost.** A pair's read may wait for one of four others. After a takeover, an inherited backlog of over 62,500 messages is still passed a plain page at a time, since its senders are charged for it as it is loaded.
+
+**What is open.** `BusyPairsTest.norDoMoreReceiversThanTheWindowHasRows` is expected to fail. Each pair that overflows keeps a little in memory, so there must be a limit. Lifting it needs an index by pair, which changes the stored layout.

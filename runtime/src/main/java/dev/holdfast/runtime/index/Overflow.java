@@ -2,7 +2,6 @@ package dev.holdfast.runtime.index;
 
 import dev.holdfast.runtime.state.Key;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,15 +10,9 @@ import org.jspecify.annotations.Nullable;
  * their user has them {@linkplain PagedIndex#readBack read back} at its own pace.
  */
 public final class Overflow {
-  private final BiPredicate<Key, byte[]> kind;
   private @Nullable Key from;
   private @Nullable Key last;
   private boolean beingRead;
-
-  /** Makes an empty overflow, for the rows that {@code kind} accepts. Any thread may ask. */
-  public Overflow(BiPredicate<Key, byte[]> kind) {
-    this.kind = kind;
-  }
 
   /** Returns whether no row waits here. */
   public boolean isEmpty() {
@@ -33,10 +26,6 @@ public final class Overflow {
 
   Key to() {
     return Objects.requireNonNull(last).successor();
-  }
-
-  boolean takes(Key key, byte[] value) {
-    return kind.test(key, value);
   }
 
   void add(Key key) {

@@ -4,30 +4,32 @@ import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 
 /** All that the store held of an index from {@code from} up to but not {@code to}. */
 record Page(Key from, Key to, SortedMap<Key, byte[]> rows) {
-  /** Reads about {@code bytesMax} of rows, and at least one if there is any. On a worker. */
-  static Page read(ShardStore store, Key from, Key end, long bytesMax) {
-    return read(store, from, end, bytesMax, (_, _) -> true);
-  }
+  /** One read passes at most this many pages' worth of rows that its sieve leaves out. */
+  private static final int PAGES_PASSED_MAX = 64;
 
-  /** As the other, but only of the rows that are {@code wanted}. */
-  static Page read(
-      ShardStore store, Key from, Key end, long bytesMax, BiPredicate<Key, byte[]> wanted) {
+  /** Reads about {@code bytesMax} of rows, and passes at least one if there is any. On a worker. */
+  static Page read(ShardStore store, Key from, Key end, long bytesMax, Sieve sieve) {
     var rows = new TreeMap<Key, byte[]>();
     long[] bytes = {0};
+    long[] passedBytes = {0};
+    Key[] to = {end};
     store.scan(
         from,
         end,
         (key, value) -> {
-          if (wanted.test(key, value)) {
+          if (sieve.keeps(key, value)) {
             rows.put(key, value);
             bytes[0] += Row.weigh(key, value);
+          } else {
+            passedBytes[0] += Row.weigh(key, value);
           }
-          return bytes[0] <= bytesMax;
+          boolean goesOn = bytes[0] <= bytesMax && passedBytes[0] <= PAGES_PASSED_MAX * bytesMax;
+          to[0] = goesOn ? end : key.successor();
+          return goesOn;
         });
-    return new Page(from, bytes[0] > bytesMax ? rows.lastKey().successor() : end, rows);
+    return new Page(from, to[0], rows);
   }
 }

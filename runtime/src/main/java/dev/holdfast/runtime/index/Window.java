@@ -26,7 +26,7 @@ final class Window<R extends Row> {
   private static final int DISTANT_SHARE = 16;
 
   /** The loop takes a page in at once. */
-  private static final long PAGE_BYTES_MAX = 512 << 10;
+  static final long PAGE_BYTES_MAX = 512 << 10;
 
   private final ObjectHost host;
   private final TreeMap<Key, R> rows = new TreeMap<>();
@@ -148,9 +148,13 @@ final class Window<R extends Row> {
 
   void spill(Key key, Overflow overflow) {
     if (remove(key)) {
-      overflow.add(key);
-      overflows.add(overflow);
+      leaveOnDisk(key, overflow);
     }
+  }
+
+  void leaveOnDisk(Key key, Overflow overflow) {
+    overflow.add(key);
+    overflows.add(overflow);
   }
 
   /** Notes that the overflow's rows below {@code key} are about to come back. */

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.index.Backoff;
 import dev.holdfast.runtime.index.Overflow;
 import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.Iterator;
 import java.util.Objects;
@@ -27,11 +28,11 @@ final class Conversation {
   /** However many pairs overflow, their shares together are no more than this part of it. */
   private static final int ALL_SHARES = 8;
 
-  /** Each pair that overflows reads past the rows of all others. More are set aside together. */
+  /** Each pair that overflows keeps a row in memory. More that are stuck are set aside together. */
   private static final int STUCK_OVERFLOWS_MAX = 16;
 
-  /** The reading costs a slow pair little beside its turns, so more of those may overflow. */
-  private static final int SLOW_OVERFLOWS_MAX = 256;
+  /** Slow pairs that were set aside would be read over and over, so more of those may overflow. */
+  private static final int SLOW_OVERFLOWS_MAX = 4096;
 
   private final MessageOutbox outbox;
   private final ObjectHost host;
@@ -39,7 +40,7 @@ final class Conversation {
   private final Pair pair;
   private final TreeMap<MessageNumber, Outgoing> unsent = new TreeMap<>();
   private final TreeMap<MessageNumber, Outgoing> inFlight = new TreeMap<>();
-  private final Overflow overflow;
+  private final Overflow overflow = new Overflow();
   private long inFlightBytes;
   private MessageNumber lastAdded = MessageNumber.NONE;
   private int setbacks;
@@ -51,7 +52,6 @@ final class Conversation {
     this.host = host;
     this.index = index;
     this.pair = pair;
-    overflow = new Overflow((_, envelope) -> Pair.of(envelope).equals(pair));
     progressAtNanos = nanos();
   }
 
@@ -84,7 +84,7 @@ final class Conversation {
       }
     }
     if (mayReadBack()) {
-      index.readBack(overflow, setbacks == 0 ? shareBytes() : 0, () -> outbox.stir(this));
+      outbox.readBack(this);
     }
   }
 
@@ -92,9 +92,8 @@ final class Conversation {
    * Leaves on disk all of a pair that is stuck or slow, and what any other has beyond its share.
    */
   void makeWay() {
-    if (isStuck()
-        ? mayOverflow(STUCK_OVERFLOWS_MAX)
-        : isSlow() && mayOverflow(SLOW_OVERFLOWS_MAX)) {
+    if ((isStuck() && mayOverflow(STUCK_OVERFLOWS_MAX))
+        || (isSlow() && mayOverflow(SLOW_OVERFLOWS_MAX))) {
       inFlight.values().forEach(message -> index.spill(message, overflow));
       unsent.values().forEach(message -> index.spill(message, overflow));
       unsent.clear();
@@ -102,6 +101,29 @@ final class Conversation {
     } else if (unsent.size() > 1) {
       spillTail();
     }
+  }
+
+  /** Takes on the pair's rows from {@code first} to {@code last}, which a page has passed. */
+  void leaveOnDisk(Key first, Key last) {
+    index.leaveOnDisk(first, overflow);
+    index.leaveOnDisk(last, overflow);
+  }
+
+  /** Whether all the pair's rows that the window has yet to reach would only be spilled. */
+  boolean isOverflowing() {
+    return !overflow.isEmpty() && index.hasReached(overflow.from());
+  }
+
+  Pair pair() {
+    return pair;
+  }
+
+  Overflow overflow() {
+    return overflow;
+  }
+
+  long readBackBytes() {
+    return setbacks == 0 ? shareBytes() : 0;
   }
 
   boolean isStuck() {
@@ -112,9 +134,13 @@ final class Conversation {
     return inFlight.isEmpty() && unsent.isEmpty() && overflow.isEmpty();
   }
 
-  /** Whether much is queued at a receiver that is working, and has been for long. */
+  /**
+   * Whether much is queued at the receiver, and has been for long. One of a crowd that waits for
+   * threads may look stuck too, but it takes a backlog to tell that from one message that hangs.
+   */
   private boolean isSlow() {
-    if (inFlight.isEmpty() || inFlightBytes <= index.bytesMax() / 2 / SLOW_OVERFLOWS_MAX) {
+    if (inFlight.size() < (isStuck() ? 2 : 1)
+        || inFlightBytes <= index.bytesMax() / 2 / SLOW_OVERFLOWS_MAX) {
       return false;
     }
     Outgoing first = inFlight.firstEntry().getValue();
@@ -155,7 +181,7 @@ final class Conversation {
   }
 
   /** The rows before the overflow must be in memory, and none in it may still be in flight. */
-  private boolean mayReadBack() {
+  boolean mayReadBack() {
     return !overflow.isEmpty()
         && (setbacks == 0 || maySend())
         && inFlightBytes <= equalPartBytes()

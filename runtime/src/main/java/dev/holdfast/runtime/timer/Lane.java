@@ -2,6 +2,7 @@ package dev.holdfast.runtime.timer;
 
 import dev.holdfast.runtime.index.Overflow;
 import dev.holdfast.runtime.index.PagedIndex;
+import dev.holdfast.runtime.index.ReadBack;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.turn.ObjectHost;
@@ -36,7 +37,7 @@ final class Lane {
   private final ShardTimers timers;
   private final ArrayDeque<Timer> due = new ArrayDeque<>(2);
   private final ArrayDeque<Timer> firing = new ArrayDeque<>(2);
-  private final Overflow overflow;
+  private final Overflow overflow = new Overflow();
 
   /** No timer of the lane was due earlier. It is exact just after a tick. */
   private long firstDueMillis = Long.MAX_VALUE;
@@ -55,7 +56,6 @@ final class Lane {
     this.object = object;
     this.timers = timers;
     restsUntilNanos = host.ports().clock().nanos();
-    overflow = new Overflow((key, _) -> TimerId.ofRow(key).object().equals(object));
   }
 
   void add(Timer timer) {
@@ -131,7 +131,9 @@ final class Lane {
         && due.size() + inMailbox() <= (BATCHES - 1) * batchRows()
         && (firing.isEmpty() || !firing.element().isGone())
         && !mustWait()) {
-      index.readBack(overflow, (long) batchRows() * ROW_BYTES, this::fire);
+      var read =
+          new ReadBack((key, _) -> TimerId.ofRow(key).object().equals(object) ? overflow : null);
+      index.readBack(read.add(overflow, (long) batchRows() * ROW_BYTES), this::fire);
     }
   }
 

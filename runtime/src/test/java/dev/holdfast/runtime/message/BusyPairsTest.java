@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BusyPairsTest {
   private final List<String> handled = new ArrayList<>();
   private final int[] sent = new int[4];
+  private final List<Runnable> workers = new ArrayList<>();
   private Rig rig;
 
   @ParameterizedTest
@@ -82,10 +83,29 @@ class BusyPairsTest {
     assertThat(isServedBesideSlow(20)).isTrue();
   }
 
+  /** With a thousand, a round takes so long that each of them seems to stand still. */
+  @ParameterizedTest
+  @ValueSource(ints = {350, 1000})
+  void hundredsOfSlowReceiversDoNotHoldUpANeighbour(int receivers) {
+    assertThat(isServedBesideSlow(receivers)).isTrue();
+  }
+
+  @Test
+  void andTheirBacklogIsReadOnlyAFewTimesThoughEachOfThemOverflows() {
+    var _ = isServedBesideSlow(1000);
+
+    letWorkersCatchUp();
+
+    assertThat(handled).hasSize(40_001);
+    assertThat(rig.store.rowsScanned).isLessThan(10 * 40_000);
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void hundredsOfSlowReceiversDoNotHoldUpANeighbour() {
-    assertThat(isServedBesideSlow(350)).as("the known bug is gone").isFalse();
+  void norDoMoreReceiversThanTheWindowHasRows() {
+    assertThat(isServedBesideSlow(20_000, Duration.ofNanos(500_000)))
+        .as("the known bug is gone")
+        .isFalse();
     Assumptions.abort("known bug: journal/bugs/hundreds-of-slow-receivers.md");
   }
 
@@ -120,19 +140,23 @@ class BusyPairsTest {
     rig.onLine = handled::add;
   }
 
-  /** Each receiver gets a turn in each round, and a neighbour's message has ten seconds. */
   private boolean isServedBesideSlow(int receivers) {
+    return isServedBesideSlow(receivers, Duration.ofMillis(2));
+  }
+
+  /** Each receiver gets a turn in each round, and a neighbour's message has ten seconds. */
+  private boolean isServedBesideSlow(int receivers, Duration turn) {
     start(4 << 20);
     rig.tenant().messages().hold();
     for (int i = 0; i < 40; i++) {
-      rig.turn(
-          "x",
-          x -> IntStream.range(0, 1000).forEach(n -> x.notes.send("slow" + n % receivers, "")));
+      // Each batch begins with the first receiver, unless there are too many for one.
+      int first = receivers > 1000 ? 1000 * i : 0;
+      IntStream batch = IntStream.range(first, first + 1000);
+      rig.turn("x", x -> batch.forEach(n -> x.notes.send("slow" + n % receivers, "")));
     }
     send(0, 1);
-    var workers = new ArrayList<Runnable>();
     rig.delaysWork = workers::add;
-    rig.onLine = rig.onLine.andThen(_ -> rig.standStill(Duration.ofMillis(2)));
+    rig.onLine = rig.onLine.andThen(_ -> rig.standStill(turn));
     rig.tenant().messages().resume();
 
     for (long end = rig.nanos() + Duration.ofSeconds(10).toNanos(); rig.nanos() < end; ) {
@@ -143,6 +167,12 @@ class BusyPairsTest {
     }
 
     return handled.contains("0:0");
+  }
+
+  private void letWorkersCatchUp() {
+    rig.delaysWork = _ -> false;
+    workers.forEach(Runnable::run);
+    rig.passMillis(30_000);
   }
 
   private Runnable block(String id) {
