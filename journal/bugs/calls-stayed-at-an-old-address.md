@@ -1,19 +1,26 @@
 # Calls stayed at a provider's old address
 
-**Fixed.** Once attempts at an address have only failed for ten seconds, its connections are made anew, from a fresh look-up and at the name's next address.
+**Fixed.** Once attempts at an address have only failed for ten seconds, a pool looks the name up again, and gives one failing call a second try at another address. It moves only if that call is answered there.
 
 **How it showed.** Found by a tester of the outside calls. The provider's name moved, and the front at the old address stayed up and answered 503. Three minutes later no call had reached the new one, so no hold was paid.
 
 **Cause.** A name is looked up only to dial, and a connection was retired only when idle or silent. The retries kept it from being either. A name's second address was likewise tried only if a dial failed.
 
 **Fix.** Each pool counts by address (`Outages`), so answers from the new address do not hide failures at the old. Any status that the destination does not count as an answer is a failure.
-Calls under way finish on their connections. A greatest age for connections would have cost a healthy provider thousands of handshakes a minute.
+`Scout` then makes one connection aside, which no call waits for and which changes nothing for other dials. The next call that fails at the old address, and not for the first time, is sent again on that connection before its outcome is reported.
+So no attempt is taken away from the address in use, and an approval at the other is never dropped. A refusal there does not replace the first outcome, which may be in doubt.
+After an answer, dials go to that address for as long as the name has it, and calls under way finish on their old connections.
 
-**Test.** `HttpCallsTest.connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne` and `OutagesTest`.
+**What failed first.** Testers broke two earlier mends, each with one call that is always refused and little other traffic. Holds expired unasked, although the provider was well.
 
-**Cost.** During an outage, connections are made anew every ten seconds. If the name's next address is dead, attempts fail there for up to one time-out before the one after it is tried.
-The JDK remembers a name for 30 s, so following a move takes up to about 45 s.
+- The first left the address after the ten seconds, even for a silent one.
+- The second left it once a connection to the next had been made. But a standby that answers 503 accepts connections too, and all dials went to the next address while that trial hung.
 
-**A tester's attack on the latest fix.** With one call that is always refused and little other traffic, a node now leaves a healthy address for a silent one, and holds expire unasked.
+A greatest age for connections would have cost a healthy provider thousands of handshakes a minute. A probe with a copy of a call could have been approved with nobody to hear it.
 
-That is mended. A pool now makes one connection to the next address first, and keeps those that it has unless that succeeds. `HttpCallsTest.butNotIfThatOneCannotBeReached` fails without that, and both outside cases hold. While that trial hangs, a pool that needs more connections dials the silent address too.
+**Tests.** `ScoutTest`, `OutagesTest`, and `HttpCallsTest.connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne` with the one after it.
+With no trial ever begun, that test and `ScoutTest.callsFollowANameThatHasMovedAndNoAnswerThereIsDropped` failed. The other two of `ScoutTest` failed on the second mend.
+On real processes, the first case and the testers' three held, once each.
+
+**Cost.** During an outage each pool makes one more connection, and sends one more request, every ten seconds. If the other address accepts that request and hangs, that one call's next repeat comes a time-out later.
+The JDK remembers a name for 30 s, so following a move takes up to about 50 s, and another ten for each further address that is no better.

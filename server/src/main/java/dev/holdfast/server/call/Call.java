@@ -38,6 +38,11 @@ final class Call {
     this.onEnd = onEnd;
   }
 
+  /** Returns a second try at the same attempt. Only one of the two may be reported. */
+  Call again() {
+    return new Call(attempt, done, onEnd);
+  }
+
   Attempt attempt() {
     return attempt;
   }
@@ -81,6 +86,11 @@ final class Call {
   /** Once it has ended: whether its status is one that the destination counts as an answer. */
   boolean wasServed() {
     return !(outcome instanceof Failed) && attempt.destination().answers().test(status);
+  }
+
+  /** Once it has ended: whether it has a status, but not such a one. */
+  boolean wasRefused() {
+    return !(outcome instanceof Failed) && !wasServed();
   }
 
   /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */

@@ -23,6 +23,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one endpoint for one pool: name, socket, TLS, and then the protocol. */
@@ -40,8 +42,8 @@ final class Dialer {
   private final OutsideTls tls;
   private @Nullable Future<Lookup> lookup;
   private long lookedUpNanos;
-  private int addressChanges;
-  private @Nullable InetAddress lastDialed;
+  private @Nullable InetAddress preferred;
+  private int dialsBeside;
 
   /** Finds a host's addresses. It may block. */
   interface Resolver {
@@ -49,7 +51,21 @@ final class Dialer {
   }
 
   /** All that it takes blocking to find out. */
-  private record Lookup(List<InetAddress> addresses, @Nullable SslContext tls) {}
+  private record Lookup(List<InetAddress> addresses, @Nullable SslContext tls) {
+    InetAddress orFirst(@Nullable InetAddress address) {
+      return address != null && addresses.contains(address) ? address : addresses.getFirst();
+    }
+
+    InetAddress after(InetAddress address) {
+      return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+    }
+
+    /** Takes the other addresses in turn. With no other, a new connection may still fare better. */
+    InetAddress beside(InetAddress address, int turn) {
+      List<InetAddress> others = addresses.stream().filter(it -> !it.equals(address)).toList();
+      return others.isEmpty() ? address : others.get(Math.floorMod(turn, others.size()));
+    }
+  }
 
   Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, OutsideTls tls) {
     this.endpoint = endpoint;
@@ -70,6 +86,22 @@ final class Dialer {
 
   /** The connection will tell {@code onRoom} whenever one of its calls has made room. */
   Future<Connection> dial(Consumer<Connection> onRoom) {
+    return dial(found -> found.orFirst(preferred), onRoom);
+  }
+
+  /** Dials another of the name's addresses, which changes nothing for later dials. */
+  Future<Connection> dialBeside(InetAddress address) {
+    int turn = dialsBeside++;
+    return dial(found -> found.beside(address, turn), _ -> {});
+  }
+
+  /** Has later dials go to this address, for as long as the name has it and they succeed. */
+  void prefer(InetAddress address) {
+    preferred = address;
+  }
+
+  private Future<Connection> dial(
+      Function<Lookup, InetAddress> choice, Consumer<Connection> onRoom) {
     Promise<Connection> opened = thread.newPromise();
     Runnable giveUp =
         () -> opened.tryFailure(new IOException("timed out connecting to " + endpoint.authority()));
@@ -80,18 +112,10 @@ final class Dialer {
       if (!found.isSuccess()) {
         opened.tryFailure(found.cause());
       } else if (!opened.isDone()) {
-        connect(found.getNow(), onRoom, opened);
+        connect(found.getNow(), choice.apply(found.getNow()), onRoom, opened);
       }
     });
     return opened;
-  }
-
-  /** Has the next dial try the host's next address, unless the last has already left this one. */
-  void leave(InetAddress address) {
-    if (address.equals(lastDialed)) {
-      addressChanges++;
-      lastDialed = null;
-    }
   }
 
   private Future<Lookup> lookUp() {
@@ -108,17 +132,16 @@ final class Dialer {
   private void lookUp(Promise<Lookup> result) {
     try {
       SslContext context = endpoint.scheme() == Endpoint.Scheme.HTTPS ? tls.context() : null;
-      result.setSuccess(new Lookup(List.of(resolver.resolve(endpoint.host())), context));
+      List<InetAddress> addresses =
+          Stream.of(resolver.resolve(endpoint.host())).distinct().toList();
+      result.setSuccess(new Lookup(addresses, context));
     } catch (IOException | RuntimeException e) {
       result.setFailure(e);
     }
   }
 
-  private void connect(Lookup found, Consumer<Connection> onRoom, Promise<Connection> opened) {
-    int changesThen = addressChanges;
-    InetAddress address =
-        found.addresses().get(Math.floorMod(changesThen, found.addresses().size()));
-    lastDialed = address;
+  private void connect(
+      Lookup found, InetAddress address, Consumer<Connection> onRoom, Promise<Connection> opened) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(thread)
@@ -139,7 +162,9 @@ final class Dialer {
     opened.addListener(_ -> {
       if (!opened.isSuccess()) {
         // The next dial tries the host's next address, however many failed at this one.
-        addressChanges = Math.max(addressChanges, changesThen + 1);
+        if (address.equals(found.orFirst(preferred))) {
+          preferred = found.after(address);
+        }
         if (channel.isOpen()) {
           channel.close();
         }

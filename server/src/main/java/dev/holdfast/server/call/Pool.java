@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -54,12 +55,11 @@ final class Pool {
   private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
 
   private final Set<Connection> open = new LinkedHashSet<>();
-  private final Outages outages = new Outages();
+  private final Scout scout;
   private List<Call> ended = new ArrayList<>();
   private int dialing;
   private int expectedCapacity;
   private int wanted;
-  private boolean scouting;
   private boolean settling;
   private boolean timerSet;
 
@@ -75,6 +75,7 @@ final class Pool {
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
+    scout = new Scout(dialer, this::send, this::leave);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
     thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
   }
@@ -112,8 +113,7 @@ final class Pool {
     if (!ended.isEmpty()) {
       List<Call> burst = ended;
       ended = new ArrayList<>();
-      burst.forEach(this::leaveIfFailing);
-      onEnded.accept(burst);
+      onEnded.accept(burst.stream().map(scout::onEnd).filter(Objects::nonNull).toList());
     }
     send();
     dial();
@@ -122,48 +122,31 @@ final class Pool {
   }
 
   /** A name is looked up only to dial, so only new connections follow it to another address. */
-  private void leaveIfFailing(Call call) {
-    InetAddress address = call.address();
-    if (address == null) {
-      return;
-    }
-    if (call.wasServed()) {
-      outages.onAnswer(address);
-    } else if (outages.onFailure(address, System.nanoTime()) && !scouting) {
-      scouting = true;
-      dialer.leave(address);
-      Future<Connection> scout = dialer.dial(_ -> {});
-      scout.addListener(_ -> onScouted(scout, address));
-    }
-  }
-
-  /** The fault may be one call's, so working connections stay unless new ones can be made. */
-  private void onScouted(Future<Connection> scout, InetAddress failing) {
-    scouting = false;
-    if (scout.isSuccess()) {
-      scout.getNow().retire();
-      open.stream()
-          .filter(connection -> Dialer.addressOf(connection).equals(failing))
-          .toList()
-          .forEach(Connection::retire);
-    }
+  private void leave(InetAddress address) {
+    open.stream()
+        .filter(connection -> Dialer.addressOf(connection).equals(address))
+        .toList()
+        .forEach(Connection::retire);
   }
 
   private void send() {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
       Connection connection = withRoom.lastEntry().getKey();
       while (!unsent.isEmpty() && connection.hasRoom()) {
-        Call call = unsent.remove();
-        call.restartTimeout();
-        call.goesTo(Dialer.addressOf(connection));
-        sent.add(call);
-        connection.send(call);
+        send(unsent.remove(), connection);
       }
       connection.flush();
       if (!connection.hasRoom()) {
         withRoom.remove(connection);
       }
     }
+  }
+
+  private void send(Call call, Connection connection) {
+    call.restartTimeout();
+    call.goesTo(Dialer.addressOf(connection));
+    sent.add(call);
+    connection.send(call);
   }
 
   private void dial() {

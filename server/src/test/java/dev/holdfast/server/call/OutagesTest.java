@@ -23,6 +23,20 @@ class OutagesTest {
   }
 
   @Test
+  void aCallsFirstFailureIsToldFromItsLaterOnesUnlessManyCallsFail() {
+    assertThat(outages.failsAgain(OLD, "refund")).isFalse();
+    assertThat(outages.failsAgain(OLD, "refund")).isTrue();
+    outages.onAnswer(OLD);
+    assertThat(outages.failsAgain(OLD, "refund")).isFalse();
+
+    for (int i = 1; i < Outages.CALLS_MAX; i++) {
+      assertThat(outages.failsAgain(OLD, "charge " + i)).isFalse();
+    }
+
+    assertThat(outages.failsAgain(OLD, "another")).isTrue();
+  }
+
+  @Test
   void oneThatAlsoAnswersIsKept() {
     outages.onFailure(OLD, 0);
     outages.onAnswer(OLD);

@@ -1,0 +1,115 @@
+package dev.holdfast.server.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.holdfast.api.Destination;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A name has two addresses. Each test waits out the ten seconds after which the second is tried.
+ */
+class ScoutTest {
+  private static final InetAddress FIRST = InetAddress.getLoopbackAddress();
+  private static final InetAddress SECOND = InetAddress.ofLiteral("127.0.0.2");
+  private static final Duration PATIENCE = Duration.ofSeconds(100);
+  private static final int HANG_UP = 0;
+
+  private final Queue<HttpServer> servers = new ConcurrentLinkedQueue<>();
+  private final Queue<String> askedAtSecond = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<InetAddress[]> name =
+      new AtomicReference<>(new InetAddress[] {FIRST, SECOND});
+  private final Caller caller = new Caller(1, 10, _ -> name.get(), new OutsideTls(null));
+  private int port;
+
+  @AfterEach
+  void stop() throws Exception {
+    caller.close();
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void oneCallThatIsAlwaysRefusedMovesNoOtherToAStandby() throws IOException {
+    serve(FIRST, key -> key.equals("refund") ? 500 : 200);
+    serve(SECOND, _ -> 503);
+
+    await().atMost(PATIENCE).until(() -> !call("refund").isEmpty() && !askedAtSecond.isEmpty());
+
+    assertThat(call("charge")).startsWith("200");
+    assertThat(askedAtSecond).containsOnly("refund");
+  }
+
+  @Test
+  void aRefusalAtTheOtherAddressDoesNotHideThatACallMayHaveBeenActedOn() throws IOException {
+    serve(FIRST, _ -> HANG_UP);
+    serve(SECOND, _ -> 503);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          assertThat(call("charge")).startsWith("failed");
+          return !askedAtSecond.isEmpty();
+        });
+  }
+
+  @Test
+  void callsFollowANameThatHasMovedAndNoAnswerThereIsDropped() throws IOException {
+    name.set(new InetAddress[] {FIRST});
+    serve(FIRST, _ -> 503, false);
+    serve(SECOND, _ -> 200);
+    assertThat(call("charge")).startsWith("503");
+
+    name.set(new InetAddress[] {SECOND});
+    await().atMost(PATIENCE).until(() -> call("charge").startsWith("200"));
+
+    assertThat(call("next")).startsWith("200");
+    assertThat(askedAtSecond).containsExactly("charge", "next");
+  }
+
+  private String call(String key) {
+    var destination = Destination.at("pay", URI.create("http://pay.test:" + port));
+    return caller.start(destination.withTimeout(PATIENCE), "/", key, "{}").join();
+  }
+
+  private void serve(InetAddress address, ToIntFunction<String> statusByKey) throws IOException {
+    serve(address, statusByKey, true);
+  }
+
+  /** Closing after each response makes every call show where a dial goes. */
+  private void serve(InetAddress address, ToIntFunction<String> statusByKey, boolean closes)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(address, port), 0);
+    port = server.getAddress().getPort();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
+            if (address.equals(SECOND)) {
+              askedAtSecond.add(key);
+            }
+            if (closes) {
+              exchange.getResponseHeaders().set("Connection", "close");
+            }
+            int status = statusByKey.applyAsInt(key);
+            if (status != HANG_UP) {
+              exchange.sendResponseHeaders(status, -1);
+            }
+          }
+        });
+    server.start();
+    servers.add(server);
+  }
+}
