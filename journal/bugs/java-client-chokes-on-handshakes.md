@@ -13,6 +13,6 @@ calls to a stuck shard hold up no others. The wait counts against the call's pat
 **Test.** `HoldfastTest.aCallMakesNoConnectionWhileTooManyHandshakesAreUnderWay`.
 
 **Cost.** A client opens at most 16 connections to a node in the time of one handshake, so over a long distance a sudden crowd of calls starts more slowly.
-Watches take no turns, since a WebSocket does not say when its TLS is ready.
+Watches have [turns of their own](java-watches-choke-on-handshakes.md).
 
 **A tester's attack on the latest fix.** We ran the first case with all nodes paused for 6 s. The client caught up within ten seconds, and no call failed.

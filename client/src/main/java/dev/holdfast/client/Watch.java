@@ -31,6 +31,14 @@ public final class Watch implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofSeconds(4);
 
   private static final Duration HANDSHAKE = Duration.ofSeconds(5);
+
+  /**
+   * A WebSocket does not say when its TLS is ready, and a node accepts it only once it has the
+   * view. So a turn ends after this long too, or the watches of a stuck shard would stop all
+   * others.
+   */
+  private static final long TURN_MILLIS_MAX = 500;
+
   private static final long CREDENTIALS_MILLIS_MAX = 120_000;
   private static final System.Logger LOG = System.getLogger(Watch.class.getName());
 
@@ -84,7 +92,15 @@ public final class Watch implements AutoCloseable {
         if (credentials != null) {
           guide.refresh(credentials);
           URI node = guide.anyNode();
-          follow(node, guide.headers(credentials));
+          Handshakes.Turn turn = wire.watchHandshakes.awaitTurn(node, HANDSHAKE);
+          if (turn == null) {
+            continue; // The node may have been paused meanwhile, so the choice is made again.
+          }
+          try {
+            follow(node, guide.headers(credentials), turn);
+          } finally {
+            turn.end();
+          }
           guide.failed(node);
         }
         Thread.sleep(Wire.backOff(failures++));
@@ -114,11 +130,16 @@ public final class Watch implements AutoCloseable {
     }
   }
 
-  private void follow(URI node, Map<String, String> headers) throws InterruptedException {
+  private void follow(URI node, Map<String, String> headers, Handshakes.Turn turn)
+      throws InterruptedException {
     var connection = new Connection();
     boolean needsProof = guide.mustProveItself(node);
     CompletableFuture<WebSocket> opening =
         wire.open(node.resolve(path), headers, HANDSHAKE, needsProof, connection);
+    opening
+        .copy()
+        .orTimeout(TURN_MILLIS_MAX, TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> turn.end());
     try {
       WebSocket socket = opening.get();
       if (!needsProof || socket.getSubprotocol().equals(Wire.PROTOCOL)) {

@@ -21,6 +21,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -565,6 +567,66 @@ class HoldfastTest {
 
     assertThat(turnsMeanwhile).startsWith(true, false);
     wire.close();
+  }
+
+  /** The node accepts connections and says nothing, so no turn ends before its half second. */
+  @Test
+  @Timeout(120)
+  void aCrowdOfWatchesTakesTurnsToShakeHandsAndNoneWaitsForEver() throws Exception {
+    int rounds = 4;
+    var accepted = new ArrayList<Socket>();
+    try (var node = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("https://127.0.0.1:" + node.getLocalPort()).onlyTheseNodes().build()) {
+      node.setSoTimeout(100_000);
+      long start = System.nanoTime();
+      for (int i = 0; i < (rounds + 1) * Handshakes.AT_ONCE; i++) {
+        holdfast.watch("/things/" + i + "/watch", _ -> {});
+      }
+
+      while (accepted.size() <= rounds * Handshakes.AT_ONCE) {
+        accepted.add(node.accept());
+      }
+
+      // A slow machine can only make this longer.
+      assertThat(Duration.ofNanos(System.nanoTime() - start))
+          .isGreaterThanOrEqualTo(Duration.ofMillis(rounds * 500));
+    } finally {
+      for (Socket socket : accepted) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aWatchMakesNoConnectionWithoutATurn() throws Exception {
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var uri = URI.create("https://127.0.0.1:" + node.getLocalPort() + "/");
+      var attempts = new Semaphore(0);
+      var wire =
+          new Wire(
+              HttpClient.newHttpClient(),
+              () -> {
+                attempts.release();
+                return Map.of();
+              });
+      var turns = new ArrayList<Handshakes.Turn>();
+      for (int i = 0; i < Handshakes.AT_ONCE; i++) {
+        turns.add(wire.watchHandshakes.awaitTurn(uri, Duration.ZERO));
+      }
+      try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", _ -> {})) {
+        attempts.acquire(2);
+        node.setSoTimeout(1);
+        assertThatThrownBy(node::accept).isInstanceOf(SocketTimeoutException.class);
+
+        turns.getFirst().end();
+        node.setSoTimeout(100_000);
+        node.accept().close();
+      } finally {
+        wire.close();
+      }
+    }
   }
 
   private static void awaitBody(Socket socket) throws IOException {
