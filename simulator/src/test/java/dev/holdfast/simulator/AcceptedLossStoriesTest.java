@@ -4,7 +4,9 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Errand;
@@ -53,6 +55,40 @@ class AcceptedLossStoriesTest extends Stories {
 
     assertThat(awaitOwnerOtherThan(c)).isSameAs(b);
     assertThat(IntStream.range(0, holdsSince).mapToObj(seat -> holder(b, seat))).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void butOnlyOnceTheCoordinatorItselfHasToldItOfTheLoss() {
+    omniscient = false;
+    givenReplicasAndSpares(3, 3);
+    DataFolder old = c.folder().image();
+    writeWhatWillBeLost();
+    pass(seconds(1));
+    loseCoordinator(b);
+    partition(b);
+    LogPoint end = status(b).end();
+    move(a, c, d);
+    for (Machine lost : List.of(a, d)) {
+      lost.destroy();
+      world.cluster.coordinator().setState(lost.id(), Member.State.BARRED);
+    }
+    c.restoreDisk(old);
+    c.start();
+    withhold(to(f).and(entries())); // So b is offered entries, and no snapshot, which waits too.
+    acceptLoss(c, e, f);
+    await(() -> world.cluster.service(0).isPresent());
+    pass(seconds(1)); // No move begins while the owner is still seating its disk.
+    beginMove(c, e, b);
+    IntStream.range(0, 40).forEach(seat -> hold(c, seat));
+
+    healLinks();
+    pass(seconds(10));
+
+    assertThat(b.status(0).map(ShardStatus::end)).contains(end);
+    assertThat(status(b).record().epoch()).isEqualTo(record().epoch());
+    regainCoordinator(b);
+    await(() -> b.status(0).filter(it -> it.end().epoch() == record().epoch()).isPresent());
     itEndsWell();
   }
 
