@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Promise.PROGRESS;
 import static dev.holdfast.simulator.core.Promise.SERVICE_GOES_ON;
 import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
@@ -41,7 +42,7 @@ final class Trials {
   }
 
   void run(Crowd crowd) {
-    reckoning.awaitFullStrength();
+    awaitSoundCluster();
     if (dice.chance(0.5)) {
       coordinatorDiesAmidHandovers(crowd);
     } else {
@@ -49,6 +50,15 @@ final class Trials {
     }
     crowd.leave();
     reckoning.awaitServed(crowd);
+  }
+
+  /** A flush that began on a slow disk can outlast the storm, and would be a second fault. */
+  void awaitSoundCluster() {
+    reckoning.await(
+        PROGRESS,
+        () -> cluster.machines().stream().noneMatch(machine -> machine.drive().hasSlowedJob()),
+        () -> "a disk is still slow");
+    reckoning.awaitFullStrength();
   }
 
   /** Each node loses it at another moment, so that some hear of a claim and others do not. */

@@ -11,6 +11,7 @@ public final class Drive {
   private final Dice dice;
   private final long syncNanos;
   private final List<Runnable> held = new ArrayList<>();
+  private final List<Worker> slowedWorkers = new ArrayList<>();
   private int slowdown = 1;
   private boolean stalled;
   private boolean tablesStalled;
@@ -22,8 +23,14 @@ public final class Drive {
     this.syncNanos = syncNanos;
   }
 
+  /** A job that is under way keeps the speed at which it began. */
   public void slowDown(int factor) {
     slowdown = factor;
+  }
+
+  /** Whether a job that began while the drive was slowed down has yet to end. */
+  public boolean hasSlowedJob() {
+    return slowedWorkers.stream().anyMatch(worker -> !worker.loop.isDead());
   }
 
   /**
@@ -85,10 +92,14 @@ public final class Drive {
     private void begin() {
       int syncs = jobs.element().syncs();
       long nanos = dice.around(syncNanos * slowdown * syncs) + extraSyncNanos * syncs;
+      if (slowdown > 1) {
+        slowedWorkers.add(this);
+      }
       loop.offLoop(nanos + (writesTables ? tableNanos : 0), this::finish);
     }
 
     private void finish() {
+      slowedWorkers.remove(this);
       if (stalled || (writesTables && tablesStalled)) {
         held.add(this::begin);
         return;
