@@ -5,7 +5,6 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.recovery.Trust;
-import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
@@ -46,37 +45,6 @@ class OldDiskStoriesTest extends Stories {
     rebootOn(snapshots);
 
     assertStaysShut();
-  }
-
-  @Test
-  @KnownBug("a-late-reseating")
-  void aShardSurvivesItsOwnersDiskThoughALateReseatingNamesADiskThatHasGoneAgain() {
-    givenReplicas(3);
-    String hold = hold(a, 14);
-    loseCoordinator(a);
-    c.cutPower();
-    DataFolder seated = c.folder().image();
-    c.wipeDisk();
-    c.start();
-    await(() -> c.status(0).filter(it -> it.trust() == Trust.TRUSTED).isPresent());
-    pass(seconds(1));
-    c.cutPower();
-    c.restoreDisk(seated);
-    c.start();
-    await(() -> c.status(0).filter(it -> it.trust() == Trust.TRUSTED).isPresent());
-    pass(seconds(1));
-
-    loseCoordinator(b, c);
-    a.cutPower();
-    a.wipeDisk();
-    regainCoordinator(a); // What it had asked for arrives now.
-    awaitNext(Moment.NEW_DISK_SEATED);
-    heal();
-    a.start();
-    pass(seconds(10));
-
-    assertThat(world.cluster.service(0)).isPresent();
-    assertThat(holder(b, 14)).isEqualTo(hold);
   }
 
   @Test

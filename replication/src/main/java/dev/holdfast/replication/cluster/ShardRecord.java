@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -85,6 +86,24 @@ public record ShardRecord(
   /** Gives a node's seat to its new disk, which has caught up (D3). */
   public ShardRecord reseated(ReplicaId successor) {
     return with(reseat(voters, successor), reseat(planned, successor), reseat(next, successor));
+  }
+
+  /** The disk to which {@code proposed} gives its node's seat, if that is all that it changes. */
+  public Optional<ReplicaId> successorIn(ShardRecord proposed) {
+    return proposed
+        .seats()
+        .filter(disk -> awaitsReseating(disk) && proposed.equals(reseated(disk)))
+        .findFirst();
+  }
+
+  /** Whether a seat of this disk's node names another disk. */
+  public boolean awaitsReseating(ReplicaId disk) {
+    return seats().anyMatch(seat -> seat.node().equals(disk.node()) && !seat.equals(disk));
+  }
+
+  /** Uses up a version, so that a change which has been refused can never be written. */
+  public ShardRecord unchanged() {
+    return with(voters, planned, next);
   }
 
   /**

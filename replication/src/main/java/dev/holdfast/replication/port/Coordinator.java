@@ -16,6 +16,10 @@ public interface Coordinator {
    * <p>An unknown outcome is the implementation's to settle: it repeats the attempt for as long as
    * it takes to get a definite answer, after which no earlier attempt can still succeed.
    *
+   * <p>A {@linkplain ShardRecord#successorIn reseating} is written only if the node's latest run is
+   * on that disk. Otherwise the record is written {@linkplain ShardRecord#unchanged unchanged}: a
+   * late request must not take the seat from a disk that has come back (D3).
+   *
    * @param settled gets {@code proposed} if that is known to have been written; otherwise the
    *     record as it stands afterwards, whose version is at least {@code proposed}'s
    */

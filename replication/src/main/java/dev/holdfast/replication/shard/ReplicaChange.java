@@ -2,9 +2,12 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaChange {
   private final Replica replica;
   private final Shippers shippers;
+
+  /** Each node's last run whose disk got no seat, because a later run had another disk. */
+  private final Map<NodeId, Long> refusedRuns = new HashMap<>();
 
   private List<List<ReplicaId>> electorates;
   private @Nullable ShardRecord proposed;
@@ -102,12 +108,24 @@ final class ReplicaChange {
     ShardRecord record = replica.record();
     for (ReplicaId seat : record.seats().toList()) {
       ReplicaId disk = shippers.trustedDisk(seat.node());
-      if (disk != null && !disk.equals(seat) && shippers.hasCaughtUp(seat.node())) {
-        propose(record.reseated(disk));
+      if (disk != null && !disk.equals(seat) && maySeat(seat.node())) {
+        long run = shippers.runOf(seat.node());
+        propose(record.reseated(disk), () -> onReseatingSettled(disk, run));
         return true;
       }
     }
     return false;
+  }
+
+  private boolean maySeat(NodeId node) {
+    return shippers.hasCaughtUp(node) && shippers.runOf(node) > refusedRuns.getOrDefault(node, 0L);
+  }
+
+  /** The run that has replaced a refused one may never be heard, and asking again is in vain. */
+  private void onReseatingSettled(ReplicaId disk, long run) {
+    if (replica.record().awaitsReseating(disk)) {
+      refusedRuns.put(disk.node(), run);
+    }
   }
 
   private boolean newcomersHaveCaughtUp(ShardRecord record) {
@@ -133,7 +151,16 @@ final class ReplicaChange {
   }
 
   private void propose(ShardRecord record) {
+    propose(record, () -> {});
+  }
+
+  private void propose(ShardRecord record, Runnable settled) {
     proposed = record;
-    replica.propose(record, () -> proposed = null);
+    replica.propose(
+        record,
+        () -> {
+          proposed = null;
+          settled.run();
+        });
   }
 }

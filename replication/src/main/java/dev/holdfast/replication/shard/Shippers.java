@@ -133,6 +133,12 @@ final class Shippers {
     return shipper == null ? null : shipper.trustedDisk();
   }
 
+  /** The run of a member that is being counted, or 0. */
+  long runOf(NodeId member) {
+    Shipper shipper = byNode.get(member);
+    return shipper == null ? host.self.run() : shipper.run();
+  }
+
   /** Whether that very disk is up, trusted and close behind. */
   boolean isInSync(ReplicaId seat) {
     Shipper shipper = byNode.get(seat.node());

@@ -40,7 +40,7 @@ record ShardRecords(Layout layout) {
   }
 
   /**
-   * Writes {@code proposed} if the record is one version behind it.
+   * Writes {@code proposed} if the record is one version behind it, but see {@link Reseatings}.
    *
    * <p>An earlier attempt may have succeeded unseen, or may still be on its way. Either is
    * harmless: all attempts name the same version, so none can succeed once one has, or once the
@@ -51,8 +51,12 @@ record ShardRecords(Layout layout) {
     long expected = proposed.version() - 1;
     ShardRecord current = znodes.read(layout.shard(proposed.shard()), ShardRecord::read);
     while (true) {
-      if (current.version() == expected && znodes.commit(replace(current, proposed))) {
-        return proposed;
+      if (current.version() == expected) {
+        var reseatings = new Reseatings(layout, znodes);
+        ShardRecord next = reseatings.admit(current, proposed);
+        if (reseatings.commit(replace(current, next))) {
+          return next;
+        }
       }
       current = readFresh(znodes, proposed.shard());
       if (current.version() > expected) {
@@ -77,14 +81,16 @@ record ShardRecords(Layout layout) {
       readAll(znodes, shards).forEach(record -> records.put(record.shard(), record));
       var written = new HashSet<Integer>();
       var writes = new ArrayList<Op>();
+      var reseatings = new Reseatings(layout, znodes);
       for (ShardRecord proposed : proposals) {
         ShardRecord current = Objects.requireNonNull(records.get(proposed.shard()));
         if (current.version() == proposed.version() - 1 && written.add(proposed.shard())) {
-          writes.addAll(replace(current, proposed));
-          records.put(proposed.shard(), proposed);
+          ShardRecord next = reseatings.admit(current, proposed);
+          writes.addAll(replace(current, next));
+          records.put(proposed.shard(), next);
         }
       }
-      if (writes.isEmpty() || znodes.commit(writes)) {
+      if (writes.isEmpty() || reseatings.commit(writes)) {
         return records;
       }
       znodes.barrier(layout);

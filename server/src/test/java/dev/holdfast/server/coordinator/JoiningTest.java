@@ -158,7 +158,7 @@ class JoiningTest extends CoordinatorFixture {
     TestNode first = form(8, 3).getFirst();
     eventually().until(() -> first.coordinator.directory().hasSession(first.id()));
 
-    assertThatThrownBy(() -> join(ensemble.connectString(), onAnotherDisk("n0")))
+    assertThatThrownBy(() -> join(ensemble.connectString(), TestNode.onAnotherDisk("n0")))
         .isInstanceOf(JoinRefusedException.class)
         .hasMessageContaining("another process, at n0.example:7000");
 
@@ -170,7 +170,7 @@ class JoiningTest extends CoordinatorFixture {
   void aNewDiskIsAdmittedOnceTheLastRunsSessionHasEnded() throws Exception {
     TestNode first = form(8, 3).getFirst();
     eventually().until(() -> first.coordinator.directory().hasSession(first.id()));
-    var second = meanwhile(() -> join(ensemble.connectString(), onAnotherDisk("n0")));
+    var second = meanwhile(() -> join(ensemble.connectString(), TestNode.onAnotherDisk("n0")));
     staysUndone(second);
 
     first.close();
@@ -471,20 +471,5 @@ class JoiningTest extends CoordinatorFixture {
     try (TestNode node = join(ensemble.connectString(), applicant)) {
       return node.registration.markedRun();
     }
-  }
-
-  private static Applicant onAnotherDisk(String name) {
-    Applicant usual = TestNode.applicant(name, 0, Set.of());
-    return new Applicant(
-        usual.node(),
-        "z",
-        1,
-        usual.disk() + 1,
-        0,
-        0,
-        usual.addresses(),
-        Set.of(),
-        List.of(),
-        Set.of());
   }
 }

@@ -57,6 +57,21 @@ final class TestNode implements AutoCloseable {
         Set.of());
   }
 
+  static Applicant onAnotherDisk(String name) {
+    Applicant usual = applicant(name, 0, Set.of());
+    return new Applicant(
+        usual.node(),
+        "z",
+        1,
+        usual.disk() + 1,
+        0,
+        0,
+        usual.addresses(),
+        Set.of(),
+        List.of(),
+        Set.of());
+  }
+
   NodeId id() {
     return registration.self().node();
   }
