@@ -49,11 +49,5 @@ on a starved core, in shuffled order, and with an agent that put random sleeps o
 | The tests that use a browser | Selenium picked its driver's port at random, among those that other tests had reserved for their nodes. This was found by reading. | It gets a reserved port. |
 | `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway` | It failed under 11 of 40 salts. Its slow disks sometimes took ten times longer still, and in each of the five failures that we traced that brought a takeover. A new owner admits a burst of its own, which the story did not allow for. | Each sync takes a steady 130 ms, about the former mean. With the same load and limit it passes under 200 salts, and fails without its fix under all 20 that were tried. |
 
-These stories still fail under a few salts. They are deterministic, so they cannot fail one build of a commit and pass another, but a change that shifts the dice may meet them. Their limits were left alone.
-
-| story | salts | what happens |
-|---|---|---|
-| `HandoverStoriesTest.theOwnerGoesOnIfTheCoordinatorDiesBeforeTheClaim` | 311, 406, and 4 of the 1,000 from 1000 | The hold takes 100.1 to 103.5 ms, where 100 are allowed. The owner may pause for 70 ms and two ticks; we suppose that a slow sync adds the rest. |
-| `LateReturnStoryTest` | 442, of about 75, and 18 at a later commit | While the returning node has its four copies arriving, the balancer evens out two other nodes, and later moves that replica again. It costs one needless copy. |
-| `SeedingStoriesTest`, the stories of a slow spare that writes wait for | 39, of 40, and 13, of 20 at a later commit | Once 646 writes had passed where the setting allows 600, and once the spare was not a voter in time. One draw in 64 is ten times as long, and the story's slow disk magnifies that. With 39 the spare's snapshot began 1.6 s after the plan, and the writes of that time count against the 600. With 13 its install took 44 s, which is [longer than writes ever wait](a-hopeless-newcomer-stopped-its-shard.md). |
-| `SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` | all | The salt is not passed to the other process. |
+Three more stories failed under a few salts, and [were mended later](three-stories-failed-under-rare-salts.md).
+`SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` fails under every salt, since the salt is not passed to the other process.

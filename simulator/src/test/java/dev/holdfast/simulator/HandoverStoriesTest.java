@@ -58,6 +58,26 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
+  void soDoesOneThatWasAtRestWheneverItsNextHeartbeatIsDue() {
+    givenReplicas(3);
+    loseCoordinator(b);
+    for (int seat = 0; seat < 20; seat++) {
+      pass(seconds(3));
+      await(() -> a.node().orElseThrow().replicator().restNanos() > 0);
+      pass(millis(5) * seat);
+      handOverTo(b);
+      awaitNext(Moment.HANDOVER);
+
+      Errand hold = ask(a, seat);
+      pass(millis(85));
+
+      assertThat(hold.outcome())
+          .as("the answer after a pause of 50 ms and a few ticks")
+          .isPresent();
+    }
+  }
+
+  @Test
   void theSuccessorServesIfTheCoordinatorDiesBeforeTellingItThatItWon() {
     givenReplicas(3);
     handOverTo(b);

@@ -102,16 +102,19 @@ class SeedingStoriesTest extends Stories {
     assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
   }
 
-  @Test
-  void andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites() {
+  @ParameterizedTest(name = "its install takes {0} s more")
+  @ValueSource(ints = {0, 24})
+  void andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites(int extraSeconds) {
     BoxOffice busy = givenASlowSpareThatWritesWaitFor();
+    d.drive().slowTables(seconds(extraSeconds));
     long version = busy.show().newest();
 
     writeTo(busy, () -> record().voters().contains(d.replica()));
 
     assertThat(record().voters()).contains(d.replica());
     assertThat(busy.show().newest()).isGreaterThan(version + 20);
-    d.drive().slowDown(1);
+    d.drive().slowSyncs(0);
+    d.drive().slowTables(0);
     itEndsWell();
   }
 
@@ -307,7 +310,7 @@ class SeedingStoriesTest extends Stories {
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
     writeTo(busy, () -> seats == 100);
-    d.drive().slowDown(600);
+    d.drive().slowSyncs(millis(257));
     beginMove(a, b, d);
     writeTo(busy, () -> seats == 600);
     assertThat(busy.show().newest()).as("writes so far").isLessThan(600);

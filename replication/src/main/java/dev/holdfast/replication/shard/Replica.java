@@ -73,6 +73,7 @@ public final class Replica {
 
   /** Begins to give the shard to another voter. False if this node cannot do that now. */
   public boolean handOver(NodeId successor) {
+    stir(); // At rest, the pause would end with a heartbeat and not with a tick.
     return role instanceof Owner owner && owner.handOver(successor);
   }
 

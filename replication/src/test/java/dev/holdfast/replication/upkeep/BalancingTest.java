@@ -65,6 +65,25 @@ class BalancingTest {
   }
 
   @Test
+  void nodesThatMustAllGiveToAnEmptyOneAreNotEvenedOutFirst() {
+    List<Member> members = members(5).stream().map(BalancingTest::inOneZone).toList();
+    found(members.subList(0, 4));
+    for (int shard = 0; shard < SHARDS; shard++) {
+      var seats = new ArrayList<>(members.subList(0, 4).stream().map(Member::replica).toList());
+      seats.remove(shard < 32 ? 3 : shard % 4);
+      map.learn(
+          ownedBy(map.record(shard).planning(seats).joint().settled(), seats.getFirst().node()));
+    }
+
+    List<Message.Move> moves =
+        new ReplicaMoves(new Draft(map, members, Map.of(), Set.of())).propose();
+
+    assertThat(moves)
+        .isNotEmpty()
+        .allMatch(move -> move.voters().contains(members.getLast().replica()));
+  }
+
+  @Test
   void aHotShardStaysAndItsNeighboursLeave() {
     found(members(12));
     Peer owner = map.record(7).owner();
@@ -196,6 +215,10 @@ class BalancingTest {
     var sized = new ArrayList<>(members);
     sized.subList(0, count).replaceAll(m -> new Member(m.replica(), m.zone(), 4, m.state()));
     return sized;
+  }
+
+  private static Member inOneZone(Member member) {
+    return new Member(member.replica(), "z", member.state());
   }
 
   private static List<Member> members(int count) {
