@@ -24,4 +24,5 @@ An owner of an earlier build makes no such check.
 **What is still two losses.** A disk that has caught up counts only once the record names it, which takes one write to the coordinator (D3). If the owner's disk is lost before that, the shard waits for an operator, as it always has.
 `status` does not show full strength during that time.
 
-**What we chose not to do.** T3 could count a trusted disk that has no seat. But the run on the seated disk may live on, and acknowledge writes to a later owner that has not met its successor. To open without those would lose them.
+**What was tried and failed.** T3 could count a trusted disk that has no seat. But the run on the seated disk may live on, and acknowledge writes to a later owner that has not met its successor.
+We let such a disk say "unproven" in the model, which is the mildest form of this. With `EPOCHS=3 RESEAT ROLLBACKS=1` it lost a released entry after 23 million states. Under the rule as it is, the same steps cannot be taken.

@@ -24,3 +24,6 @@ The stories of a slow spare in `SeedingStoriesTest` multiplied its disk's times 
 
 Each sync of that disk now takes a steady 257 ms, which is the former mean with its outliers. The load and the limits are unchanged. The main story also runs with an install that takes 24 s more, so that it meets
 a long install every time, and not by chance. Both cases fail if the pacer lets all writes through.
+
+All the stories were then run under 40 more salts. One failed, with salt 202: `aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` had the same kind of disk, whose install took 48 s.
+It now has the steady one too. It passes under 32 salts, that one among them, and fails without the pacer.

@@ -92,7 +92,7 @@ class SeedingStoriesTest extends Stories {
     answer(busy.create(() -> {}).persist());
     c.wipeDisk();
     restart(c);
-    c.drive().slowDown(600);
+    c.drive().slowSyncs(millis(257));
 
     while (status(c).trust() != Trust.TRUSTED && seats < 12_000) {
       busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
