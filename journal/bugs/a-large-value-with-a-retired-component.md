@@ -13,7 +13,7 @@ when 24 objects each removed five such entries of 3 MB, three nodes with heaps o
 The budgets are checked only before a turn, and leave room for one entry of 4 MiB. A lower bound on copies would still double what a turn may overdraw, so a sound fix must reserve their memory first. A 500 is better than a dead node.
 
 **Undoing it did not end every death.** In one run of the same case afterwards, all 24 requests got 500, and one node still ran out of heap. The cause is not known. By reading, a turn gathers up to 8 MiB of writes before it fails.
-[A script](../../faults/outside/open/retired-copies-exhaust-the-heap.py) shows it.
+It has since been [found and mended](evicted-objects-waited-for-a-worker.md).
 
 **Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may. Leaving the copy out would lose the component.
 

@@ -1,0 +1,14 @@
+# Evicted objects waited for a worker, and exhausted the heap
+
+**Fixed.** A worker leaves an object whose mailbox is empty at once, and no longer sends it to the back of the workers' queue.
+
+**How it showed.** Found by a tester of [large retired values](a-large-value-with-a-retired-component.md), on real processes. 24 objects each got one request that read several values of 3 MB, and failed. A node with a heap of 256 MB died.
+
+**Cause.** It had nothing to do with retired values. A heap dump showed eleven objects that had been evicted, and still held 13 MB of cache each. After a turn of over 2 ms, or a large result, an object gave way to the others, even if it had no event left.
+It was then evicted, and so no longer counted, but its task kept it alive until a worker came to find the mailbox empty. That was after the slow turns of all the others.
+
+**Tests.** Both cases of `EvictionTest` fail without the fix. With this fix alone, the tester's case had no death in one run.
+
+**Cost.** One more look at the mailbox for each slice of 2 ms.
+
+**What is left,** by reading. An object whose waiting requests are all refused as overdue is still held until a worker comes to it.
