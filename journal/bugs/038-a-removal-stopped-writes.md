@@ -13,4 +13,4 @@
 **Cost.** A jar that mends an older one after a rollback must declare the newer one's components. A jar that an earlier build admitted without `@Retired`
 still starts, and its values that hold the component wait until a jar retires it.
 
-**Review.** Its script passed on real processes, and its test fails without the fix. One case is left: [a value of over 2 MiB](a-large-value-with-a-retired-component.md).
+**Review.** Its script passed on real processes, and its test fails without the fix. One case was left, and has since been fixed: [a value of over 2 MiB](a-large-value-with-a-retired-component.md).

@@ -13,8 +13,8 @@ later jar can declare it with the earlier record and put the data where its auth
 **Tests.** `RollbackTest.whatARetiredComponentHeldIsKeptWhenItsValueIsOverwrittenOrRemoved` and `aValueThatIsKeptNeverTakesThePlaceOfAnother`.
 
 **Cost.** After a rollback across a retirement, every value that the newer jar wrote gets 503. Each value that held the component stays on disk once more,
-until it is cleared or its object is deleted. The copy counts towards the 4 MiB of an entry, so a turn that would rewrite more than half of that fails, and
-changes nothing. A retired component of a message is not kept once the message is handled.
+until it is cleared or its object is deleted. Copies that do not fit into the turn's entry are [saved before it](a-large-value-with-a-retired-component.md).
+A retired component of a message is not kept once the message is handled.
 
 **Not taken.** Putting the component back into the new value is the guess that gave Bob Alice's card. Refusing the write would [stop writes for good](038-a-removal-stopped-writes.md).
 

@@ -1,20 +1,22 @@
-# A large value with a retired component cannot be overwritten
+# A large value with a retired component could not be overwritten
 
-**Open.** The write gets 500 and changes nothing, so no data is lost.
+**Fixed.** If a turn has no room for its copies, it is undone, a turn of the runtime's own saves an entry's worth of them, and it runs again (`RetiredCopies`).
 
-**How it shows.** A cell holds 3 MiB, and a jar retires one of its components. Each `set` of a value as large then fails, as does a turn that removes more than 4 MiB of such entries from a map.
+**How it showed.** Found by a review of the fix for 040. A cell held 3 MiB, and a jar retired one of its components. Each `set` of a value as large then got 500, as did a turn that removed more than 4 MiB of such entries from a map.
 
-**Cause.** [The old value is copied](040-a-retired-component-was-gone.md) in the same entry as the write, and an entry has at most 4 MiB.
+**Cause.** [The old value was copied](040-a-retired-component-was-gone.md) in the same entry as the write, and an entry has at most 4 MiB.
 
-**Way round.** Clear the cell in one turn and set it in the next, or change fewer entries in a turn.
+**Why the fix is safe.** A log survives as a prefix, so a turn is never saved without its copies. They can be saved without the turn: the value is then in both places, and the next attempt finds its copy and makes no second one.
+No turn makes more than one entry, and the event goes back to the head of its mailbox. So each step meets the same bounds on memory as any turn: a timer, or an answer, waits for room, and a request gets 429 and goes on from there when it is repeated.
 
-**Tried, and undone.** Copies that did not fit were logged just before the turn, in entries of their own, up to 16 MiB a turn. That lost nothing, but it could exhaust the heap. Found by a tester of the fix:
-when 24 objects each removed five such entries of 3 MB, three nodes with heaps of 256 MB died seven times in 90 s. By reading, a turn held its copies in its writes, in its entries and in the overlay, some 45 MB.
-The budgets are checked only before a turn, and leave room for one entry of 4 MiB. A lower bound on copies would still double what a turn may overdraw, so a sound fix must reserve their memory first. A 500 is better than a dead node.
+**Tried first, and undone.** Copies that did not fit were logged with the turn, in entries of their own, up to 16 MiB. That lost nothing, but a turn held some 45 MB, and the budgets leave room for one entry. Found by a tester of that fix:
+when 24 objects each removed five such entries of 3 MB, three nodes with heaps of 256 MB died seven times in 90 s. One still died after it was undone, which had [another cause](evicted-objects-waited-for-a-worker.md).
 
-**Undoing it did not end every death.** In one run of the same case afterwards, all 24 requests got 500, and one node still ran out of heap. The cause is not known. By reading, a turn gathers up to 8 MiB of writes before it fails.
-It has since been [found and mended](evicted-objects-waited-for-a-worker.md).
+**Tests.** `RollbackTest.aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired` and the four after it fail without the fix. They cover a full log, a takeover after each entry, the order of timers, and a handler that catches the failure.
+`aTurnWhoseOwnWritesAreTooLargeStillFails` shows that the attempts end. In the tester's case all 24 requests now succeed, every copy is there once, and no node dies.
+
+**Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.
+A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.
+A copy still counts towards the turn's own 4 MiB if that same turn has cleared its place in `name#retired` before.
 
 **Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may. Leaving the copy out would lose the component.
-
-**Test.** `RollbackTest.aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired`, which is expected to fail.

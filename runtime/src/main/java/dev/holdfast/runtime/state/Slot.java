@@ -16,15 +16,20 @@ record Slot(Key part, String name, Key key) {
   static final String RETIRED = "#retired";
 
   /**
-   * Returns the same place in {@code name#retired}, or in {@code name#retired2} and so on if that
-   * is taken. Only a change of jars can take one, so there are few.
+   * Copies a value to the same place in {@code name#retired}, or in {@code name#retired2} and so on
+   * if that is taken. Only a change of jars can take one, so there are few. The copy is there already
+   * if it did not fit into an earlier attempt at this turn.
    */
-  Key freeKeyForRetired(ObjectState state) {
+  void keepRetired(ObjectState state, byte[] value) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
     for (int count = 1; ; count++) {
       Key kept = part.name(name + RETIRED + (count == 1 ? "" : count)).raw(withinMap);
-      if (state.get(kept) == null) {
-        return kept;
+      byte[] there = state.get(kept);
+      if (there == null) {
+        state.writeCopy(kept, value);
+      }
+      if (there == null || Arrays.equals(there, value)) {
+        return;
       }
     }
   }

@@ -2,10 +2,13 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Writes {
   /** Few turns write more keys than this, and a look at each is cheaper than a table. */
   private static final int UNINDEXED_MAX = 16;
+
+  /** The rest of their entry is for what feeds note of any write. */
+  private static final int COPIES_BYTES_MAX = Tenure.ENTRY_BYTES_MAX - (64 << 10);
 
   private static final int ABSENT = -1;
 
@@ -24,6 +30,10 @@ final class Writes {
   private long heldBytes;
   private List<Key> abandoned = List.of();
   private @Nullable Map<Key, Integer> index;
+  private boolean overflowed;
+
+  /** The places of the writes that could be saved without the others. Few turns have any. */
+  private @Nullable BitSet copies;
 
   /** How many changes have begun and not ended. A stack can overflow in the middle of any. */
   private int unfinished;
@@ -58,10 +68,42 @@ final class Writes {
     int at = indexOf(key);
     if (at != ABSENT) {
       hold(lengthOf(value) - lengthOf(values[at]));
+      if (copies != null) {
+        copies.clear(at);
+      }
       values[at] = value;
       return;
     }
     append(key, value, true);
+  }
+
+  /** Writes to a free key. If only this turn has freed it, the write cannot be saved without it. */
+  void putCopy(Key key, byte[] value) {
+    int at = count;
+    put(key, value);
+    if (count > at) {
+      copies = copies == null ? new BitSet() : copies;
+      copies.set(at);
+    }
+  }
+
+  /** Returns whether a write, or the entry, has been refused as too large. */
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  /** Returns as many copies as one entry holds, and at least one if there is any. */
+  List<Map.Entry<Key, byte[]>> firstCopies() {
+    var first = new ArrayList<Map.Entry<Key, byte[]>>();
+    long bytes = 0;
+    for (int at : copies == null ? new int[0] : copies.stream().toArray()) {
+      bytes += Changes.sizeOf(keys[at].bytes(), values[at]);
+      if (bytes > COPIES_BYTES_MAX && !first.isEmpty()) {
+        break;
+      }
+      first.add(Map.entry(keys[at], Objects.requireNonNull(values[at])));
+    }
+    return first;
   }
 
   /** Adds a write that only the log will see. */
@@ -125,6 +167,8 @@ final class Writes {
     count = 0;
     unfinished = 0;
     heldBytes = 0;
+    overflowed = false;
+    copies = null;
   }
 
   private void append(Key key, byte @Nullable [] value, boolean isReadable) {
@@ -155,7 +199,8 @@ final class Writes {
     heldBytes += moreBytes;
   }
 
-  private static IllegalStateException tooLarge(int bytesMax, long bytes) {
+  private IllegalStateException tooLarge(int bytesMax, long bytes) {
+    overflowed = true;
     return new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cell;
@@ -12,10 +13,12 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Retired;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +28,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A jar uses a value only if it knows all of it. Otherwise the event waits, and nothing is lost.
@@ -41,6 +45,9 @@ class RollbackTest {
 
   private static final CardBuyer ALICE = new CardBuyer("alice", "card of alice");
   private static final CardBuyer BOB = new CardBuyer("bob", "card of bob");
+
+  /** The keys of four values, of which no two fit into an entry. */
+  private static final List<String> LARGE = List.of("a", "b", "c", "d");
 
   private Rig rig = new Rig();
   private final List<Object> handled = new ArrayList<>();
@@ -617,35 +624,142 @@ class RollbackTest {
     assertThat(kept("served#retired2")).containsExactly(BOB);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired() {
     String name = "a".repeat(3 << 20);
     run(CardBuyer.class, shop -> shop.served.set(new CardBuyer(name, "card")));
 
-    int status =
-        statusOf(
-            self -> new Shop<>(self, CashBuyer.class),
-            shop -> shop.served.set(new CashBuyer(name)));
+    run(CashBuyer.class, shop -> shop.served.set(new CashBuyer(name + "b")));
 
-    assertThat(status).as("the known bug is gone").isEqualTo(500);
-    run(CardBuyer.class, shop -> assertThat(shop.served.get().orElseThrow().card).isNotNull());
-    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
+    run(CashBuyer.class, shop -> assertThat(shop.served.get()).contains(new CashBuyer(name + "b")));
+    assertThat(kept("served#retired")).containsExactly(new CardBuyer(name, "card"));
+    assertThat(kept("served#retired2")).isEmpty();
   }
 
   /** The bounds on memory leave room for no more than one entry from each running turn. */
   @Test
-  void aTurnWhoseCopiesDoNotFitIntoItsEntryFailsAndChangesNothing() {
-    var buyer = new CardBuyer("a".repeat(1 << 20), "card");
-    List<String> keys = List.of("a", "b", "c", "d", "e");
-    keys.forEach(key -> run(CardBuyer.class, shop -> shop.queue.put(key, buyer)));
+  void copiesThatDoNotFitAreSavedAnEntryAtATimeAndOnlyWhileTheLogHasRoom() {
+    queueLargeBuyers();
+    Map<String, Shop<CashBuyer>> shops = install(self -> new Shop<>(self, CashBuyer.class));
+    Consumer<Thing> removal = _ -> LARGE.forEach(shops.get("x").queue::remove);
+    rig.log.onAppend = () -> rig.log.room = false;
+
+    assertThat(rig.turn("x", removal).status).isEqualTo(429);
+    assertThat(rig.log.length()).isOne();
+    assertThat(rig.log.bytesOfLastEntry()).isLessThan(Tenure.ENTRY_BYTES_MAX);
+
+    rig.log.onAppend = () -> {};
+    rig.log.room = true;
+    assertThat(rig.turn("x", removal).status).isEqualTo(200);
+    assertLargeBuyersAreKeptOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aTakeoverAmongThoseEntriesLosesNoValueAndRepeatsNoTurn(int savedEntries) {
+    queueLargeBuyers();
+    Map<String, Shop<CashBuyer>> shops = install(self -> new Shop<>(self, CashBuyer.class));
+    rig.log.syncs = false;
+    Rig.Answer answer =
+        rig.outsider.send(
+            rig.post(
+                "x",
+                thing -> {
+                  LARGE.forEach(shops.get("x").queue::remove);
+                  return thing.count.next();
+                }));
+    assertThat(rig.log.length()).isEqualTo(4);
+    rig.log.syncThrough(savedEntries);
+
+    rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    rig.passMillis(1000);
+
+    assertThat(answer.body).isEqualTo("1");
+    assertLargeBuyersAreKeptOnce();
+  }
+
+  @Test
+  void aTimerThatWaitsForItsCopiesKeepsItsPlaceAndLeavesItsObjectEvictable() {
+    queueLargeBuyers();
+    var timers = new ArrayList<Timers>();
+    install(
+        self -> {
+          var shop = new Shop<>(self, CashBuyer.class);
+          return timers.add(
+              self.timers(
+                  "clear",
+                  name -> {
+                    LARGE.forEach(shop.queue::remove);
+                    handled.add(name);
+                  }));
+        });
+    rig.onLine = handled::add;
+    rig.turn(
+        "x",
+        thing -> {
+          timers.getLast().set("first", Duration.ofMillis(101));
+          thing.timers.set("second", Duration.ofMillis(102));
+        });
+    rig.log.onAppend = () -> rig.log.room = false;
+    rig.passMillis(200);
+    assertThat(handled).isEmpty();
+
+    rig.log.onAppend = () -> {};
+    rig.log.room = true;
+    rig.passMillis(200);
+
+    assertThat(handled.stream().distinct()).containsExactly("first", "second");
+    assertThat(handled.getLast()).isEqualTo("second");
+    rig.leap(Duration.ofHours(1));
+    assertThat(rig.owner().shards.stats().objects()).isZero();
+    assertLargeBuyersAreKeptOnce();
+  }
+
+  @Test
+  void aHandlerThatCatchesTheLackOfRoomForCopiesIsRunAgainAllTheSame() {
+    queueLargeBuyers();
+
+    run(
+        CashBuyer.class,
+        shop -> LARGE.forEach(key -> catchThrowable(() -> shop.queue.remove(key))));
+
+    assertLargeBuyersAreKeptOnce();
+  }
+
+  @Test
+  void aTurnWhoseOwnWritesAreTooLargeStillFails() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
 
     int status =
         statusOf(
-            self -> new Shop<>(self, CashBuyer.class), shop -> keys.forEach(shop.queue::remove));
+            self -> new Shop<>(self, CashBuyer.class),
+            shop -> shop.served.set(new CashBuyer("a".repeat(5 << 20))));
 
     assertThat(status).isEqualTo(500);
-    run(CardBuyer.class, shop -> assertThat(shop.queue.entries()).hasSameSizeAs(keys));
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(ALICE));
+  }
+
+  private void queueLargeBuyers() {
+    LARGE.forEach(key -> run(CardBuyer.class, shop -> shop.queue.put(key, largeBuyer(key))));
+  }
+
+  private static CardBuyer largeBuyer(String card) {
+    return new CardBuyer("a".repeat(3 << 20), card);
+  }
+
+  private void assertLargeBuyersAreKeptOnce() {
+    run(CashBuyer.class, shop -> assertThat(shop.queue.entries()).isEmpty());
+    assertThat(keptInMap("queue#retired"))
+        .isEqualTo(LARGE.stream().map(RollbackTest::largeBuyer).toList());
+    assertThat(keptInMap("queue#retired2")).isEmpty();
+  }
+
+  private List<CardBuyer> keptInMap(String name) {
+    var found = new ArrayList<CardBuyer>();
+    statusOf(
+        self -> self.map(name, String.class, CardBuyer.class),
+        map -> map.entries().forEach(it -> found.add(it.getValue())));
+    return found;
   }
 
   private List<CardBuyer> kept(String name) {
