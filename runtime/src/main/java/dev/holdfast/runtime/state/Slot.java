@@ -17,8 +17,8 @@ record Slot(Key part, String name, Key key) {
 
   /**
    * Copies a value to the same place in {@code name#retired}, or in {@code name#retired2} and so on
-   * if that is taken. Only a change of jars can take one, so there are few. The copy is there already
-   * if it did not fit into an earlier attempt at this turn.
+   * if that is taken. Only a change of jars can take one, so there are few. The copy is there
+   * already if it did not fit into an earlier attempt at this turn.
    */
   void keepRetired(ObjectState state, byte[] value) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());

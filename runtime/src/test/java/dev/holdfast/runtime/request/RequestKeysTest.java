@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -231,16 +230,21 @@ class RequestKeysTest {
     assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
   }
 
-  @Test
-  void andAlsoIfNoOwnerLastsOverThreeSeconds() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3000})
+  void andAlsoIfNoOwnerLastsOverSoManyMillis(int tenure) {
     rig.a.send(increment.withKey("k", false));
-    for (int second = 3; second <= 5 * 3600; second += 3) {
-      rig.leap(Duration.ofSeconds(3));
-      rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    for (int millis = 100; millis <= 5 * 3600_000; millis += 100) {
+      rig.leap(Duration.ofMillis(100));
+      if (millis % tenure == 0) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+      if (millis == 3600_000) {
+        assertThat(rig.outsider.send(increment.withKey("k", true)).body).isEqualTo("1");
+      }
     }
 
-    assertThat(rig.store.count(Layout.REQUEST_KEYS)).as("the known bug still shows").isPositive();
-    Assumptions.abort("known bug: journal/bugs/keys-never-aged-under-short-lived-owners.md");
+    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
   }
 
   private ObjectRequest taken(long version) {

@@ -682,17 +682,16 @@ class RollbackTest {
   void aTimerThatWaitsForItsCopiesKeepsItsPlaceAndLeavesItsObjectEvictable() {
     queueLargeBuyers();
     var timers = new ArrayList<Timers>();
-    install(
-        self -> {
-          var shop = new Shop<>(self, CashBuyer.class);
-          return timers.add(
-              self.timers(
-                  "clear",
-                  name -> {
-                    LARGE.forEach(shop.queue::remove);
-                    handled.add(name);
-                  }));
-        });
+    install(self -> {
+      var shop = new Shop<>(self, CashBuyer.class);
+      return timers.add(
+          self.timers(
+              "clear",
+              name -> {
+                LARGE.forEach(shop.queue::remove);
+                handled.add(name);
+              }));
+    });
     rig.onLine = handled::add;
     rig.turn(
         "x",
