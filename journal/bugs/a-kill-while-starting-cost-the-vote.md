@@ -13,7 +13,9 @@ A run may also die between its first checkpoint and its first mark. No mark then
 
 **The tests.** `OldDiskStoriesTest.aNodeKeepsItsVoteWheneverItIsKilledWhileItStarts`, `JoiningTest.aMarkProvesADiskUntilSomeRunBeginsWithoutIt`, and `CopiesTest.andWritesAShardsVerdictOnlyAfterThem`.
 
-**The cost.** One more znode for each node, `start-NAME`, and two more reads and a barrier at each start. A coordinator that lacks the znode needs no conversion. The model in `spec/` does not have this rule.
+**The cost.** One more znode for each node, `start-NAME`, and two more reads and a barrier at each start. A coordinator that lacks the znode needs no conversion.
+
+**The model.** [`mark.pml`](../../spec/README.md#the-mark) checks this rule, and breaks without it.
 
 **What we did not do.** To write the coming run into the mark before registering is unsafe: the node may die there, and a copy of its disk on another machine then gets that number.
 To write it just after registering would only make the window shorter.
