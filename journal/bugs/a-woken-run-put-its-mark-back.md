@@ -14,6 +14,4 @@ A follower hung and was paused. An operator started it again on a copy of its vo
 
 **Not chosen.** A lock on the file says nothing once its holder has died, and a second run that had started beside it would hold none.
 
-**A tester's attack on the latest fix.** We killed starting nodes 30 times, and each still voted afterwards; a run that wakes before its first mark we only read, and found safe. With the run folder's file system full, a restarted node now deletes its mark and cannot start.
-
-The new file is now made first and then renamed, so in that case the mark survives. The node still stops with "No space left on device" until one page is free in the run folder. That is a cost that we keep, since writing to the old file is the bug above. Only the tester's case shows it.
+**A tester's attack on the latest fix.** We killed starting nodes 30 times, and each still voted afterwards; a run that wakes before its first mark we only read, and found safe. With the run folder's file system full, a restarted node now deletes its mark and cannot start. That is [mended](a-full-run-folder-stopped-a-start.md).

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -47,8 +48,9 @@ public final class MappedMark {
   private final int timeSlot;
   private boolean written;
 
-  /** Maps {@code file}, for a mark of {@code count} numbers. */
-  public MappedMark(Path file, int count, String bootId, String name) throws IOException {
+  /** Maps {@code file}, for a mark of {@code count} numbers, for as long as the arena lives. */
+  public MappedMark(Path file, int count, String bootId, String name, Arena arena)
+      throws IOException {
     this.file = file;
     this.count = count;
     secondSlot = FIRST_SLOT + count * Long.BYTES;
@@ -61,7 +63,7 @@ public final class MappedMark {
       if (channel.size() < fileBytes) {
         channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, MAGIC), 0);
       }
-      memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes);
+      memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes, arena).asByteBuffer();
     }
   }
 

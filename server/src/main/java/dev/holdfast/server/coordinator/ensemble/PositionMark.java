@@ -4,6 +4,7 @@ import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.disk.MappedMark;
 import dev.holdfast.server.disk.RunFolder;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -64,6 +65,6 @@ final class PositionMark {
   }
 
   private MappedMark map() throws IOException {
-    return new MappedMark(folder.file(name), 3, Boot.id(), name);
+    return new MappedMark(folder.file(name), 3, Boot.id(), name, Arena.ofAuto());
   }
 }
