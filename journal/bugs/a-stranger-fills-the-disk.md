@@ -7,7 +7,7 @@ After 3,717 of them, all three nodes stopped with "its disk has failed", since e
 
 **The cause.** A node took writes until one failed. Then it could not even run for long enough to let the keys expire.
 
-**The fix.** At least once a second, `Headroom` compares the free space with what the log, a flush and a compaction may need: 256 MB plus the store's size, of which at most 2 GB count. A node with less logs that, and tells the other voters of its shards (`ShortDisks`).
+**The fix.** At least once a second, `Headroom` compares the free space with what the log, a flush and a compaction may need: 256 MB plus the store's size, of which at most 2 GB count, and the rows in memory. A node with less logs that, and tells the other voters of its shards (`ShortDisks`).
 An owner that has a short voter, and no majority of others in step, answers new writes with 429. A repeat still gets its first answer, and reads, timers, messages and calls go on, so a hold that was granted is still confirmed.
 
 An idle store never frees what is deleted, since only writes bring checkpoints and compactions. So a node that is short has its store compacted every five minutes, and gets back the room of the keys when they expire, after one to two hours. At first [that could itself fill the disk](tidying-filled-the-disk.md).
@@ -23,4 +23,4 @@ Writes went on once room was made, and all 298 of an honest client's were there,
 **The cost.** The link's version is now 5. Up to 2.3 GB of each disk is no longer available to clients' writes, and that includes requests that would delete. A node that is short also spends disk time on compactions, and may be slow to stop during one.
 
 **What is left.** Everybody's writes are refused, and not only the stranger's. `UncontainedTest.whatTheRefusalsOfOneStrangerTakeOnDiskIsBounded` is expected to fail.
-A new owner takes writes for up to a second before it knows. Timers, messages, a repair or another program can still fill a disk, and its node then stops as before.
+Timers, messages, a repair or another program can still fill a disk, and its node then stops as before.

@@ -49,6 +49,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
+  private Set<Integer> shortOfDisk = Set.of();
   private @Nullable RestoreRegistry restores;
 
   /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
@@ -115,8 +116,12 @@ public final class Shards implements Tenant.Factory, Reception {
     return dispatchers.awaitAnswers();
   }
 
-  /** Has these shards, and no others, refuse clients' new writes for want of disk. */
+  /**
+   * Has these shards, and no others, refuse clients' new writes for want of disk, now or once they
+   * are served.
+   */
   public void refuseWritesIn(Set<Integer> shards) {
+    shortOfDisk = shards;
     served.forEach((shard, tenant) -> tenant.setShortOfDisk(shards.contains(shard)));
   }
 
@@ -243,6 +248,7 @@ public final class Shards implements Tenant.Factory, Reception {
   void onServing(int shard, ShardTenant tenant) {
     sealed.remove(shard);
     served.put(shard, tenant);
+    tenant.setShortOfDisk(shortOfDisk.contains(shard));
     tenant.tick(ports.clock().nanos());
     forwarder.onServing(shard);
   }

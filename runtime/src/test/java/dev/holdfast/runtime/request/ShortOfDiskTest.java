@@ -52,6 +52,15 @@ class ShortOfDiskTest {
     assertThat(rig.diary("y")).containsExactly("note");
   }
 
+  @Test
+  void aNewOwnerRefusesFromItsFirstRequest() {
+    rig.b.shards.refuseWritesIn(Set.of(rig.shardOf("x")));
+
+    rig.takeOver(rig.b);
+
+    assertThat(rig.b.send(count).status).isEqualTo(429);
+  }
+
   private void beShort(boolean isShort) {
     int shard = rig.tenant().objects().tenure().shard();
     rig.a.shards.refuseWritesIn(isShort ? Set.of(shard) : Set.of());

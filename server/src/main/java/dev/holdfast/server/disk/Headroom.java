@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class Headroom {
   private static final Logger log = LoggerFactory.getLogger(Headroom.class);
 
-  /** For the log between checkpoints, and for the tables that are still in memory. */
+  /** For the log between checkpoints, and for the entries that the store has yet to get. */
   static final long WRITING_BYTES = 256L << 20;
 
   /** What tidying leaves alone, for the timers, messages and calls that go on meanwhile. */
@@ -83,6 +83,6 @@ public final class Headroom {
   }
 
   private long wantedBytes() {
-    return WRITING_BYTES + Math.min(store.compactableBytes(), RocksStore.COMPACTION_BYTES_MAX);
+    return WRITING_BYTES + store.owedBytes();
   }
 }

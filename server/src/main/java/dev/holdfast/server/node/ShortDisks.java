@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -25,11 +26,17 @@ final class ShortDisks {
 
   private final Network network;
   private final Supplier<List<ShardStatus>> replicas;
+  private final Consumer<Set<Integer>> refuseWritesIn;
   private final Map<NodeId, Integer> reviewsLeft = new HashMap<>();
 
-  ShortDisks(Network network, Supplier<List<ShardStatus>> replicas) {
+  /** {@code refuseWritesIn} is given all the shards that must refuse writes from now on. */
+  ShortDisks(
+      Network network,
+      Supplier<List<ShardStatus>> replicas,
+      Consumer<Set<Integer>> refuseWritesIn) {
     this.network = network;
     this.replicas = replicas;
+    this.refuseWritesIn = refuseWritesIn;
   }
 
   /** Tells all who might own a shard of this node's, which includes itself. */
@@ -40,24 +47,25 @@ final class ShortDisks {
         .forEach(node -> network.send(node, Network.Lane.LIVE, new byte[] {PROTOCOL}));
   }
 
+  /** It acts at once, since the writes until the next review could take all that is left. */
   void onAnnounced(NodeId node) {
     reviewsLeft.put(node, REVIEWS_REMEMBERED);
+    refuseWritesIn.accept(refusing());
   }
 
-  /** Call it as often as nodes announce. Returns the served shards that must refuse writes. */
-  Set<Integer> review() {
+  /** Call it as often as nodes announce. */
+  void review() {
     reviewsLeft.replaceAll((_, left) -> left - 1);
     reviewsLeft.values().removeIf(left -> left < 0);
-    return refusing();
+    refuseWritesIn.accept(refusing());
   }
 
-  /** Like {@link #review}, but it may be called at any time, since it forgets nothing. */
-  Set<Integer> refusing() {
+  private Set<Integer> refusing() {
     if (reviewsLeft.isEmpty()) {
       return Set.of();
     }
     return replicas.get().stream()
-        .filter(it -> it.serving() && needsShortDisk(it))
+        .filter(this::needsShortDisk)
         .map(it -> it.record().shard())
         .collect(Collectors.toUnmodifiableSet());
   }
@@ -65,7 +73,10 @@ final class ShortDisks {
   /** A minority is left to fill up and stop, since its shard goes on without it. */
   private boolean needsShortDisk(ShardStatus shard) {
     List<ReplicaId> voters = shard.record().voters();
-    long roomy = shard.inSync().stream().filter(it -> !reviewsLeft.containsKey(it)).count();
+    // A follower may be the owner before the next review, and cannot know who will be in step.
+    List<NodeId> inSync =
+        shard.serving() ? shard.inSync() : voters.stream().map(ReplicaId::node).toList();
+    long roomy = inSync.stream().filter(it -> !reviewsLeft.containsKey(it)).count();
     return roomy <= voters.size() / 2
         && voters.stream().anyMatch(it -> reviewsLeft.containsKey(it.node()));
   }

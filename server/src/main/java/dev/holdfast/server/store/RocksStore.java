@@ -29,7 +29,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /**
    * A compaction writes its new tables before it deletes the old, but never many more than this.
    */
-  public static final long COMPACTION_BYTES_MAX = 2L << 30;
+  static final long COMPACTION_BYTES_MAX = 2L << 30;
 
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;
@@ -143,9 +143,14 @@ public final class RocksStore implements Store, AutoCloseable {
     submit(() -> writeBack.filling().whenDrained(() -> untidy.offer(tidying)));
   }
 
-  /** The tables, and the rows in memory that will join them. Any thread may ask. */
-  public long compactableBytes() {
-    return database.unflushedBytes() + database.diskBytes();
+  /**
+   * The room that the rows in memory will take, and that a compaction of them and of the tables may
+   * take besides. Any thread may ask.
+   */
+  public long owedBytes() {
+    // In the order in which rows move, so that none is missed on its way.
+    long unwritten = writeBack.memoryBytes() + database.unflushedBytes();
+    return unwritten + Math.min(unwritten + database.diskBytes(), COMPACTION_BYTES_MAX);
   }
 
   /** Any thread may ask. */

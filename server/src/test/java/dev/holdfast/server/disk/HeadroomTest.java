@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +72,38 @@ class HeadroomTest {
       run.folder.store().pin().close(); // Waits until the database has them.
 
       assertThat(isShortWith(Headroom.WRITING_BYTES + KEPT_BYTES / 2, run)).isTrue();
+    }
+  }
+
+  /** Whether they are in the write-back or in RocksDB's memory, as they may be by now. */
+  @Test
+  void rowsThatHaveJustBeenFoldedNeedRoomForTheirTableAndForItsCopy() throws IOException {
+    try (var run = new Run(data, 1)) {
+      foldRows(run);
+
+      assertThat(isShortWith(Headroom.WRITING_BYTES + 2 * KEPT_BYTES - 1, run)).isTrue();
+    }
+  }
+
+  @Test
+  void aShortDiskIsReportedWhileTheProbesWriteWaitsForIt() throws Exception {
+    var writing = new CountDownLatch(1);
+    var reported = new CountDownLatch(1);
+    try (var run = new Run(data, 1);
+        var _ =
+            new RoomProbe(
+                () -> {
+                  writing.countDown();
+                  new CountDownLatch(1).await();
+                },
+                new Headroom(() -> writing.getCount() * Long.MAX_VALUE, run.folder.store()),
+                isShort -> {
+                  if (isShort) {
+                    reported.countDown();
+                  }
+                },
+                run.stopped::complete)) {
+      assertThat(reported.await(1, TimeUnit.MINUTES)).isTrue();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ShortDisksTest {
@@ -21,7 +22,9 @@ class ShortDisksTest {
 
   private final List<NodeId> told = new ArrayList<>();
   private List<NodeId> inSync = List.of(A, B, C);
-  private final ShortDisks disks = new ShortDisks(new Wire(), () -> List.of(status(), status()));
+  private Set<Integer> refused = Set.of();
+  private final ShortDisks disks =
+      new ShortDisks(new Wire(), () -> List.of(status(), status()), shards -> refused = shards);
 
   @Test
   void aNodeTellsEachVoterOfItsShardsOnce() {
@@ -33,20 +36,31 @@ class ShortDisksTest {
   @Test
   void writesAreRefusedOnceNoMajorityHasRoom() {
     disks.onAnnounced(A);
-    assertThat(disks.review()).isEmpty();
+    assertThat(review()).isEmpty();
 
     disks.onAnnounced(C);
-    assertThat(disks.review()).containsExactly(SHARD);
+    assertThat(review()).containsExactly(SHARD);
   }
 
   @Test
-  void theRefusalIsKnownBetweenReviewsAndAskingForgetsNothing() {
+  void writesAreRefusedWithoutWaitingForAReviewAndAnnouncementsForgetNothing() {
     disks.onAnnounced(A);
-    disks.onAnnounced(C);
+    assertThat(refused).isEmpty();
 
     for (int i = 0; i < 100; i++) {
-      assertThat(disks.refusing()).containsExactly(SHARD);
+      disks.onAnnounced(C);
+      assertThat(refused).containsExactly(SHARD);
     }
+  }
+
+  @Test
+  void aFollowerIsReadyToRefuseIfMostVotersAreShort() {
+    inSync = List.of();
+    disks.onAnnounced(A);
+    assertThat(refused).isEmpty();
+
+    disks.onAnnounced(B);
+    assertThat(refused).containsExactly(SHARD);
   }
 
   @Test
@@ -54,7 +68,7 @@ class ShortDisksTest {
     inSync = List.of(A, B);
     disks.onAnnounced(B);
 
-    assertThat(disks.review()).containsExactly(SHARD);
+    assertThat(review()).containsExactly(SHARD);
   }
 
   @Test
@@ -62,7 +76,7 @@ class ShortDisksTest {
     inSync = List.of(A);
     disks.onAnnounced(new NodeId("d"));
 
-    assertThat(disks.review()).isEmpty();
+    assertThat(review()).isEmpty();
   }
 
   @Test
@@ -70,16 +84,28 @@ class ShortDisksTest {
     disks.onAnnounced(A);
     disks.onAnnounced(B);
     for (int i = 0; i < 5; i++) {
-      assertThat(disks.review()).containsExactly(SHARD);
+      assertThat(review()).containsExactly(SHARD);
     }
 
-    assertThat(disks.review()).isEmpty();
+    assertThat(review()).isEmpty();
+  }
+
+  private Set<Integer> review() {
+    disks.review();
+    return refused;
   }
 
   private ShardStatus status() {
     var voters = List.of(new ReplicaId(A, 1), new ReplicaId(B, 2), new ReplicaId(C, 3));
+    boolean serving = !inSync.isEmpty();
     return new ShardStatus(
-        ShardRecord.initial(SHARD, voters), Trust.TRUSTED, LogPoint.ORIGIN, 0, true, inSync, false);
+        ShardRecord.initial(SHARD, voters),
+        Trust.TRUSTED,
+        LogPoint.ORIGIN,
+        0,
+        serving,
+        inSync,
+        false);
   }
 
   private final class Wire implements Network {
