@@ -12,11 +12,19 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The node has 4 MB of room. Turns block by running the rest of the test within themselves. */
 class OverdueTurnsTest {
   private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
   private int gapMillis = 20;
+
+  /** Or the bound on what one node forwards to one shard would be met first. */
+  private boolean throughBothNodes;
+
+  private int sent;
+  private Runnable afterEachGap = () -> {};
 
   @Test
   void blockedTurnsDoNotKeepTheRoomBeyondTheirDeadline() {
@@ -33,6 +41,33 @@ class OverdueTurnsTest {
     rig.passMillis(11_000);
     assertThat(countOf("blocked4")).as("one that was given up").isEqualTo("0");
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 100000, 500", "500, 10000, 10"})
+  void aStreamOfRequestsThatBlockLeavesRoomForOtherRoutes(int turns, int bodyBytes, int gap) {
+    var statuses = new ArrayList<Integer>();
+    gapMillis = gap;
+    throughBothNodes = true;
+    afterEachGap = () -> statuses.add(read("bystander", 100_000).status);
+
+    whileBlocked(turns, bodyBytes, () -> {});
+
+    assertThat(statuses).hasSize(turns).containsOnly(200);
+  }
+
+  @Test
+  void turnsThatNeverEndDoNotKeepTheirRoutesShareFromTheNextOwner() {
+    throughBothNodes = true;
+    whileBlocked(
+        7,
+        250_000,
+        () -> {
+          assertThat(send("innocent", 250_000, () -> {}).status).isEqualTo(429);
+          rig.takeOver(rig.b);
+          rig.takeOver(rig.a);
+          assertThat(send("innocent", 250_000, () -> {}).status).isEqualTo(200);
+        });
   }
 
   @Test
@@ -110,7 +145,10 @@ class OverdueTurnsTest {
   /** What is asserted within a turn would only fail that turn, so it is carried out of them all. */
   private void whileBlocked(int turns, int bodyBytes, Runnable meanwhile) {
     var outcome = new FutureTask<>(meanwhile, true);
-    block(turns, bodyBytes, outcome);
+    // Hundreds of turns within each other need more than the usual stack.
+    var deep = new FutureTask<>(() -> block(turns, bodyBytes, outcome), true);
+    Thread.ofPlatform().stackSize(64 << 20).start(deep);
+    assertThat(deep).succeedsWithin(Duration.ofMinutes(5));
     assertThat(outcome).succeedsWithin(Duration.ZERO);
   }
 
@@ -118,6 +156,7 @@ class OverdueTurnsTest {
     Runnable rest =
         () -> {
           rig.passMillis(gapMillis);
+          afterEachGap.run();
           block(turns - 1, bodyBytes, meanwhile);
         };
     if (turns == 0) {
@@ -136,9 +175,16 @@ class OverdueTurnsTest {
               handler.run();
               return count;
             });
-    return rig.a.send(
+    var entry = throughBothNodes && sent++ % 2 == 1 ? rig.b : rig.a;
+    return entry.send(
         new ObjectRequest(
             small.object(), "POST", small.target(), new byte[bodyBytes], null, false));
+  }
+
+  private Rig.Answer read(String id, int bodyBytes) {
+    ObjectRequest small = rig.get(id, it -> it.count.get());
+    return rig.a.send(
+        new ObjectRequest(small.object(), "GET", small.target(), new byte[bodyBytes], null, false));
   }
 
   private String countOf(String id) {
