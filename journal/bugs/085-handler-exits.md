@@ -16,4 +16,4 @@ This contains a mistake, and is no sandbox: native code gets past it, as do a cl
 A second review ended the tests' own JVM with the cases that the fix had left out. Now a method reference such as `System::exit` is pointed at the replacement, `Method.invoke` is checked
 before it runs, and a method handle is exchanged as it is looked up. `theProcessCannotBeEnded` has each of them. The cost is two comparisons for each reflective call.
 
-**What is left.** `aClassThatTheApplicationLoadsItselfCannotEndTheProcess` is expected to fail. Only an agent could rewrite what another loader defines. Native code can end a process whatever its JVM does, so only a process for each application would contain that, and it has no test.
+**What is left.** `aClassThatTheApplicationLoadsItselfCannotEndTheProcess` is expected to fail. Only an agent could rewrite what another loader defines. Native code can end a process whatever its JVM does, so only a process for each application would contain that. `nativeCodeCannotEndTheProcess` calls `_exit` through `java.lang.foreign`, and is expected to fail. Barring that one name would leave `abort`, `kill` and any wild pointer.

@@ -12,12 +12,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -237,6 +241,22 @@ class ApplicationLoaderTest {
     assertThat(catchThrowable(() -> load(Careless.class).accept("ownLoader")))
         .as("the known bug is gone")
         .hasRootCauseInstanceOf(NullPointerException.class);
+    Assumptions.abort("known bug: journal/bugs/085-handler-exits.md");
+  }
+
+  /** Expected to fail, like the last. It takes a JVM of its own. */
+  @Test
+  void nativeCodeCannotEndTheProcess() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    Process process =
+        new ProcessBuilder(
+                java, "--enable-native-access=ALL-UNNAMED", "-cp", classes, Native.class.getName())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+
+    assertThat(process.waitFor()).as("the known bug is gone").isEqualTo(Native.STATUS);
     Assumptions.abort("known bug: journal/bugs/085-handler-exits.md");
   }
 
@@ -522,6 +542,29 @@ class ApplicationLoaderTest {
         return in.readAllBytes();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  public static final class Native implements Consumer<String> {
+    static final int STATUS = 42;
+
+    static void main() throws ReflectiveOperationException {
+      load(Native.class).accept("_exit");
+    }
+
+    @Override
+    @SuppressWarnings("restricted")
+    public void accept(String function) {
+      Linker linker = Linker.nativeLinker();
+      try {
+        linker
+            .downcallHandle(
+                linker.defaultLookup().findOrThrow(function),
+                FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+            .invokeExact(STATUS);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
       }
     }
   }
