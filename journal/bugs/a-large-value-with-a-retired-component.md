@@ -14,6 +14,7 @@ when 24 objects each removed five such entries of 3 MB, three nodes with heaps o
 
 **Tests.** `RollbackTest.aLargeValueCanStillBeOverwrittenOnceItsComponentIsRetired` and the four after it fail without the fix. They cover a full log, a takeover after each entry, the order of timers, and a handler that catches the failure.
 `aTurnWhoseOwnWritesAreTooLargeStillFails` shows that the attempts end. In the tester's case all 24 requests now succeed, every copy is there once, and no node dies.
+So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the removing, at 256 MB, while a node was killed.
 
 **Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.
 A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.
