@@ -1,6 +1,6 @@
 # Re-seeding did not finish under load
 
-**Fixed.** An install may take up to about 32 s, and a shard's writes yield to a new replica that is slower than they are (see the end). **Open** for a trusted voter that is always slower than its shard.
+**Fixed.** A shard's writes yield to a replica that could not be filled otherwise, whether it is new or votes already (see the end). **Open** for a voter that is always slower than its shard: it catches up late, and does not stay.
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 
@@ -30,11 +30,24 @@ Writes now yield to a newcomer, which is a learner or a copy that is not trusted
 The shard may then write a third of what the newcomer takes, and the snapshot needs no credit. So the entries dwindle, and the keys go twice as fast as the shard can grow.
 The tests are `SeedingStoriesTest.aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` and the four after it.
 
-**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the other writes. It takes only a window of writes during the install. If that newcomer hangs, the shard's writes wait for up to 32 s, [though its reads and timers do not](timers-wait-for-a-newcomer.md).
+**Its cost.** Such a shard is as slow as a third of its newcomer while the copy lasts, and answers 429 to the other writes. During the install it takes a window of writes, and then [a ration](a-hopeless-newcomer-stopped-its-shard.md). If that newcomer hangs before its install, the shard's writes wait for up to 32 s, [though its reads and timers do not](timers-wait-for-a-newcomer.md).
 It does not wait for [one that has died](a-dead-newcomer-stopped-its-shard.md), or [again and again in vain](a-hopeless-newcomer-stopped-its-shard.md). A newcomer with a failing disk is best drained or stopped.
-
-**What we chose not to do.** Writes never yield to a trusted voter, which keeps its old copy meanwhile. Otherwise one bad disk could slow a shard that has a sound majority. One that is always slower than its shard stays behind until the load falls.
-The shard is a copy short meanwhile. `SeedingStoriesTest.aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame` shows that, and is expected to fail.
 
 **What was tried and failed.** We first allowed a window of writes and half of the keys sent, and only from the third snapshot. Where the pin held, the first two lasted so long that the shard had grown out of reach.
 And a patience of one second lost a nearly finished copy to one slow sync.
+
+**A voter that could not catch up.** At first writes never yielded to a trusted voter, lest one bad disk slow a sound majority. But then even a sound voter that had been away stayed behind for good, if each fold was more than a pipeline.
+Writes now yield to a voter as to a newcomer, with three differences (`Patience`, `Pacer`).
+
+- They begin only when it has needed snapshots for 32 s, so a passing burst is not slowed.
+- The shard keeps a least pace, which is [the ration](a-hopeless-newcomer-stopped-its-shard.md). A voter that falls a whole ration behind that pace is given up for a respite, and is then tried with half the pace, down to a sixteenth.
+- Once it has caught up, writes are left alone for six times as long as they yielded.
+
+The tests are `SeedingStoriesTest.aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds`, `butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone` and `aVoterThatTakesNextToNothingLeavesTheShardItsLeastPaceAndIsThenGivenUp`. Each fails if writes never yield to a voter.
+
+**Its cost.** One slow voter can now slow a busy shard, for about a seventh of the time, to a third of its own speed or to the least pace. With 128 MB retained, that pace is at first 2 MB a second for all of an owner's shards that wait, and at last 128 kB.
+
+**What is open.** A voter that is always slower than its shard can stay in sync only if the shard always goes at its speed, which would let one bad disk rule a sound majority. So it is a copy short for most of the time, until the load falls.
+`SeedingStoriesTest.aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame` asks for it within about a minute, and is expected to fail: that voter's copy takes over five minutes.
+
+**What failed first.** We gave a voter a fixed term, which doubled after each respite. A shard that keeps growing gains more in a respite than the next term can copy.

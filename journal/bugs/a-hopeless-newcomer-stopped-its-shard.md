@@ -1,17 +1,24 @@
 # A newcomer that could never be filled stopped its shard again and again
 
-**Fixed** for the shard, which now waits rarely. **Open** for the newcomer, which is still not filled until the load falls or its disk recovers.
+**Fixed.** The shard waits rarely, and a newcomer whose installs take up to 512 s is filled in the end. A slower one is not filled until the load falls or its disk recovers.
 
 **How it showed.** Found by a tester of the fix of [054](054-snapshot-starts-over.md). At 10 MB/s, with a newcomer whose tables took 40 s to sync, the shard refused everything for 32 s in every 40. Nothing was lost.
 
 **The cause.** Each snapshot got the longest wait afresh, and nothing remembered that the last such wait had been in vain.
 
-**The fix.** Such a wait is followed by a respite of 256 s, which doubles with each further failure, up to 68 minutes (`Shipper`). Meanwhile writes do not yield to that member, and its entries are pinned only as for a first snapshot.
+**The fix.** Such a wait is followed by a respite that is six times as long (`Patience`). Meanwhile writes do not yield to that member, and its entries are pinned only as for a first snapshot.
 The same holds for a trusted voter whose pin has doubled to 32 s. A restart of the member, or a new owner, ends the respite.
 
-**The tests.** `SeedingStoriesTest.writesThatHaveWaitedInVainDoNotWaitForTheNextInstallToo` and `writesYieldToItAgainAfterARespite`.
-`andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait` shows what is open, and is expected to fail.
+At first that left the newcomer unfilled, since a longer wait would have stopped a sound majority for longer. Now each wait that was in vain doubles the next, up to 512 s, and the shard is not stopped for it but put on a **ration** (`Pacer`).
+The ration is half of what the node may retain, divided among the shards that wait, and spread evenly over the whole wait. So memory lasts for as long as the wait does. In the first wait the ration begins once it has paid for the window that the shard could write at once.
+A snapshot that is under way when a respite ends is yielded to from then on.
 
-**The cost.** After one install of over 32 s, a busy shard can stay a copy short for four minutes longer.
+**The tests.** `SeedingStoriesTest.writesThatHaveWaitedInVainDoNotWaitForTheNextInstallToo` and `writesYieldToItAgainAfterARespite` check the respite.
+`andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait` failed before the longer waits, and `writesGoOnSlowlyThroughEachWaitForAnInstallHoweverLong` fails without the ration.
 
-**What we chose not to do.** A longer wait would fill the newcomer, but would let one bad disk stop a sound majority for as long as it liked.
+We ran the tester's case again, once, on real processes. The newcomer was filled after 445 s, in its second wait. Every read was answered, and the longest gap in writes was 6.5 s, though over nine in ten were refused during the two waits.
+
+**The cost.** After one install of over 32 s, a busy shard can stay a copy short for three minutes longer. A disk whose installs take minutes slows its busy shards for minutes, for a seventh of the time, until it is filled.
+The respite was eight times the wait while writes stopped altogether. With eight, the story's spare was filled after 64 s, where the story allows 60.
+
+**What we chose not to do.** The waits do not double for ever, since the ration would dwindle to nothing. Keeping the entries on the owner's disk would spare the writes, but the loop would have to wait for that disk.

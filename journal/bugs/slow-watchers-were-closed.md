@@ -22,5 +22,6 @@ A reader that has stopped is closed at half the bound, and at the bound it holds
 
 **What is open.** Memory has a bound, so with enough views and slow enough readers somebody must wait or go. Without a least speed, a few strangers who read a trickle could keep everybody from every large view.
 `RoomTest.aReaderOfFiveKilobytesASecondStaysToo` is expected to fail.
+We looked at it again and changed nothing. A lower least speed only moves the line, and has newcomers wait 200 s for each megabyte where it is now 80. Keeping such messages on disk would move the bound, and let strangers fill that disk.
 
 **A tester's attack on the latest fix.** We added 150 watchers that never read to the first case, and checked each first map's version. All 300 slow readers got their maps, and none of 363 maps was stale.

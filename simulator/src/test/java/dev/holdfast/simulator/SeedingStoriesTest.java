@@ -15,6 +15,7 @@ import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An empty disk is filled while its shards take writes, and harms nobody meanwhile. */
 class SeedingStoriesTest extends Stories {
   private int seats;
+  private int showSeats = 12_000;
   private BoxOffice brief;
   private String briefHold;
   private long dueAt;
@@ -171,7 +173,6 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
   void andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait() {
     BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
 
@@ -191,6 +192,20 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  void writesGoOnSlowlyThroughEachWaitForAnInstallHoweverLong() {
+    showSeats = 100_000;
+    settings = Tuning.with(settings, "retainedBytesMax", 128L << 10);
+    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+    d.drive().slowTables(seconds(10));
+
+    for (int second = 0; second < 600 && !record().voters().contains(d.replica()); second++) {
+      assertThat(versionsIn(busy, seconds(1))).as("in second %d", second).isPositive();
+    }
+
+    assertThat(record().voters()).contains(d.replica());
+  }
+
+  @Test
   @KnownBug("054-snapshot-starts-over")
   void aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame() {
     BoxOffice busy = givenASlowVoterThatIsBehind();
@@ -201,7 +216,37 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void writesNeverYieldToASlowVoterThatAlreadyCounts() {
+  void butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone() {
+    showSeats = 100_000;
+    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+
+    BooleanSupplier inSync = () -> status(a).inSync().contains(c.id());
+    for (int step = 0; step < 80 && !inSync.getAsBoolean(); step++) {
+      long versions = versionsIn(busy, seconds(10), inSync);
+      assertThat(versions > 0 || inSync.getAsBoolean()).as("writes in step %d", step).isTrue();
+    }
+
+    assertThat(status(a).inSync()).contains(c.id());
+    for (int step = 0; step < 6; step++) {
+      assertThat(versionsIn(busy, seconds(10))).isGreaterThan(1500);
+    }
+  }
+
+  @Test
+  void aVoterThatTakesNextToNothingLeavesTheShardItsLeastPaceAndIsThenGivenUp() {
+    showSeats = 100_000;
+    settings = Tuning.with(settings, "retainedBytesMax", 512L << 10);
+    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+
+    long[] versions = LongStream.range(0, 40).map(_ -> versionsIn(busy, seconds(4))).toArray();
+
+    // The load makes 800 of them, and the voter alone would leave room for about 25.
+    assertThat(LongStream.of(versions).min().orElseThrow()).isBetween(50L, 200L);
+    assertThat(versions[versions.length - 1]).isGreaterThan(600);
+  }
+
+  @Test
+  void writesDoNotYieldAtOnceToASlowVoterThatAlreadyCounts() {
     BoxOffice busy = givenASlowVoterThatIsBehind();
     long version = busy.show().newest();
     int end = seats + 1000;
@@ -210,6 +255,24 @@ class SeedingStoriesTest extends Stories {
 
     // Each hold and each payment is a version.
     assertThat(busy.show().newest() - version).isGreaterThan(1500);
+  }
+
+  @Test
+  void aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds() {
+    settings = Tuning.with(Settings.DEFAULTS.withMemory(1 << 20, 256), "foldNanos", millis(300));
+    settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
+    givenReplicas(3);
+    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    answer(busy.create(() -> {}).persist());
+    c.pause();
+    writeTo(busy, () -> seats == 1000);
+    c.drive().slowDown(10);
+    c.resume();
+
+    writeTo(busy, () -> status(a).inSync().contains(c.id()) || seats == 10_000);
+
+    assertThat(status(a).inSync()).contains(c.id());
+    itEndsWell();
   }
 
   @Test
@@ -318,15 +381,19 @@ class SeedingStoriesTest extends Stories {
   }
 
   private BoxOffice givenASlowVoterThatIsBehind() {
+    return givenAVoterThatIsBehind(() -> c.drive().slowDown(600), 4);
+  }
+
+  private BoxOffice givenAVoterThatIsBehind(Runnable slowDown, int snapshots) {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
     givenReplicas(3);
-    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
     c.pause();
     writeTo(busy, () -> seats == 200);
-    c.drive().slowDown(600);
+    slowDown.run();
     c.resume();
-    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == 4);
+    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == snapshots);
     return busy;
   }
 
@@ -335,7 +402,7 @@ class SeedingStoriesTest extends Stories {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
     settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 10);
     givenReplicasAndSpares(3, 1);
-    BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
+    BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
     writeTo(busy, () -> seats == 100);
     d.drive().slowSyncs(millis(20));
@@ -384,6 +451,22 @@ class SeedingStoriesTest extends Stories {
       busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
       pass(millis(10));
     }
+  }
+
+  private long versionsIn(BoxOffice busy, long nanos) {
+    return versionsIn(busy, nanos, () -> false);
+  }
+
+  /**
+   * Asks for a hundred holds a second, of seats that are free, and returns how far the show got.
+   */
+  private long versionsIn(BoxOffice busy, long nanos, BooleanSupplier until) {
+    long version = busy.show().newest();
+    for (long passed = 0; passed < nanos && !until.getAsBoolean(); passed += millis(10)) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(millis(10));
+    }
+    return busy.show().newest() - version;
   }
 
   private void saturate(BoxOffice busy, BooleanSupplier until) {

@@ -279,7 +279,11 @@ public final class Copy {
 
   /** What has been written since pinned entries took the last of the room. */
   long overdrawnBytes() {
-    return pinAfter == NO_PIN ? 0 : log.weight(withinBoundsThrough, log.end());
+    return isPinning() ? log.weight(withinBoundsThrough, log.end()) : 0;
+  }
+
+  boolean isPinning() {
+    return pinAfter != NO_PIN;
   }
 
   long pinnedBytes() {
