@@ -14,3 +14,5 @@
 
 **Review.** Six timers whose names differed in a last space, a line feed or half a pair stayed six. But an operator could not tell them apart, and [a drop deleted the wrong one](a-drop-deleted-a-timers-namesake.md).
 Their listed names are now escaped, which also keeps their keys apart.
+
+**Without the fix.** The escaped names now keep the two timers apart by themselves. The test passed with UTF-8 keys alone put back, and failed once the escaping was taken out too.

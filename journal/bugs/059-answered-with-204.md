@@ -12,3 +12,5 @@ does not end a charge. `parked --retry` sends the call again with the same key. 
 The cost is that a service which gives such answers for longer, and then recovers, needs an operator. The count starts again at a new owner.
 
 **Review.** The outside case passed, and the code was read. An empty body is also no answer for a number or an enum, which is right. No new test was tried against it.
+
+**Without the fix.** With a response of over 1 MiB taken for a failure again, both tests of the sibling failed, and so did `HttpCallsTest.aDroppedOrOversizedResponseFailsOnlyItsOwnCall`.

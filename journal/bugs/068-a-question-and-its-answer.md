@@ -13,3 +13,5 @@
 **Cost.** An answer's envelope may have 2 MiB, which is half of its turn's log entry.
 
 **Review.** Five questions of the largest size, and then their answers, were parked, and handled in order after a takeover (`MessagesTest.theLargestQuestionsAndAnswersCanBeParkedAndRetried`).
+
+**Without the fix.** With the limit put back on the question and the answer together, the test failed.

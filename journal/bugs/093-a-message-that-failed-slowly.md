@@ -15,3 +15,5 @@
 **Not chosen.** Counting every unknown outcome at the sender would park innocent messages during an outage.
 
 **Review.** The case holds on real processes. In `MessageStormTest` handlers throw while workers are up to 15 s late and owners change, and no message was lost or handled twice.
+
+**Without the fix.** On the code from before the fix, the test failed: the handler ran 13 times, where 4 are expected.

@@ -7,3 +7,5 @@
 **Test.** `ClusterCommandIT.aClusterComesBackWithoutANodeThatWasDeclaredLost`.
 
 **Cost.** On a folder that has data, the nodes now start after the coordinator has answered, and no longer beside it.
+
+**Without the fix.** With the barred node started again, the test failed, because that node was refused and the cluster never became ready.

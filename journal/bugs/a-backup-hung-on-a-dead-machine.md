@@ -11,3 +11,5 @@
 **Test.** `HttpTest.anAnswerThatFallsSilentInItsBodyTimesOut`.
 
 **Cost.** None.
+
+**Without the fix.** With the JDK's own reader of bodies put back, the test hung until its limit of a minute, and failed.

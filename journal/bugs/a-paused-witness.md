@@ -21,10 +21,13 @@ and its lost notes would pass for harmless. So lost notes now also stop the clus
 
 **The limit** is that of 020: a node that noted no progress after the coordinator's copy was made has no proof.
 
-**Tests.** `LostWitnessStoriesTest`, from `witnessesThatWerePausedDeleteNothingOnAPeersWord` on, and `JoiningTest.soDoesOneThatHasSavedThatHistorysRecordOnAPeersWord`. No story covers the wait before a copy is disowned after an accepted loss.
+**Tests.** `LostWitnessStoriesTest`, from `witnessesThatWerePausedDeleteNothingOnAPeersWord` on, and `JoiningTest.soDoesOneThatHasSavedThatHistorysRecordOnAPeersWord`. `AcceptedLossStoriesTest.butOnlyOnceTheCoordinatorItselfHasToldItOfTheLoss` covers the wait before a copy is disowned.
 
 **Cost.** A follower that has heard of a takeover only from a peer, and must cut its log or take a snapshot, stays behind until it reaches the coordinator. If the shard needs it for a majority, the shard waits too.
 A copy that was moved away keeps its room on the disk for as long. Where a peer is quicker than the coordinator's hint, there is one more fresh read. A start reads the log twice more, which we did not time.
 A rollback that lost only notes now costs a rebuild if a starting node had missed the first entry of an epoch. No format changed.
 
 **A tester's attack on the latest fix.** The tester paused the coordinator for the 12 s after the witnesses resumed, so that they could hear only from peers, once with and once without killing and restarting them before it woke. Both times they stopped the cluster, and a rebuild found all ten saved writes; a witness that the second history recruits was not tried.
+
+**Without the fix.** The stories of the cut tail and of the disowned copy each failed without their wait. A first draft of the latter passed without it, because the replica was offered a snapshot, which has a wait of its own.
+With `findOvertakenCopy` finding nothing, the test in `JoiningTest` failed, and so did the restart in `norIsOneOverwrittenWhomTheSecondHistoryRecruits`.

@@ -13,3 +13,5 @@
 **Cost.** A read from a wrong address, which always says 404, uses up its patience before it fails, and a watch there keeps trying.
 
 **A tester's attack on the latest fix.** We read the fix and reran the first case, which held. The changed TypeScript test still fails when a timer or listener is left behind.
+
+**Without the fix.** With the condition taken out of the TypeScript client, its test failed on the proxy's 404.

@@ -11,3 +11,5 @@
 **Test.** `ResponseDecodingTest.oneThatIsResetWasRejectedButNotOneWhoseCallSoonTimedOut`.
 
 **Cost.** None.
+
+**Without the fix.** With that note taken out, the test failed.

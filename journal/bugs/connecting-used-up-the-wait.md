@@ -26,3 +26,5 @@ that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnec
 
 **What still counts against the service** is connecting after a failed attempt.
 That can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
+
+**Without the fix.** `andWhileOneWaitsForAFurtherConnection` failed once only a pool with no connection reported its wait. `theWaitForAFurtherConnectionDoesNotCountEither` failed once `Doubts` ignored the report, and `OutsideTlsTest` once the warm-up was taken out.

@@ -25,3 +25,5 @@ A reader that has stopped is closed at half the bound, and at the bound it holds
 We looked at it again and changed nothing. A lower least speed only moves the line, and has newcomers wait 200 s for each megabyte where it is now 80. Keeping such messages on disk would move the bound, and let strangers fill that disk.
 
 **A tester's attack on the latest fix.** We added 150 watchers that never read to the first case, and checked each first map's version. All 300 slow readers got their maps, and none of 363 maps was stale.
+
+**Without the fix.** With the gathering and the sharing taken out, and the old limits put back, all eight cases of `RoomTest` that should pass failed, and so did the test in `WatchersTest`.

@@ -12,7 +12,10 @@ That run's record was not kept, but in its report the kill and the restart took 
 That also counts the time in which a killed node's disk is emptied or put back, and the pause in which a disk is copied, which were left out. A node that closes a watcher sooner, or with half of the nodes in hearing, still fails the check.
 
 **The tests.** `MemberTest.aKillIsDatedByItsSignalHoweverLateTheExitShows`, and `EffectsTest.aKillOfThreeOfFiveExcusesADropTwoSecondsLaterUnlessItIsDatedLate`, which has the times of that run.
+`SilencesTest` covers SIGTERM and the copying of a disk.
 
 **The cost.** The check asks a node's admin port twenty times a second while that node stops.
 
 **A tester's attack on the latest fix.** We read the change, and the judge is as strict, except that a pause is dated some milliseconds before the node stops.
+
+**Without the fix.** With a kill and a SIGTERM dated by the exit, and the copy's pause left out, the test in `MemberTest` and both of `SilencesTest` failed. The one in `EffectsTest` passes either way: it is of the judge, which did not change.
