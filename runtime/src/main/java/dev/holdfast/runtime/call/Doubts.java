@@ -30,6 +30,7 @@ final class Doubts {
   static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
 
   private final Crowd crowd;
+  private final Stalls stalls;
   private final long longestNanos;
   private final Map<ObjectAddress, Caller> callers = new LinkedHashMap<>();
 
@@ -63,12 +64,16 @@ final class Doubts {
 
     long patientUntilNanos;
 
+    /** Until then, the latest stall holds up the timers that have patience left. */
+    long wakingUntilNanos;
+
     /** The first tick by which the transport had all the attempts that are awaited. */
     OptionalLong handedOverAtNanos = OptionalLong.empty();
 
     Caller(long sinceNanos) {
       this.sinceNanos = sinceNanos;
       patientUntilNanos = sinceNanos;
+      wakingUntilNanos = sinceNanos;
     }
 
     int inCrowd() {
@@ -108,14 +113,15 @@ final class Doubts {
     }
   }
 
-  Doubts(Crowd crowd, long nowNanos, long longestNanos) {
+  Doubts(Crowd crowd, Stalls stalls, long nowNanos, long longestNanos) {
     this.crowd = crowd;
+    this.stalls = stalls;
     this.longestNanos = longestNanos;
     tickedAtNanos = nowNanos;
   }
 
   /**
-   * An earlier owner's call has been read from the store, or a time-out may have hidden an answer.
+   * An earlier owner's call has been read from the store.
    */
   void inherit(PendingCall call) {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
@@ -132,12 +138,16 @@ final class Doubts {
 
   /** The answer to an attempt of this owner's may be unread, or has been dropped. */
   void suspect(PendingCall call, long nowNanos) {
+    await(call, nowNanos + PATIENCE_NANOS);
+  }
+
+  private void await(PendingCall call, long untilNanos) {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
-    if (!awaitsSent(caller, PATIENCE_MILLIS)) {
+    if (!awaitsSent(caller, stalls.patienceMillis())) {
       // Its late timers were free to fire, so this is a new wait.
       caller.sinceNanos = tickedAtNanos;
     }
-    caller.await(call, nowNanos + PATIENCE_NANOS);
+    caller.await(call, untilNanos);
   }
 
   /** The node has stood still during an attempt, which may have ended since. */
@@ -146,7 +156,8 @@ final class Doubts {
     boolean unbroken =
         call.isUnderWay()
             && (!caller.sent.contains(call.key()) || caller.unbroken.contains(call.key()));
-    suspect(call, nowNanos);
+    await(call, tickedAtNanos);
+    caller.wakingUntilNanos = nowNanos + PATIENCE_NANOS;
     if (unbroken) {
       caller.unbroken.add(call.key());
     }
@@ -171,7 +182,12 @@ final class Doubts {
   /** The node has stood still since the last tick. */
   void onStall(long nowNanos) {
     long stallNanos = nowNanos - tickedAtNanos;
-    callers.values().forEach(caller -> caller.sinceNanos += stallNanos);
+    for (Caller caller : callers.values()) {
+      caller.sinceNanos += stallNanos;
+      if (caller.patientUntilNanos - tickedAtNanos > 0) {
+        caller.patientUntilNanos += stallNanos;
+      }
+    }
   }
 
   void onFailure(PendingCall call) {
@@ -266,6 +282,7 @@ final class Doubts {
         && tickedAtNanos - caller.sinceNanos < longestNanos
         && (tickedAtNanos - caller.patientUntilNanos < 0
             || (caller.hasInCrowdSince(dueAtNanos) && crowd.isMoving(tickedAtNanos))
-            || (!caller.underWay.isEmpty() && lateMillis < PATIENCE_MILLIS));
+            || (lateMillis < stalls.patienceMillis()
+                && (!caller.underWay.isEmpty() || tickedAtNanos - caller.wakingUntilNanos < 0)));
   }
 }

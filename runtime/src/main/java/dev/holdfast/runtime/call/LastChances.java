@@ -29,6 +29,7 @@ final class LastChances {
               : Long.signum(a.askedAtNanos - b.askedAtNanos);
 
   private final Dispatcher dispatcher;
+  private final Stalls stalls;
   private final Map<ObjectAddress, Caller> callers = new HashMap<>();
 
   /** The service has not answered the call when it was last asked. */
@@ -41,9 +42,10 @@ final class LastChances {
     /** The calls that have not been hastened since they began to back off, and when that was. */
     final SequencedMap<PendingCall, Long> resting = new LinkedHashMap<>();
 
+    /** This and the next are in {@linkplain Stalls#runningNanos running time}. */
     long lastGivenAtNanos;
 
-    /** Timers that something else had held up, such as a stall, wait until then however late. */
+    /** Timers that something else had held up, such as a replay, wait until then however late. */
     long patientUntilNanos;
 
     Caller(long nowNanos) {
@@ -60,13 +62,14 @@ final class LastChances {
     }
   }
 
-  LastChances(Dispatcher dispatcher) {
+  LastChances(Dispatcher dispatcher, Stalls stalls) {
+    this.stalls = stalls;
     this.dispatcher = dispatcher;
   }
 
   /** {@code attempted} is false if the call backs off for a reason that is not the service's. */
   void onBackOff(PendingCall call, boolean attempted, long nowNanos) {
-    Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(nowNanos));
+    Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(stalls.runningNanos()));
     if (attempted || !caller.failures.containsKey(call)) {
       caller.forget(call);
       var failure = new Failure(call, attempted ? call.attemptedAtNanos() : nowNanos);
@@ -93,10 +96,11 @@ final class LastChances {
     if (caller == null) {
       return false;
     }
-    if (nowNanos - caller.lastGivenAtNanos > CallOutbox.STALL_NANOS) {
-      caller.patientUntilNanos = nowNanos + Doubts.PATIENCE_NANOS;
+    long runningNanos = stalls.runningNanos();
+    if (runningNanos - caller.lastGivenAtNanos > Stalls.GAP_NANOS) {
+      caller.patientUntilNanos = runningNanos + Doubts.PATIENCE_NANOS;
     }
-    caller.lastGivenAtNanos = nowNanos;
+    caller.lastGivenAtNanos = runningNanos;
     long dueAtNanos = nowNanos - MILLISECONDS.toNanos(lateMillis);
     forgetHanging(caller, dueAtNanos - Doubts.PATIENCE_NANOS);
     // An object that ticks quickly would otherwise tick only as often as its calls may be sent.
@@ -105,7 +109,7 @@ final class LastChances {
       return false;
     }
     hasten(caller, nowNanos - REST_NANOS);
-    return lateMillis < Doubts.PATIENCE_MILLIS || nowNanos - caller.patientUntilNanos < 0;
+    return lateMillis < stalls.patienceMillis() || runningNanos - caller.patientUntilNanos < 0;
   }
 
   /** A timer is waiting anyway, so an attempt costs it nothing. */

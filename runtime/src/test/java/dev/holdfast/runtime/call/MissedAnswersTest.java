@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** This owner has had a charge's answer, or may have, and cannot ask for it again at once. */
+/** This owner has had a charge's answer, and cannot ask for it again at once. */
 class MissedAnswersTest {
   private static final int CONCURRENCY = 16;
 
@@ -47,15 +47,6 @@ class MissedAnswersTest {
   void andOneThatFoundNoRoom() {
     fillSlots();
     drop(charge);
-
-    assertApprovedOnceSlotsAreFree();
-  }
-
-  @Test
-  void andOneThatATimeOutInAStallMayHaveHidden() {
-    fillSlots();
-    rig.standStill(Duration.ofSeconds(15));
-    charge.done().accept(new CallTransport.Failed("timed out"));
 
     assertApprovedOnceSlotsAreFree();
   }

@@ -368,10 +368,7 @@ class TimeOutsTest {
     rig.calls.forEach(call -> call.done().accept(new CallTransport.Failed("timed out")));
     rig.calls.clear();
     rig.passMillis(100);
-    Rig.Call first =
-        rig.calls.stream().filter(it -> !it.request().equals("charge")).findFirst().orElseThrow();
-    rig.calls.remove(first);
-    first.answer(200, "approved");
+    rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(100);
     Rig.Call last =
         rig.calls.stream().filter(it -> it.request().equals("charge")).findAny().orElseThrow();

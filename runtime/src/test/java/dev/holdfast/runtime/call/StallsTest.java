@@ -1,0 +1,95 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owner that keeps standing still, too briefly to be replaced. */
+class StallsTest {
+  private static final Duration STALL = Duration.ofMillis(350);
+
+  private final Rig rig = new Rig();
+  private final List<String> lines = new ArrayList<>();
+
+  @BeforeEach
+  void charge() {
+    rig.onLine = lines::add;
+    hold("expiry", 2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"650, false", "650, true", "100, false", "100, true"})
+  void stallsDoNotBeginATimersWaitAgain(int runningMillis, boolean hasFailed) {
+    rig.leap(STALL);
+    if (hasFailed) {
+      rig.calls.removeFirst().done().accept(new CallTransport.Failed("reset"));
+    }
+    rig.passMillis(1650);
+    for (int ranMillis = 0; ranMillis < 900; ranMillis += runningMillis) {
+      rig.passMillis(runningMillis);
+      rig.leap(STALL);
+    }
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void norDoTheyWhileLaterTimersKeepComingDue() {
+    for (int i = 1; i < 100; i++) {
+      hold("later" + i, 2000 + 100 * i);
+    }
+    rig.passMillis(1900);
+    for (int i = 0; i < 3; i++) {
+      rig.leap(STALL);
+      rig.passMillis(650);
+    }
+
+    assertThat(lines).startsWith("expiry");
+  }
+
+  @Test
+  void aNodeThatDoesNothingButStallFiresItInTheEnd() {
+    for (int i = 0; i < 25; i++) {
+      rig.leap(STALL);
+    }
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNoneOfThemUsesItUp(boolean inherited) {
+    if (inherited) {
+      rig.wallOffsetMillis += 5000;
+      rig.takeOver(rig.b);
+    } else {
+      rig.passMillis(1990);
+    }
+    for (int i = 0; i < 4; i++) {
+      rig.leap(Duration.ofSeconds(2));
+      rig.passMillis(100);
+    }
+    rig.calls.removeLast().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  private void hold(String name, int millis) {
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set(name, Duration.ofMillis(millis));
+        });
+  }
+}
