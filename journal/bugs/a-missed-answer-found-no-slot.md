@@ -2,19 +2,20 @@
 
 **Mended.** A timer now waits until the repeat of such a call has been answered or has failed, however long the repeat waits for a slot or for room.
 
-**How it showed.** Found by reading the fixes to [001](001-approved-hold-expires.md), and reproduced in unit tests only. A charge was approved, but the answer found no room, or its handler threw, or a time-out hid it while the node stood still.
+**How it showed.** Found by reading the fixes to [001](001-approved-hold-expires.md), and reproduced in unit tests only. A charge was approved, but the answer found no room, or its handler threw.
 Other calls were hanging in every slot, or there was no room for over ten seconds. The hold expired before the charge had been sent again.
 
 **Cause.** The timer's 800 ms ran from the moment of the loss, as if the repeat had begun then.
 
-**Fix.** `MissedAnswers` holds the calls whose answers were dropped or made their handler throw. A call that times out in or just after a stall counts as unsent, like an inherited one (`PendingCall.distrustTimeOut`).
-Two bounds keep a timer from waiting for ever. A call that was first sent after the timer's time does not count, and a call's time-out is distrusted only once.
+**Fix.** `MissedAnswers` holds the calls whose answers were dropped or made their handler throw.
+A call that was first sent after the timer's time does not count, so no timer waits for ever.
 
-**Tests.** Five tests of `MissedAnswersTest` failed without the fix. The other two keep the bounds.
+**Tests.** Four tests of `MissedAnswersTest` failed without the fix. The other two keep the bounds.
 
-**Cost.** The timers of such an object, and so its requests, wait for a slot, for room, and for up to the destination's time-out while the repeat is under way. After a long pause, every call that timed out in it is sent once more at full speed if its object's timer is due.
+**Cost.** The timers of such an object, and so its requests, wait for a slot, for room, and for up to the destination's time-out while the repeat is under way.
 
 **What we did not do.** Once the service has failed the repeat, the usual 800 ms apply. To wait on would shut the object for good at a service that refuses every repeat.
 
-**Two tests had to be staged anew,** with their assertions unchanged. `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` left a repeat unanswered for ever, and relied on its timers passing it.
-`TimeOutsTest.butACrowdThatTimedOutInTheStallIsAwaited` answered the first repeat, which is now the very charge that it means to hold back.
+**What we tried and took out.** A call that timed out in a stall counted as unsent too. But the transport [reads its sockets before it reports a time-out](calls-thread-stalls.md), so that gained nothing, and repeated stalls would have kept timers waiting.
+
+**One test had to be staged anew,** with its assertions unchanged. `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` left a repeat unanswered for ever, and relied on its timers passing it.

@@ -120,9 +120,7 @@ final class Doubts {
     tickedAtNanos = nowNanos;
   }
 
-  /**
-   * An earlier owner's call has been read from the store.
-   */
+  /** An earlier owner's call has been read from the store. */
   void inherit(PendingCall call) {
     Caller caller = callers.computeIfAbsent(call.caller(), _ -> new Caller(tickedAtNanos));
     caller.unsent.put(call.key(), call);

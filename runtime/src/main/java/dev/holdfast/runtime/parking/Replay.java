@@ -128,7 +128,12 @@ final class Replay implements Event {
     @Override
     public void run(Turn turn) {
       Notice notice = Notice.at(turn, key);
-      if (notice != null && isDue(notice)) {
+      if (notice == null || !isDue(notice)) {
+        return;
+      }
+      if (notice.kind() == Notice.Kind.TIMER && shard.keepers().awaitsAnAnswer(turn)) {
+        postpone(turn);
+      } else {
         moveOn(turn, key);
         turn.state().write(key, null);
         shard.keepers().unpark(turn, notice).run();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.api.Calls;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +134,25 @@ class AnswerSizesTest {
     rig.passMillis(5000);
 
     assertThat(handled).hasSize(5).endsWith("expiry");
+  }
+
+  @Test
+  void norAfterAResumeOneThatWasTooLargeToParkWithItsCall() {
+    declare(String.class);
+    rig.onLine = handled::add;
+    rig.turn("x", _ -> calls.post("/", "q".repeat(1_800_000)));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.settle();
+    rig.calls.removeFirst().answer(200, LARGE);
+    rig.passMillis(3000);
+    assertThat(rig.parked()).hasSize(1);
+
+    rig.retry("x");
+    rig.calls.removeFirst().answer(200, LARGE);
+    rig.passMillis(1000);
+
+    assertThat(handled).extracting(it -> it.substring(0, 3)).containsExactly("qqq", "exp");
   }
 
   @ParameterizedTest

@@ -64,6 +64,24 @@ class ForeignCallsTest {
   }
 
   @Test
+  void alsoByATimerThatASuspensionHasParked() {
+    rig.restartWithoutDestination(_ -> {});
+    rig.passMillis(5000);
+    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.settle();
+    rig.takeOver(rig.a);
+    rig.passMillis(4000);
+    assertThat(rig.parked()).hasSize(1);
+
+    rig.retry("x");
+    rig.passMillis(4000);
+    rig.calls.getLast().answer(200, "approved");
+    rig.passMillis(2100);
+
+    assertThat(handled).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
   void nothingWaitsForADestinationThatIsRetired() {
     rig.restartWithoutDestination(app -> app.retired("service"));
 

@@ -2,7 +2,6 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +30,11 @@ class StallsTest {
   void stallsDoNotBeginATimersWaitAgain(int runningMillis, boolean hasFailed) {
     rig.leap(STALL);
     if (hasFailed) {
-      rig.calls.removeFirst().done().accept(new CallTransport.Failed("reset"));
+      rig.service = call -> call.answer(503, "down");
+      rig.calls.forEach(rig.service);
     }
-    rig.passMillis(1650);
+    rig.passMillis(1640);
+    rig.service = _ -> {};
     for (int ranMillis = 0; ranMillis < 900; ranMillis += runningMillis) {
       rig.passMillis(runningMillis);
       rig.leap(STALL);

@@ -1,0 +1,16 @@
+# Short stalls began a timer's wait again and again
+
+**Mended.** A timer's 800 ms are now counted in the time for which its node has run.
+
+**How it showed.** An owner stood still for 350 ms in each second, which is too short for it to be replaced. One hold, whose charge had no answer, expired 31 s late, and its show refused every request meanwhile.
+
+**Found by** a tester of the core, on real processes at fd075b4.
+
+**Cause.** Each stall put the calls that were under way in doubt for another 800 ms, for all of their object's timers. `LastChances` did the same, with no bound.
+
+**Fix.** `Stalls` keeps the time that the node has lost lately. A stall pauses the wait of a timer that is already due, and gives a whole wait only to those that come due in it.
+Each stall counts as 50 ms of running, so even a node that does nothing but stall fires its timers in the end.
+
+**Tests.** `StallsTest`. All failed without the fix but `butNoneOfThemUsesItUp`, which keeps the old protection.
+
+**Cost.** An attempt that is made after a stall, and waits for a connection, no longer lengthens the wait of a call that is in doubt only for that stall.
