@@ -58,11 +58,12 @@ final class Lane {
     restsUntilNanos = host.ports().clock().nanos();
   }
 
-  void add(Timer timer) {
+  /** One that is {@code back} from the mailbox needs no room, since later ones may be here. */
+  void add(Timer timer, boolean back) {
     firstDueMillis = Math.min(firstDueMillis, timer.dueMillis());
     boolean fits =
         overflow.isEmpty()
-            ? due.size() + inMailbox() < BATCHES * batchRows()
+            ? back || due.size() + inMailbox() < BATCHES * batchRows()
             : timer.key().isBelow(overflow.from());
     if (fits) {
       due.add(timer);

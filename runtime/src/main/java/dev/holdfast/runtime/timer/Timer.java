@@ -69,9 +69,13 @@ final class Timer extends Row implements Event {
   }
 
   void queueIfDue() {
+    queueIfDue(false);
+  }
+
+  private void queueIfDue(boolean back) {
     if (lane == null && !isGone() && timers.isDue(dueMillis)) {
       lane = timers.laneOf(TimerId.ofRow(key()).object());
-      lane.add(this);
+      lane.add(this, back);
     }
   }
 
@@ -138,7 +142,7 @@ final class Timer extends Row implements Event {
     Lane left = Objects.requireNonNull(lane);
     lane = null;
     left.remove(this, appended);
-    queueIfDue();
+    queueIfDue(true);
     left.fire();
   }
 

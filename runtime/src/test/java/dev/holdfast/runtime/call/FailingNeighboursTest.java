@@ -170,6 +170,42 @@ class FailingNeighboursTest {
     assertThat(attempts).isLessThanOrEqualTo(3001 + 2 * CONCURRENCY + 110);
   }
 
+  @Test
+  void aLastChanceIsNotSlowedWhileTheServiceAnswersAnything() {
+    start(Limits.DEFAULTS);
+    charge();
+    refunds("x", 1000);
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(900);
+    boolean[] due = {false};
+    rig.service =
+        call -> {
+          String request = call.request();
+          boolean answers = request.equals("new") || (request.equals("charge") && due[0]);
+          call.answer(answers ? 200 : 503, "approved");
+        };
+    rig.turn("other", it -> it.calls.post("/", "new"));
+    rig.passMillis(100);
+    due[0] = true;
+    rig.passMillis(2000);
+
+    assertThat(lines).containsExactly("new=approved", "charge=approved", "expiry");
+  }
+
+  /** Expected to fail, like the next. */
+  @Test
+  void aNewChargeDoesNotWaitForItsShardsNewRefunds() {
+    start(Limits.DEFAULTS);
+    approveOnlyTheCharge(call -> call.answer(500, "broken"));
+    refunds("other", 3000);
+    charge();
+    rig.passMillis(2000);
+
+    assertThat(lines).as("the bug still shows").containsExactly("expiry");
+    abort("known bug: journal/bugs/failing-refunds-stopped-new-charges.md");
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires() {

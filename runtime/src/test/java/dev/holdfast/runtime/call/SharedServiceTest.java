@@ -50,6 +50,18 @@ class SharedServiceTest {
     assertThat(rig.diary(show)).containsExactly("expiry");
   }
 
+  @Test
+  void aNewCallDoesNotWaitForAnotherShardsNewCallsThatFail() {
+    rig = Rig.withSecondShard(Rig.SERVICE.withConcurrency(80));
+    show = objectIn(1);
+    rig.service = call -> call.answer(call.request().equals("charge") ? 200 : 500, "approved");
+    rig.turn(objectIn(0), it -> IntStream.range(0, 3000).forEach(i -> it.calls.post("/", "" + i)));
+    rig.turn(show, thing -> thing.calls.post("/", "charge"));
+    rig.passMillis(200);
+
+    assertThat(rig.diary(show)).containsExactly("charge=approved");
+  }
+
   private void inheritABacklogAndThenACharge(Destination service) {
     rig = Rig.withSecondShard(service);
     show = objectIn(1);

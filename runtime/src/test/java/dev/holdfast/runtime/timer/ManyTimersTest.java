@@ -131,6 +131,31 @@ class ManyTimersTest {
   }
 
   @Test
+  void alsoIfTheNodesWindowsHaveFilledMeanwhile() {
+    start(Limits.DEFAULTS);
+    rig.turn("x", it -> it.calls.post("/", "q"));
+    rig.turn("x", it -> IntStream.range(1000, 1700).forEach(i -> it.timers.set("t" + i, SECOND)));
+    rig.poison.add("q=a");
+    rig.onLine =
+        line -> {
+          if (line.equals("t1000")) {
+            rig.calls.getLast().answer(200, "a");
+          } else if (line.equals("t1255")) {
+            rig.tenant().objects().addWindowBytes(1L << 40);
+          }
+        };
+    rig.passMillis(1050);
+    assertThat(rig.diary("x").size()).isBetween(1, 699);
+
+    rig.poison.clear();
+    rig.service = call -> call.answer(200, "a");
+    rig.calls.stream().skip(1).forEach(rig.service);
+    rig.passMillis(3000);
+
+    assertThat(rig.diary("x")).filteredOn(it -> it.startsWith("t")).hasSize(700).isSorted();
+  }
+
+  @Test
   void dueTimersWaitForRoomInTheLog() {
     start(Limits.DEFAULTS);
     set("x", 200, SECOND);
