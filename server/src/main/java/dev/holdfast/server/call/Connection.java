@@ -14,6 +14,9 @@ interface Connection {
   /** Once it is closed: whether it ended at once, with no word from the server. */
   boolean wasRejected();
 
+  /** Once it is closed: whether a server that had spoken on it hung up on a call. */
+  boolean wasHungUp();
+
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
   void send(Call call);
 

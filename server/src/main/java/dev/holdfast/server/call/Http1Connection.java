@@ -66,6 +66,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   @Override
+  public boolean wasHungUp() {
+    return heard && !retired && call != null && !call.hasStatus();
+  }
+
+  @Override
   public void send(Call next) {
     call = next;
     next.sent(this::abort);

@@ -62,6 +62,10 @@ final class Http2Streams {
                 new Http2Settings().pushEnabled(false).maxHeaderListSize(Call.HEADER_BYTES_MAX))
             // No key comes twice, so indexing them would only push out the headers that do.
             .headerSensitivityDetector((name, _) -> IDEMPOTENCY_KEY.contentEquals(name))
+            // These defend a server. Here they would close the connection, with all its healthy
+            // calls, because the service resets the streams of those that fail.
+            .decoderEnforceMaxRstFramesPerWindow(0, 0)
+            .encoderEnforceMaxRstFramesPerWindow(0, 0)
             .gracefulShutdownTimeoutMillis(0)
             .build();
     codecContext = channel.pipeline().addLast(codec).context(codec);

@@ -90,6 +90,9 @@ final class Pool {
 
   void onEnd(Call call) {
     sent.remove(call);
+    if (call.wasAnswered()) {
+      dialLimit.onAnswer();
+    }
     ended.add(call);
     settleSoon();
   }
@@ -214,7 +217,9 @@ final class Pool {
     sockets.giveBack();
     withRoom.remove(connection);
     if (connection.wasRejected()) {
-      dialLimit.onRejected();
+      dialLimit.onClosedAtOnce();
+    } else if (connection.wasHungUp()) {
+      dialLimit.onHungUp();
     }
     settleSoon();
   }

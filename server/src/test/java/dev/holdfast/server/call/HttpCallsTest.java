@@ -205,6 +205,37 @@ class HttpCallsTest {
     }
   }
 
+  /** At ten dials a second, the last calls would time out unsent. */
+  @Test
+  void butOneThatHangsUpOnSomeCallsIs() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+
+      IntStream.range(0, 600).forEach(_ -> caller.start(destination, "/drop", "key", "{}"));
+
+      assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+    }
+  }
+
+  @Test
+  void streamsThatTheServerResetsDoNotEndTheOthers() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+      var held = startHeld(caller, destination, 1);
+
+      for (int i = 0; i < 300; i++) {
+        assertThat(caller.call(destination, "/drop")).startsWith("failed");
+      }
+      provider.release();
+
+      assertEachEchoes(held);
+    }
+  }
+
   @Test
   void watchersLeaveRoomForTheConnectionsThatCallsAreWaitingFor() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
