@@ -71,7 +71,8 @@ public final class AnswerSchema {
   }
 
   /**
-   * For an answer that could not be read, which the maker of the call might have understood.
+   * For an answer that could not be read as it was, which the maker of the call might have
+   * understood.
    *
    * @throws SchemaConflictException if the maker had a constant that this version does not know
    */
@@ -84,20 +85,26 @@ public final class AnswerSchema {
   }
 
   /**
-   * For an answer that was read. A schema does not say what a component is called in JSON, so any
-   * field that this version passes over may be one that the maker of the call had.
+   * For an answer that was read. A schema does not say what a component or a constant is called in
+   * JSON, so whatever this version passes over or changes may be one that the call's maker had.
    *
-   * @throws SchemaConflictException if the answer may hold a component that this version lacks
+   * @param echo is the JSON of the value that was read
+   * @throws SchemaConflictException if the answer may hold something that this version lacks
    */
-  public void requireComponentsOf(Schema expected, Supplier<JsonNode> answer) {
+  public void requireAllOf(Schema expected, Supplier<JsonNode> answer, Supplier<JsonNode> echo) {
     if (expected.equals(schema)) {
       return;
     }
-    Set<String> unknown = differencesFrom(expected).unknownComponents;
-    if (!unknown.isEmpty() && UnreadFields.areIn(answer.get(), type)) {
+    Differences differences = differencesFrom(expected);
+    Set<String> unknown = differences.unknownComponents;
+    if (!unknown.isEmpty() && !RoundTrip.keepsAll(answer.get(), echo.get())) {
       throw new SchemaConflictException(
           "an answer may hold the components %s, which this jar's %s lacks"
               .formatted(unknown, name));
+    }
+    if (!differences.unknownConstants.isEmpty()
+        && !RoundTrip.keepsValues(answer.get(), echo.get())) {
+      requireConstantsOf(expected);
     }
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.holdfast.api.Calls;
@@ -159,6 +161,69 @@ class CallValuesTest {
     answer("{\"lines\":[{\"sku\":\"a\"},{\"sku\":\"b\",\"vat\":0}]}");
 
     assertThat(handled).isEmpty();
+  }
+
+  @Test
+  void orUnderARetiredName() {
+    @Retired("fee")
+    record Was(String id) {}
+    @Retired("fee")
+    record Is(String id, @JsonProperty("fee") Long exactFee) {}
+
+    assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"fee\":77}");
+  }
+
+  @Test
+  void orUnderOneThatIsNearlyAnothers() {
+    record Was(String id) {}
+    record Is(String id, @JsonProperty("_id") String receipt) {}
+
+    assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"_id\":\"77\"}");
+  }
+
+  @Test
+  void orUnderNoNameAtAll() {
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Was(String id) {}
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Is(String id, Long fee) {}
+
+    assertWaits(Is.class, Was.class, "[\"a\",77]");
+  }
+
+  @Test
+  void andOneWithAConstantThatThisJarWouldTakeForItsFallback() {
+    enum Status {
+      PAID,
+      OTHER;
+
+      @JsonCreator
+      static Status of(String text) {
+        return text.equals("PAID") ? PAID : OTHER;
+      }
+    }
+    enum LaterStatus {
+      PAID,
+      OTHER,
+      PENDING
+    }
+    record Was(Status status) {}
+    record Is(LaterStatus status) {}
+
+    assertWaits(Is.class, Was.class, "{\"status\":\"PENDING\"}");
+
+    upgrade(Long.class, Was.class);
+    answer("{\"status\":\"PAID\",\"other\":1}");
+    assertThat(handled).containsExactly(1L, new Was(Status.PAID));
+  }
+
+  private void assertWaits(Class<?> maker, Class<?> reader, String json) {
+    post(1L, maker);
+    upgrade(Long.class, reader);
+    answer(json);
+
+    assertThat(handled).isEmpty();
+    assertThat(rig.owner().shards.stopped()).hasSize(1);
   }
 
   @Test

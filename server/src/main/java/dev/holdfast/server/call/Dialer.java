@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.holdfast.server.loop.Transport;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class Dialer {
   /** Short, because the JDK keeps a cache of its own. This one saves a thread for each dial. */
   private static final long LOOKUP_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * Probes and time-outs rely on one look at a socket reading all that has come, and with HTTP/2
+   * that may be thousands of answers. So many buffers hold more than its window lets a server send.
+   */
+  private static final int READS_PER_LOOK_MAX = 1024;
 
   /** A channel that has closed may no longer know its own. */
   private static final AttributeKey<InetAddress> ADDRESS = AttributeKey.valueOf("dialed address");
@@ -147,6 +154,9 @@ final class Dialer {
             .group(thread)
             .channel(Transport.client())
             .option(ChannelOption.TCP_NODELAY, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_LOOK_MAX))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(new InetSocketAddress(address, endpoint.port()));
