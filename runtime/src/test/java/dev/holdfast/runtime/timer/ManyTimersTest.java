@@ -140,7 +140,7 @@ class ManyTimersTest {
         line -> {
           if (line.equals("t1000")) {
             rig.calls.getLast().answer(200, "a");
-          } else if (line.equals("t1255")) {
+          } else if (line.equals("q=a")) {
             rig.tenant().objects().addWindowBytes(1L << 40);
           }
         };
