@@ -13,3 +13,6 @@ An object had 1,500 timers due a millisecond apart, and the handler of one of it
 **Cost.** The lane waits until all that it had in the mailbox are back.
 
 **A tester's attack on the latest fix.** The tester only reran the outside case, in which all 1,500 timers fired in order.
+
+**It came back when the node's windows were full.** A tester of the calls found that on real processes at fd075b4. The lane's bound had shrunk, so the timers that came back were spilled to disk, and later ones in memory fired first.
+A timer that comes back now needs no room. `ManyTimersTest.alsoIfTheNodesWindowsHaveFilledMeanwhile` failed without that, and the tester's case now holds.

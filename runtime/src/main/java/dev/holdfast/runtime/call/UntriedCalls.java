@@ -2,16 +2,14 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.call.Marks.Id;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,9 +20,6 @@ import java.util.concurrent.TimeUnit;
  * the loop only.
  */
 final class UntriedCalls {
-  /** The oldest marks are dropped, which only puts more calls in doubt. */
-  private static final int MARKS_MAX = 16;
-
   /** A backlog gets its mark after about this long, and a lead need seldom last longer. */
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -37,13 +32,11 @@ final class UntriedCalls {
   private final String timeline;
   private final long ownTenure;
 
-  /** Each of these maps has, by tenure, the number of the first call that has had no attempt. */
-  private final Map<Long, Long> inherited;
-
-  private Map<Long, Long> durable;
+  private final Marks inherited;
+  private Marks durable;
 
   /** The same as {@link #durable}, unless a change is on its way to a majority. */
-  private Map<Long, Long> appended;
+  private Marks appended;
 
   private final Set<PendingCall> held = new LinkedHashSet<>();
   private long appendedAtPosition;
@@ -59,13 +52,6 @@ final class UntriedCalls {
   private long madeAtReview;
   private boolean backlog;
 
-  private record Id(long tenure, long number) {
-    boolean isMarkedIn(Map<Long, Long> marks) {
-      return number >= marks.getOrDefault(tenure, Long.MAX_VALUE);
-    }
-  }
-
-  /** Marks of another {@code timeline} are ignored, since the log that moved them may be lost. */
   UntriedCalls(ObjectHost host, Head head, Key prefix, long ownTenure, String timeline) {
     this.host = host;
     this.prefix = prefix;
@@ -74,7 +60,7 @@ final class UntriedCalls {
     // No tenure has this number.
     Key described = prefix.number(0);
     record = Layout.headOf(described);
-    inherited = head.recordOf(described).map(this::decode).orElse(Map.of());
+    inherited = head.recordOf(described).map(in -> Marks.decode(in, timeline)).orElse(Marks.NONE);
     durable = inherited;
     appended = inherited;
     reviewedAtNanos = host.ports().clock().nanos();
@@ -83,23 +69,38 @@ final class UntriedCalls {
 
   /** For any thread: returns whether a call is an earlier owner's, and came here untried. */
   boolean wasInheritedUntried(Key call) {
-    return !inherited.isEmpty() && idOf(call).isMarkedIn(inherited);
+    return !inherited.isEmpty() && inherited.isUntried(idOf(call));
   }
 
   /** Returns whether a call may be attempted now. If not, {@link #release} will return it. */
   boolean admit(PendingCall call, long made) {
     Id id = idOf(call.key());
-    if (!isSaving() && new Id(id.tenure, id.number + lead / 2).isMarkedIn(durable)) {
+    boolean inOrder = !durable.ahead().contains(id);
+    if (inOrder
+        && !isSaving()
+        && durable.isBeyondMark(new Id(id.tenure(), id.number() + lead / 2))) {
       moveMarkPast(id, made);
     }
-    if (id.isMarkedIn(durable) || id.isMarkedIn(appended)) {
+    if (durable.isUntried(id) || appended.isUntried(id)) {
       held.add(call);
       return false;
     }
-    if (id.tenure == ownTenure) {
-      lastOwnAttempt = Math.max(lastOwnAttempt, id.number);
+    if (id.tenure() == ownTenure) {
+      lastOwnAttempt = Math.max(lastOwnAttempt, id.number());
     }
     return true;
+  }
+
+  /**
+   * Makes an exception for one call, which leaves the mark where it is. Returns whether the call
+   * may go now. If not, the caller asks again later.
+   */
+  boolean clearAhead(PendingCall call) {
+    Id id = idOf(call.key());
+    if (!isSaving() && durable.isUntried(id) && durable.hasRoomAhead()) {
+      save(durable.withAhead(id));
+    }
+    return !durable.isUntried(id) && !appended.isUntried(id);
   }
 
   /** Returns the calls that were held back for a mark, if a majority has that now. */
@@ -129,14 +130,9 @@ final class UntriedCalls {
       reviewedAtNanos = nowNanos;
       madeAtReview = made;
     }
-    if (backlog && !isSaving() && !durable.containsKey(ownTenure)) {
+    if (backlog && !isSaving() && !durable.hasMark(ownTenure)) {
       backlog = false;
-      var marks = new TreeMap<>(durable);
-      marks.put(ownTenure, lastOwnAttempt + 1);
-      if (marks.size() > MARKS_MAX) {
-        marks.pollFirstEntry();
-      }
-      save(marks);
+      save(durable.withMark(ownTenure, lastOwnAttempt + 1));
     }
   }
 
@@ -148,37 +144,20 @@ final class UntriedCalls {
     } else if (sinceNanos > enoughNanos) {
       lead = Math.max(LEAD_MIN, lead * enoughNanos / sinceNanos);
     }
-    var marks = new TreeMap<>(durable);
-    long mark = id.number + 1 + lead;
-    if (id.tenure == ownTenure && mark > made) {
-      marks.remove(ownTenure);
-    } else {
-      marks.merge(id.tenure, mark, Math::max);
-    }
-    save(marks);
+    long mark = id.number() + 1 + lead;
+    boolean pastAll = id.tenure() == ownTenure && mark > made;
+    save(pastAll ? durable.withoutMark(ownTenure) : durable.withMark(id.tenure(), mark));
   }
 
   private boolean isSaving() {
     return appendedAtPosition > 0;
   }
 
-  private void save(Map<Long, Long> marks) {
-    var out = new Encoder().text(timeline).number(marks.size());
-    marks.forEach((tenure, mark) -> out.number(tenure).number(mark));
+  private void save(Marks marks) {
     appended = marks;
     appendedAtNanos = host.ports().clock().nanos();
     appendedAtPosition =
-        host.tenure().append(new Changes().put(record.bytes(), out.toBytes()).toBytes());
-  }
-
-  private Map<Long, Long> decode(Decoder in) {
-    var marks = new TreeMap<Long, Long>();
-    if (in.text().equals(timeline)) {
-      for (int left = in.count(); left > 0; left--) {
-        marks.put(in.number(), in.number());
-      }
-    }
-    return marks;
+        host.tenure().append(new Changes().put(record.bytes(), marks.encode(timeline)).toBytes());
   }
 
   private Id idOf(Key call) {

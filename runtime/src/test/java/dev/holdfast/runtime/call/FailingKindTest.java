@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.api.Calls;
 import dev.holdfast.runtime.port.Limits;
@@ -25,7 +26,7 @@ class FailingKindTest {
   /** More than repeats may leave hanging, and fewer than there are slots. */
   private static final int NEARLY_ALL_SLOTS = 145;
 
-  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(CONCURRENCY));
+  private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(CONCURRENCY));
   private final List<String> lines = new ArrayList<>();
   private final List<Rig.Call> charges = new ArrayList<>();
   private final Map<String, Calls<String>> refundsOf = new HashMap<>();
@@ -95,7 +96,63 @@ class FailingKindTest {
     assertThat(lines).containsExactly("charge=approved", "expiry");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void aNewChargeDoesNotWaitForItsShardsNewRefunds(int afterMillis) {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("other", 3000);
+    rig.passMillis(afterMillis);
+    charge("x", 60_000);
+    rig.passMillis(200);
+
+    assertThat(charges).hasSize(1);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void norWhenItIsOnDiskBehindThem() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    declare();
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("other", 3000);
+    charge("x", 60_000);
+    rig.passMillis(5000);
+
+    assertThat(charges).as("the bug still shows").isEmpty();
+    abort("known bug: journal/bugs/failing-refunds-stopped-new-charges.md");
+  }
+
+  @Test
+  void theNextOwnerDoubtsThatChargeAndNotTheRefundsThatItPassed() {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("x", 3000);
+    rig.passMillis(1000);
+    charge("x", 1000);
+    rig.passMillis(200);
+    assertThat(charges).hasSize(1);
+    charges.clear();
+
+    var refunds = new ArrayList<Rig.Call>();
+    onRefund = onRefund.andThen(refunds::add);
+    rig.wallOffsetMillis += 5000;
+    takeOver();
+    rig.passMillis(500);
+    charges.removeFirst().answer(200, "approved");
+    assertThat(refunds).hasSizeLessThan(1000);
+    rig.passMillis(1000);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
   private void takeOver() {
+    serve();
+    rig.takeOver(rig.b);
+  }
+
+  private void serve() {
     rig.service =
         call -> {
           if (call.request().equals("charge")) {
@@ -104,7 +161,6 @@ class FailingKindTest {
             onRefund.accept(call);
           }
         };
-    rig.takeOver(rig.b);
   }
 
   private void charge(String id, int expiryMillis) {

@@ -193,19 +193,6 @@ class FailingNeighboursTest {
     assertThat(lines).containsExactly("new=approved", "charge=approved", "expiry");
   }
 
-  /** Expected to fail, like the next. */
-  @Test
-  void aNewChargeDoesNotWaitForItsShardsNewRefunds() {
-    start(Limits.DEFAULTS);
-    approveOnlyTheCharge(call -> call.answer(500, "broken"));
-    refunds("other", 3000);
-    charge();
-    rig.passMillis(2000);
-
-    assertThat(lines).as("the bug still shows").containsExactly("expiry");
-    abort("known bug: journal/bugs/failing-refunds-stopped-new-charges.md");
-  }
-
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires() {

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Calls;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
@@ -46,6 +47,8 @@ class TimeOutStormTest {
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
   private final List<Delayed> work = new ArrayList<>();
+  private final Map<String, Calls<String>> ownKindOf = new HashMap<>();
+  private boolean fillersHaveAKind;
   private Rig rig;
   private Random random;
   private long slowWorkUntilMillis;
@@ -102,6 +105,14 @@ class TimeOutStormTest {
     timersPassNoAnswerAndAreNeverSeenLate(seed);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norWhileCallsOfAnotherKindFail(int seed) {
+    fillers = seed % 2 == 0 ? Fillers.REFUSED : Fillers.HANGING;
+    fillersHaveAKind = true;
+    timersPassNoAnswerAndAreNeverSeenLate(seed);
+  }
+
   /** In this storm a rewind takes a call out of the window, and a stall follows. */
   @Test
   void norOneToACallThatHasLeftTheWindow() {
@@ -121,6 +132,12 @@ class TimeOutStormTest {
                 Rig.limits(pick(16 << 10, 24 << 20), cacheBytes),
                 Rig.SERVICE.withRatePerSecond(pick(60, 100_000)).withConcurrency(pick(16, 999)));
     rig.onLine = this::onLine;
+    if (fillersHaveAKind) {
+      rig.declarations =
+          self ->
+              ownKindOf.put(
+                  self.id(), self.calls(FILLER, "service", String.class, Void.class, (_, _) -> {}));
+    }
     int latencyMillis = pick(20, LATENCY_MILLIS_MAX);
     rig.service =
         call -> {
@@ -217,7 +234,7 @@ class TimeOutStormTest {
   }
 
   private void fill(Thing thing) {
-    thing.calls.post("/", FILLER);
+    ownKindOf.getOrDefault(thing.self.id(), thing.calls).post("/", FILLER);
   }
 
   private String look(String show, Thing thing, long askedAtMillis) {

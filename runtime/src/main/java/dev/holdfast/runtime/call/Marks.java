@@ -1,0 +1,99 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What {@link UntriedCalls} saves.
+ *
+ * @param firstByTenure has, for each tenure, the number of its first call that has had no attempt
+ * @param ahead are the calls beyond a mark that may have had one all the same
+ */
+record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
+  static final Marks NONE = new Marks(Map.of(), List.of());
+
+  /** The oldest marks are dropped, which only puts more calls in doubt. */
+  private static final int MARKS_MAX = 16;
+
+  private static final int AHEAD_MAX = 16;
+
+  /** Builds that have another take the record for another timeline's, and so doubt every call. */
+  private static final String VERSION = "2 ";
+
+  record Id(long tenure, long number) {}
+
+  /** Marks of another {@code timeline} are ignored, since the log that moved them may be lost. */
+  static Marks decode(Decoder in, String timeline) {
+    if (!in.text().equals(VERSION + timeline)) {
+      return NONE;
+    }
+    var firsts = new TreeMap<Long, Long>();
+    for (int left = in.count(); left > 0; left--) {
+      firsts.put(in.number(), in.number());
+    }
+    var ahead = new ArrayList<Id>();
+    for (int left = in.count(); left > 0; left--) {
+      ahead.add(new Id(in.number(), in.number()));
+    }
+    return new Marks(firsts, ahead);
+  }
+
+  byte[] encode(String timeline) {
+    var out = new Encoder().text(VERSION + timeline).number(firstByTenure.size());
+    firstByTenure.forEach((tenure, first) -> out.number(tenure).number(first));
+    out.number(ahead.size());
+    ahead.forEach(id -> out.number(id.tenure).number(id.number));
+    return out.toBytes();
+  }
+
+  boolean isEmpty() {
+    return firstByTenure.isEmpty();
+  }
+
+  boolean hasMark(long tenure) {
+    return firstByTenure.containsKey(tenure);
+  }
+
+  boolean isBeyondMark(Id id) {
+    return id.number >= firstByTenure.getOrDefault(id.tenure, Long.MAX_VALUE);
+  }
+
+  boolean isUntried(Id id) {
+    return isBeyondMark(id) && !ahead.contains(id);
+  }
+
+  boolean hasRoomAhead() {
+    return ahead.size() < AHEAD_MAX;
+  }
+
+  /** A mark only ever rises. */
+  Marks withMark(long tenure, long first) {
+    var firsts = new TreeMap<>(firstByTenure);
+    firsts.merge(tenure, first, Math::max);
+    if (firsts.size() > MARKS_MAX) {
+      firsts.pollFirstEntry();
+    }
+    return withFirsts(firsts);
+  }
+
+  Marks withoutMark(long tenure) {
+    var firsts = new TreeMap<>(firstByTenure);
+    firsts.remove(tenure);
+    return withFirsts(firsts);
+  }
+
+  Marks withAhead(Id id) {
+    var more = new ArrayList<>(ahead);
+    more.add(id);
+    return new Marks(firstByTenure, more);
+  }
+
+  private Marks withFirsts(Map<Long, Long> firsts) {
+    var bare = new Marks(firsts, List.of());
+    return new Marks(firsts, ahead.stream().filter(bare::isBeyondMark).toList());
+  }
+}
