@@ -2,7 +2,6 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.runtime.call.Marks.Id;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -74,11 +73,11 @@ final class UntriedCalls {
 
   /** Returns whether a call may be attempted now. If not, {@link #release} will return it. */
   boolean admit(PendingCall call, long made) {
-    Id id = idOf(call.key());
+    Marks.Id id = idOf(call.key());
     boolean inOrder = !durable.ahead().contains(id);
     if (inOrder
         && !isSaving()
-        && durable.isBeyondMark(new Id(id.tenure(), id.number() + lead / 2))) {
+        && durable.isBeyondMark(new Marks.Id(id.tenure(), id.number() + lead / 2))) {
       moveMarkPast(id, made);
     }
     if (durable.isUntried(id) || appended.isUntried(id)) {
@@ -96,7 +95,7 @@ final class UntriedCalls {
    * may go now. If not, the caller asks again later.
    */
   boolean clearAhead(PendingCall call) {
-    Id id = idOf(call.key());
+    Marks.Id id = idOf(call.key());
     if (!isSaving() && durable.isUntried(id) && durable.hasRoomAhead()) {
       save(durable.withAhead(id));
     }
@@ -136,7 +135,7 @@ final class UntriedCalls {
     }
   }
 
-  private void moveMarkPast(Id id, long made) {
+  private void moveMarkPast(Marks.Id id, long made) {
     long sinceNanos = host.ports().clock().nanos() - appendedAtNanos;
     long enoughNanos = Math.max(PERIOD_NANOS, 2 * saveTookNanos);
     if (fellShort) {
@@ -160,8 +159,8 @@ final class UntriedCalls {
         host.tenure().append(new Changes().put(record.bytes(), marks.encode(timeline)).toBytes());
   }
 
-  private Id idOf(Key call) {
+  private Marks.Id idOf(Key call) {
     Decoder in = call.after(prefix);
-    return new Id(Key.readNumber(in), Key.readNumber(in));
+    return new Marks.Id(Key.readNumber(in), Key.readNumber(in));
   }
 }

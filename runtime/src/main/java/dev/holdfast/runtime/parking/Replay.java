@@ -145,11 +145,11 @@ final class Replay implements Event {
       park(turn, failure.getMessage());
     }
 
-    /** The jar may never come, so only an answer, which no time-out may pass, is waited for. */
+    /** The jar may never come, so a message is passed over. No timer may pass the others. */
     @Override
     public void awaitAnotherJar(Turn turn, ApplicationException failure) {
       Notice notice = Notice.at(turn, key);
-      if (notice == null || notice.kind() == Notice.Kind.ANSWER) {
+      if (notice == null || notice.kind() != Notice.Kind.MESSAGE) {
         postpone(turn);
       } else {
         needsAnotherJar = true;

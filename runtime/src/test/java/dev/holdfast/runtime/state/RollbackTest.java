@@ -504,16 +504,10 @@ class RollbackTest {
   }
 
   @Test
-  void parkedEventsThatNeedAnotherJarHoldUpNothingElseAndAreHandledOnceItComes() {
+  void aParkedMessageThatNeedsAnotherJarHoldsUpNothingElseAndIsHandledOnceItComes() {
     var y = new ObjectAddress("thing", "y");
     Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
-    rig.turn(
-        "y",
-        it -> {
-          shops.get("y").served.set(BOB);
-          shops.get("y").timers.set("needs the jar", Duration.ofSeconds(1));
-          it.timers.set("later", Duration.ofSeconds(5));
-        });
+    rig.turn("y", it -> it.timers.set("later", Duration.ofSeconds(5)));
     rig.tenant().objects().quarantine().suspend(y);
     rig.turn("x", _ -> shops.get("x").messages.send("y", ALICE));
     rig.turn("z", z -> z.notes.send("y", "note"));
@@ -524,13 +518,40 @@ class RollbackTest {
     rig.passMillis(4000);
     assertThat(rig.turn("y", it -> it.count.next()).status).isEqualTo(200);
     assertThat(rig.diary("y")).containsExactly("note", "later");
-    assertThat(rig.parked()).hasSize(2);
+    assertThat(rig.parked()).hasSize(1);
 
     install(self -> new Shop<>(self, Buyer.class));
     rig.passMillis(1000);
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(1000);
-    assertThat(handled).containsExactly(ALICE, BOB);
+    assertThat(handled).containsExactly(ALICE);
+    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
+  }
+
+  @Test
+  void noTimerPassesAParkedTimerThatNeedsAnotherJar() {
+    Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
+    rig.turn(
+        "y",
+        it -> {
+          shops.get("y").served.set(BOB);
+          shops.get("y").timers.set("needs the jar", Duration.ofSeconds(1));
+          it.timers.set("parked", Duration.ofMillis(1500));
+          it.timers.set("later", Duration.ofSeconds(5));
+        });
+    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "y"));
+    rig.passMillis(2000);
+    rig.onLine = handled::add;
+
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.retry("y");
+    rig.passMillis(4000);
+    install(self -> new Shop<>(self, Buyer.class));
+    rig.passMillis(1000);
+    install(self -> new Shop<>(self, CardBuyer.class));
+    rig.passMillis(1000);
+
+    assertThat(handled).containsExactly(BOB, "parked", "later");
     assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
   }
 
