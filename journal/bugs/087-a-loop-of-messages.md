@@ -18,3 +18,7 @@ A new owner charges inherited messages to their senders as it reads them.
 **Review.** The case holds on real processes, and the first test fails without the rest. A loop that keeps spreading to new objects is not slowed, since no sender in it is ever heavy, and it has every sender in its shard refused.
 `NeighboursTest.aLoopOfMessagesThatSpreadsToNewObjectsLeavesItsNeighboursAlone` is expected to fail. Each of its objects acts once, just as in an honest broadcast through a tree, so resting them would do nothing.
 Slowing the whole shard's messages would hit the neighbours too. A fix needs messages to carry the chain that they belong to, which changes the wire and the stored rows, and was not attempted.
+
+**Why there is no small fix.** Up to any moment, such a loop does just what a broadcast through a large enough tree does, and its messages may not be dropped. One can only choose whom to refuse.
+Refusing only heavy senders would admit the neighbours, but also each request that starts another honest broadcast, since it sends one message. Nothing would then bound a correct application's backlog, and the neighbours' messages would still wait behind the loop's.
+So a fix needs the chain in each message, and a queue on disk for each chain. That is possible, and has not been built.

@@ -20,3 +20,7 @@ The node halts once turns that were given up ten seconds ago include 16 that spi
 **Review.** The checkpoints spared a class's initializer, but the interrupt did not. One that was waiting failed, and its class was then unusable for every object of the node.
 Such a turn is no longer interrupted (`WatchdogTest.aTurnThatIsStoppedWhileItInitializesAClassLeavesThatClassUsable`). A wait under a lock still is, since nothing else could end it.
 The tests of a fenced turn and of the halt fail without `stopIfOver`. For what is left, `UncontainedTest.timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` is expected to fail.
+
+**An attempt that failed.** We had `OverdueTurns` give up timers and answers too, once they shut their handler. Unlike a request, a timer comes back, on this owner and on the next.
+With 40 timers that spin [where they cannot be stopped](stopped-half-way.md), two of three real nodes halted within 77 s. That turns one shut handler into owners that die in turn, so it was taken out.
+We weighed two other ways, and built neither. Counting the stop as a failure would park correct timers that are only long. Pausing old spinners to admit new ones would let each wave of them take the cores from all other handlers.
