@@ -20,7 +20,5 @@ Holding the instances themselves softly fails because the heap usually runs out 
 Such a node builds its objects afresh and warns of a leak, and loses nothing. `UncontainedTest.anObjectThatLeaksIntoAStaticFieldCostsOnlyAFewOwners` is expected to fail. It imitates the heap with a counter.
 With shortages never reported, both of `FullHeapIT`'s tests of a leak failed, each on a fresh cluster: a node ran out of heap and died.
 
-With shortages never reported, the owner in `FullHeapIT` ran out of heap and died. That run was stopped before the test gave its verdict.
-
 **Why the rest stays open.** A handler may rely on whatever a static field holds, so clearing one could give wrong answers. Only the end of the process frees it safely, and the object then leaks at its next owner.
 To stop the object instead, a node must know whose turns added what is *kept*, and the JVM tells only what a thread has *allocated*. A leaking object and one that makes as much garbage look the same, so a guess would stop correct objects. This was reasoned, and not tried.
