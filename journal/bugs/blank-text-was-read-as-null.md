@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Review.** A tester sent blank text to over 50 types. `Currency`, `TimeZone`, `Charset`, `URL` and `InetAddress` still took it for null, since their readers trim it themselves. `StrictScalars` now refuses a null that is made from text, and the test covers two of them.
+
+**A format switched the checks off.** A tester of the clients found that on real processes at fd075b4. Any `@JsonFormat` admitted a number for a time, or blank text for no value, and an unknown time zone was read as GMT.
+A format now loosens the check only as far as the form that it names, and an unknown zone or an ill-formed locale is refused (`StrictScalars`). `JsonFormatsTest.anyOtherIsRefused` failed without that. The cost is a 400 for bodies that were accepted before.

@@ -21,7 +21,8 @@ It needs code that runs for over half a minute, or is stopped for its memory, or
 
 The guesses remain only to spare more. One spares what calls `unlock`, or has a `try` that closes anything but a stream, since a stop would leave that held for good.
 The other spares a method that calls `clear` on a field's collection, or assigns a new one to a field. A static field counts everywhere. An object's field counts only under the authenticator, since an object or a feed's copy is dropped once it has thrown.
-A tester found that this missed factories such as `ConcurrentHashMap.newKeySet()`, which now count.
+A tester found that this missed factories such as `ConcurrentHashMap.newKeySet()`, which now count. A tester of the clients then found that it missed a set from a library, or one that passes through a local variable.
+So any assignment to a field of a collection's type counts too, if the method calls anything afterwards. Such a method can no longer be stopped if it spins or hoards.
 
 **What is left** is code that changes shared state in several steps while nothing keeps other threads from reading it, such as a set that one method empties and another fills.
 

@@ -1,10 +1,14 @@
 package dev.holdfast.runtime.app;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import java.lang.reflect.Array;
 import java.time.Month;
 import java.time.Year;
+import java.util.Locale;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,7 @@ final class StrictScalars extends ValueDeserializerModifier {
 
   private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.]*");
   private static final int UUID_LENGTH = 36;
+  private static final Set<String> ROOTS = Set.of("", "und");
 
   private enum Form {
     ANY_TEXT,
@@ -135,15 +140,25 @@ final class StrictScalars extends ValueDeserializerModifier {
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
       ValueDeserializer<?> checked = super.createContextual(context, property);
-      boolean hasFormat = property != null && property.getAnnotation(JsonFormat.class) != null;
-      if (!hasFormat) {
+      JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+      if (format == null) {
         return checked;
       }
+      boolean isText = format.shape() == Shape.STRING || format.shape() == Shape.ANY;
       return switch (form) {
+        case TIME -> {
+          if (!isText) {
+            yield new Checked(checked.getDelegatee(), Form.FORMATTED_TIME);
+          }
+          // A pattern may well be all digits.
+          yield format.pattern().isEmpty()
+              ? checked
+              : new Checked(checked.getDelegatee(), Form.ANY_TEXT);
+        }
         // No format makes "NaN" a number, and text would get past the bounds on numbers.
-        case REAL -> checked;
-        case TIME, FORMATTED_TIME -> new Checked(checked.getDelegatee(), Form.FORMATTED_TIME);
-        default -> checked.getDelegatee();
+        case REAL, FORMATTED_TIME -> checked;
+        case BYTE -> checked.getDelegatee();
+        case ANY_TEXT, CONSTANT, ID -> isText ? checked : checked.getDelegatee();
       };
     }
 
@@ -153,10 +168,19 @@ final class StrictScalars extends ValueDeserializerModifier {
         return context.reportInputMismatch(this, "not in the form of its type");
       }
       Object value = super.deserialize(in, context);
-      // Jackson takes blank text for no currency or time zone at all.
-      return value == null && form == Form.ANY_TEXT
-          ? context.reportInputMismatch(this, "blank")
-          : value;
+      return isGuess(value, in) ? context.reportInputMismatch(this, "not a known value") : value;
+    }
+
+    /**
+     * Blank text would be no value at all, an unknown zone GMT, and an ill-formed tag no locale.
+     */
+    private boolean isGuess(@Nullable Object value, JsonParser in) {
+      return switch (value) {
+        case null -> form != Form.CONSTANT;
+        case TimeZone zone -> zone.getID().equals("GMT") && !in.getString().equals("GMT");
+        case Locale locale -> locale.equals(Locale.ROOT) && !ROOTS.contains(in.getString());
+        default -> false;
+      };
     }
   }
 

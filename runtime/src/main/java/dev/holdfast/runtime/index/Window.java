@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.index;
 
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * thing.
  *
  * <p>A node may own any number of shards, and a dead service fills a window in each. So once they
- * are large together, only modest ones grow.
+ * are large together, only modest ones grow. Those of calls stop first, and those of timers last.
  */
 final class Window<R extends Row> {
   private static final int MODEST_SHARE = 96;
@@ -33,6 +34,7 @@ final class Window<R extends Row> {
   private final Set<Overflow> overflows = new LinkedHashSet<>();
   private final Key end;
   private final long bytesMax;
+  private final double growsBelow;
   private long bytes;
   private Key horizon;
   private Key neededBelow;
@@ -45,8 +47,17 @@ final class Window<R extends Row> {
     this.horizon = horizon;
     this.end = end;
     this.bytesMax = bytesMax;
+    growsBelow = fullnessMaxOf(horizon);
     neededBelow = end;
     distantFrom = end;
+  }
+
+  /** Calls and messages stay for as long as an outage lasts, just when most timers come due. */
+  private static double fullnessMaxOf(Key row) {
+    if (row.isIn(Layout.CALLS, Layout.CALLS.end())) {
+      return 0.625;
+    }
+    return row.isIn(Layout.MESSAGES, Layout.MESSAGES.end()) ? 0.75 : 1;
   }
 
   Key horizon() {
@@ -123,7 +134,7 @@ final class Window<R extends Row> {
   }
 
   long bound() {
-    return host.windowsMayGrow() ? bytesMax : bytesMax / MODEST_SHARE;
+    return host.windowsFullness() < growsBelow ? bytesMax : bytesMax / MODEST_SHARE;
   }
 
   private void account(long change) {

@@ -107,6 +107,21 @@ class ManyTimersTest {
   }
 
   @Test
+  void alsoWhileUnansweredCallsTakeAllTheMemoryThatTheyMay() {
+    start(Limits.DEFAULTS.withMemory(128 << 20, 256 << 20, 16 << 20, 0));
+    String request = "q".repeat(100_000);
+    IntStream.range(0, 100).forEach(_ -> rig.turn("other", it -> it.calls.post("/", request)));
+    for (int i = 0; i < 5; i++) {
+      String prefix = i + "-";
+      rig.turn("x", it -> IntStream.range(0, 1000).forEach(n -> it.timers.set(prefix + n, SECOND)));
+    }
+    rig.log.syncs = false;
+    rig.passMillis(1100);
+
+    assertThat(fired).hasSize(5000);
+  }
+
+  @Test
   void timersThatAnAnswerSendsBackKeepTheirOrder() {
     start(Limits.DEFAULTS);
     rig.turn("x", it -> it.calls.post("/", "q"));

@@ -14,6 +14,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
@@ -38,6 +39,9 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
   /** What may be left unclosed, for the collector. Anything else may be a lock, or a pool's. */
   private static final Pattern STREAMS =
       Pattern.compile("java/(io/(?!Closeable)|util/zip/|util/stream/).*");
+
+  private static final Pattern COLLECTIONS =
+      Pattern.compile("Ljava/util/.*(Collection|Set|SetView|Map|List|Queue|Deque);");
 
   private static final Pattern CLEARS = Pattern.compile("clear");
 
@@ -136,15 +140,28 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
         && !STREAMS.matcher(call.owner().asInternalName()).matches();
   }
 
-  /** Whether it clears a field's collection, or puts a new one there, as before filling it. */
+  /**
+   * Whether it clears a field's collection, or puts one there and then calls anything, as before
+   * filling it. One that builds its collection aside, and ends by putting it there, may be stopped.
+   */
   private static boolean empties(MethodModel method, Opcode read, Opcode write) {
-    return method.code().map(CodeModel::elementList).orElse(List.of()).stream()
-        .filter(Instruction.class::isInstance)
-        .map(Instruction.class::cast)
-        .gather(Gatherers.windowSliding(2))
-        .anyMatch(pair ->
-            (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), CLEARS))
-                || (isOfJavaUtil(pair.getFirst(), MAKES) && pair.getLast().opcode() == write));
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
+    return code.stream()
+            .dropWhile(it -> !putsCollection(it, write))
+            .anyMatch(InvokeInstruction.class::isInstance)
+        || code.stream()
+            .filter(Instruction.class::isInstance)
+            .map(Instruction.class::cast)
+            .gather(Gatherers.windowSliding(2))
+            .anyMatch(pair ->
+                (pair.getFirst().opcode() == read && isOfJavaUtil(pair.getLast(), CLEARS))
+                    || (isOfJavaUtil(pair.getFirst(), MAKES) && pair.getLast().opcode() == write));
+  }
+
+  private static boolean putsCollection(CodeElement element, Opcode write) {
+    return element instanceof FieldInstruction field
+        && field.opcode() == write
+        && COLLECTIONS.matcher(field.type().stringValue()).matches();
   }
 
   private static boolean isOfJavaUtil(CodeElement element, Pattern method) {

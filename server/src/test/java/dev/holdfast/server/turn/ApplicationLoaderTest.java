@@ -114,7 +114,7 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cleared", "replaced", "made"})
+  @ValueSource(strings = {"cleared", "replaced", "made", "local"})
   void anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay(String way) throws Exception {
     Consumer<String> code = load(Careful.class);
 
@@ -356,6 +356,7 @@ class ApplicationLoaderTest {
         case "cleared" -> refillAfterClearing();
         case "replaced" -> refillANewSet();
         case "made" -> refillASetFromAFactory();
+        case "local" -> refillASetByWayOfALocal();
         case "static" -> refillAStaticField();
         case "check" -> assertThat(revoked.size()).isEqualTo(10_000);
         case "wrapper" -> refillUnderAWrapper();
@@ -518,6 +519,12 @@ class ApplicationLoaderTest {
 
     private void refillASetFromAFactory() {
       revoked = ConcurrentHashMap.newKeySet();
+      fill();
+    }
+
+    private void refillASetByWayOfALocal() {
+      Set<Integer> fresh = ConcurrentHashMap.newKeySet();
+      revoked = fresh;
       fill();
     }
 

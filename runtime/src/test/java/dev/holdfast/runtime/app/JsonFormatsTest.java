@@ -1,0 +1,69 @@
+package dev.holdfast.runtime.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Currency;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An author's format admits the form that it names, and no other. */
+class JsonFormatsTest {
+  record Formatted(
+      @JsonFormat(shape = Shape.STRING) Instant at,
+      @JsonFormat(shape = Shape.STRING) Duration delay,
+      @JsonFormat(shape = Shape.STRING) UUID id,
+      @JsonFormat(shape = Shape.STRING) Currency currency,
+      @JsonFormat(pattern = "uuuuMMdd") LocalDate day,
+      @JsonFormat(shape = Shape.ARRAY) LocalDate parts,
+      @JsonFormat(shape = Shape.NUMBER) Instant epoch,
+      TimeZone zone,
+      Locale locale) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'at':1700000000000",
+        "'delay':5",
+        "'id':' '",
+        "'currency':' '",
+        "'day':[]",
+        "'day':' '",
+        "'parts':[]",
+        "'epoch':' '",
+        "'zone':'Europe/Berln'",
+        "'locale':'2021-02-30'"
+      })
+  void anyOtherIsRefused(String field) {
+    assertThatIllegalArgumentException().isThrownBy(() -> read(field));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'at':'2023-11-14T22:13:20Z'",
+        "'delay':'PT5S'",
+        "'currency':'EUR'",
+        "'day':'20230228'",
+        "'parts':[2023,2,28]",
+        "'zone':'Europe/Berlin'",
+        "'zone':'GMT'",
+        "'locale':'de'"
+      })
+  void thatFormIsReadAndWrittenAgain(String field) {
+    assertThat(new String(Json.write(read(field)), UTF_8)).contains(field.replace('\'', '"'));
+  }
+
+  private static Formatted read(String field) {
+    return Json.read(("{" + field + "}").replace('\'', '"').getBytes(UTF_8), Formatted.class);
+  }
+}
