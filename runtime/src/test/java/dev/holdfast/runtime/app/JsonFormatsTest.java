@@ -9,7 +9,12 @@ import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Year;
+import java.time.YearMonth;
 import java.util.Currency;
+import java.util.Date;
+import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.UUID;
@@ -23,7 +28,12 @@ class JsonFormatsTest {
       @JsonFormat(shape = Shape.STRING) Duration delay,
       @JsonFormat(shape = Shape.STRING) UUID id,
       @JsonFormat(shape = Shape.STRING) Currency currency,
-      @JsonFormat(pattern = "uuuuMMdd") LocalDate day,
+      @JsonFormat(pattern = "yyyyMMdd") LocalDate day,
+      @JsonFormat(pattern = "yyyy-MM-dd'y'HH:mm") List<LocalDateTime> times,
+      @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mmXXX", timezone = "UTC") Instant moment,
+      @JsonFormat(pattern = "MM/yy") YearMonth expiry,
+      @JsonFormat(pattern = "yyyy G", locale = "en") Year year,
+      @JsonFormat(pattern = "yyyy-MM-dd", timezone = "UTC") Date old,
       @JsonFormat(shape = Shape.ARRAY) LocalDate parts,
       @JsonFormat(shape = Shape.NUMBER) Instant epoch,
       TimeZone zone,
@@ -38,6 +48,7 @@ class JsonFormatsTest {
         "'currency':' '",
         "'day':[]",
         "'day':' '",
+        "'day':'20230230'",
         "'parts':[]",
         "'epoch':' '",
         "'zone':'Europe/Berln'",
@@ -54,6 +65,11 @@ class JsonFormatsTest {
         "'delay':'PT5S'",
         "'currency':'EUR'",
         "'day':'20230228'",
+        "'times':['2023-02-28y10:30']",
+        "'moment':'2023-02-28T10:30Z'",
+        "'expiry':'02/31'",
+        "'year':'2023 AD'",
+        "'old':'2023-02-28'",
         "'parts':[2023,2,28]",
         "'zone':'Europe/Berlin'",
         "'zone':'GMT'",
