@@ -192,6 +192,22 @@ class RehearsalIT {
   /** The service never answers, so the node uses up all its patience. */
   @Test
   void andWaitsForTheAnswersToItsCalls() throws Exception {
+    leaveACallUnanswered();
+
+    assertThat(timeToStop(0)).isGreaterThan(Duration.ofSeconds(3));
+  }
+
+  /** Three seconds go on the handover, and three more on the answers. */
+  @Test
+  void evenIfSomeShardsCannotBeHandedOver() throws Exception {
+    leaveACallUnanswered();
+    nodes.get(1).get().close();
+    nodes.get(2).get().close();
+
+    assertThat(timeToStop(0)).isGreaterThan(Duration.ofSeconds(6));
+  }
+
+  private void leaveACallUnanswered() {
     service.createContext("/rang", _ -> {});
     start(0, Duration.ofHours(1));
     start(1, Duration.ZERO);
@@ -204,11 +220,12 @@ class RehearsalIT {
           call("POST", basePort + 3, "/bells/" + bells.incrementAndGet());
           return count(0, "holdfast_calls_in_flight") > 0;
         });
+  }
+
+  private Duration timeToStop(int node) {
     long start = System.nanoTime();
-
-    joined.get(0).close();
-
-    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(3));
+    joined.get(node).close();
+    return Duration.ofNanos(System.nanoTime() - start);
   }
 
   @Test

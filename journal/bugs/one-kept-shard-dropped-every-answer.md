@@ -1,0 +1,14 @@
+# One shard that could not be handed over made a stopping node drop every call's answer
+
+**Fixed.** After SIGTERM a node waits up to three seconds for its calls' answers, whether or not all its shards were taken.
+
+**How it showed.** A tester of the operator's tools suspected it from reading, and it was then shown on real processes. Two of five nodes were dead, so one shard of a third had no majority.
+That node got SIGTERM with charges under way in its other shards, which it handed over. It left without their approvals, the provider was slow to repeat them, and the holds expired.
+
+**The cause.** `NodeServer.stop` waited for answers only if the node owned nothing. Yet an answer is as useful to a shard that has moved, or to one that the node still serves.
+
+**The fix** removes the condition.
+
+**The test.** `RehearsalIT.evenIfSomeShardsCannotBeHandedOver`, which was seen to fail without the fix.
+
+**The cost.** A node that keeps a shard and has calls under way takes up to three seconds longer to stop. That includes the last nodes of a cluster that stops as a whole.
