@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import java.util.function.Consumer;
 
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
  */
 final class ClientSocket {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+  /** Linux's state of a socket whose peer has acknowledged the end of its output. */
+  private static final int TCP_FIN_WAIT2 = 5;
 
   private final SocketChannel channel;
   private final ChannelHandler connection;
@@ -116,6 +120,16 @@ final class ClientSocket {
             channel.shutdownOutput();
           }
         });
+  }
+
+  /**
+   * Whether the client's machine has all that came before {@link #hangUp}. Until then, a process
+   * that exits leaves it in a buffer which the client's next byte would destroy. Where the kernel
+   * does not tell, only the client's closing does.
+   */
+  boolean hasDeliveredAll() {
+    return !channel.isOpen()
+        || (channel instanceof EpollSocketChannel linux && linux.tcpInfo().state() == TCP_FIN_WAIT2);
   }
 
   void close() {

@@ -79,8 +79,9 @@ public final class Exchange {
     respond(Answer.of(response));
   }
 
+  /** The first answer stands, since a server that stops gives one in its service's place. */
   public void respond(Answer given) {
-    if (connection != null) {
+    if (connection != null && answer == null) {
       answer = connection.onAnswered(given.signedBy(signer));
     }
   }

@@ -270,9 +270,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     end();
   }
 
-  /** Whether all that will ever be written has been handed to the kernel. */
+  /** Answers the requests in hand with 503, and then closes. */
+  void giveUp() {
+    if (!line.isEmpty()) {
+      readNoMore();
+      line.answerRest(Problems.UNAVAILABLE);
+    }
+  }
+
+  /** Whether all that will ever be written has reached the client. */
   boolean isDone() {
-    return finished && heldBytes == 0;
+    return finished && socket.hasDeliveredAll();
   }
 
   private void end() {

@@ -27,6 +27,7 @@ public final class HttpServer implements AutoCloseable {
       new AdaptiveRecvByteBufAllocator(64, 2 << 10, 16 << 10).maxMessagesPerRead(16);
 
   private static final Duration DRAIN_POLL = Duration.ofMillis(10);
+  private static final Duration LAST_ANSWERS_PATIENCE = Duration.ofMillis(500);
 
   private final List<HttpThread> threads = new ArrayList<>();
   private final AtomicInteger connections = new AtomicInteger();
@@ -73,18 +74,32 @@ public final class HttpServer implements AutoCloseable {
     return connections.get();
   }
 
-  /** Stops accepting, and waits up to {@code patience} for the requests in hand to be answered. */
+  /**
+   * Stops accepting, and waits up to {@code patience} for the requests in hand to be answered.
+   * Those that are left get 503, and a moment more for that to reach their clients.
+   */
   public void drain(Duration patience) throws InterruptedException {
     listener.close().awaitUninterruptibly();
-    long deadline = System.nanoTime() + patience.toNanos();
-    while (!askAllToDrain() && System.nanoTime() - deadline < 0) {
-      Thread.sleep(DRAIN_POLL);
+    if (!awaitDrained(patience)) {
+      threads.forEach(thread -> thread.loop().execute(thread::giveUp));
+      awaitDrained(LAST_ANSWERS_PATIENCE);
     }
   }
 
   @Override
   public void close() {
     threads.forEach(thread -> thread.loop().close());
+  }
+
+  private boolean awaitDrained(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!askAllToDrain()) {
+      if (System.nanoTime() - deadline >= 0) {
+        return false;
+      }
+      Thread.sleep(DRAIN_POLL);
+    }
+    return true;
   }
 
   private boolean askAllToDrain() {

@@ -150,6 +150,11 @@ final class HttpThread {
     return connections.all().stream().allMatch(HttpConnection::isDone);
   }
 
+  /** Answers every request that is still in hand with 503. */
+  void giveUp() {
+    connections.all().forEach(HttpConnection::giveUp);
+  }
+
   private void flush() {
     for (HttpConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();

@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.runtime.port.Response;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,13 @@ final class Line {
     serving--;
     if (first == null) {
       last = null;
+    }
+  }
+
+  /** Gives this answer to each request that has none yet. */
+  void answerRest(Response response) {
+    for (Exchange each = first; each != null; each = each.next) {
+      each.respond(response);
     }
   }
 

@@ -18,6 +18,9 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
+import io.netty.channel.epoll.Epoll;
+import java.net.Socket;
+import org.awaitility.Awaitility;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -422,7 +425,45 @@ class HttpServerTest {
     assertThat(drained).isNotDone();
     answer.run();
     assertThat(busy.read().status()).isEqualTo(200);
+    if (!Epoll.isAvailable()) {
+      idle.close();
+      busy.close();
+    }
     assertThat(drained.get()).isTrue();
+  }
+
+  @Test
+  void requestsThatOutlastTheDrainAreAnsweredWith503() throws Exception {
+    RawClient client = start().send("GET /later/1 HTTP/1.1\r\n\r\nGET /now HTTP/1.1\r\n\r\n");
+    Runnable tooLate = deferred.take();
+    Awaitility.await().atMost(LONG).until(() -> served.get() == 2);
+
+    server.drain(Duration.ZERO);
+    tooLate.run();
+
+    assertThat(client.read().status()).isEqualTo(503);
+    RawClient.Reply last = client.read();
+    assertThat(last.body()).isEqualTo("/now");
+    assertThat(last.headers()).containsEntry("connection", "close");
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  /** The answer fits the server's kernel, but not the client's, and the client reads nothing. */
+  @Test
+  void aDrainDoesNotEndWhileAnAnswerIsStillInTheKernel() throws Exception {
+    start().close();
+    try (var client = new Socket()) {
+      client.setReceiveBufferSize(1024);
+      client.connect(server.address());
+      client.getOutputStream().write("GET /large HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+      assertThat(client.getInputStream().read()).isEqualTo('H');
+      Duration patience = Duration.ofSeconds(2);
+      long start = System.nanoTime();
+
+      server.drain(patience);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(patience);
+    }
   }
 
   @Test

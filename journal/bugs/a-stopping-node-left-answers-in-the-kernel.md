@@ -1,0 +1,13 @@
+# A stopping node exited while its answers were still in the kernel
+
+**Fixed.** The drain counts a connection as done only when the client has closed it, or its machine has acknowledged all that was sent.
+
+**How it showed.** Found by a tester of the core. A slow reader had a listing and a hold in hand at the SIGTERM. The node exited with both answers in its socket's buffer, the client pipelined a third request, and the reset destroyed the hold's 201.
+
+**The cause.** `HttpConnection.isDone` was true once all had been handed to the kernel.
+
+**The fix.** `ClientSocket.hasDeliveredAll` asks Linux whether the end of the output has been acknowledged. Waiting for every client to close would be simpler, but a pool that does not watch its idle connections would then make each stop take its full time. Without epoll that is what happens.
+
+**The test.** `HttpServerTest.aDrainDoesNotEndWhileAnAnswerIsStillInTheKernel`, which was seen to fail without the fix.
+
+**The cost.** A slow or vanished client keeps a stopping node for up to three and a half seconds. One that needs longer than that can still lose its answer, and must repeat the request with its key.
