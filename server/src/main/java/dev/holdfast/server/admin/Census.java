@@ -9,10 +9,11 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
-/** Asks every node how its replicas are doing. */
+/** Asks every node whether it takes clients, and how its replicas are doing. */
 public final class Census {
   /** The first byte of a census's frames. */
   public static final byte PROTOCOL = (byte) 255;
@@ -20,7 +21,11 @@ public final class Census {
   private static final int ASKINGS_MAX = 4;
 
   private final ShardMap map;
-  private final Canvass<List<ReplicaReport>> canvass;
+  private final Canvass<Report> canvass;
+  private volatile BooleanSupplier takesClients = () -> false;
+
+  /** One node's answer. */
+  record Report(boolean takesClients, List<ReplicaReport> replicas) {}
 
   /** The suppliers are called on the loop. */
   public Census(
@@ -40,9 +45,14 @@ public final class Census {
                 ASKINGS_MAX,
                 done ->
                     done.accept(
-                        replicas.get().stream().map(it -> ReplicaReport.of(it, sealed)).toList()),
-                (reports, out) -> out.list(reports, ReplicaReport::write),
-                in -> in.list(ReplicaReport::read)));
+                        new Report(takesClients.getAsBoolean(), replicas.get().stream().map(it -> ReplicaReport.of(it, sealed)).toList())),
+                (report, out) -> out.flag(report.takesClients()).list(report.replicas(), ReplicaReport::write),
+                in -> new Report(in.flag(), in.list(ReplicaReport::read))));
+  }
+
+  /** Until this is called, the node says that it takes no clients. */
+  public void followReadiness(BooleanSupplier takesClients) {
+    this.takesClients = takesClients;
   }
 
   /** Call it on the loop. */

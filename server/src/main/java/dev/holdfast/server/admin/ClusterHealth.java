@@ -34,12 +34,13 @@ public record ClusterHealth(
    * One node.
    *
    * @param up the node answered this census
+   * @param takesClients it is up, and neither starting nor stopping
    * @param replicas the shards whose records give it a seat
    * @param leftOut the other shards of which it keeps a copy that a rebuild left out (R6), or may
    *     keep one, if it did not answer
    */
   public record Node(
-      String name, boolean up, String zone, String state, int replicas, int owned, int leftOut) {}
+      String name, boolean up, boolean takesClients, String zone, String state, int replicas, int owned, int leftOut) {}
 
   /** Shards that have the same thing wrong with them, on account of the same nodes. */
   public record Trouble(
@@ -49,6 +50,11 @@ public record ClusterHealth(
       List<String> nodes,
       String why,
       String remedy) {}
+
+  /** Returns the nodes that are up but take no clients, as while they rehearse. */
+  public List<String> startingOrStopping() {
+    return nodes.stream().filter(it -> it.up() && !it.takesClients()).map(Node::name).toList();
+  }
 
   static ClusterHealth of(Survey survey, boolean coordinatorUp) {
     var ailing = new LinkedHashMap<Diagnosis, List<Integer>>();
@@ -92,6 +98,7 @@ public record ClusterHealth(
           new Node(
               node.name(),
               survey.up().contains(node),
+              survey.takingClients().contains(node),
               member.zone(),
               word(member.state()),
               seats.getOrDefault(node, 0),

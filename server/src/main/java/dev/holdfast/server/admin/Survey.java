@@ -8,6 +8,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,13 +19,18 @@ import java.util.stream.Stream;
  * What one round of a {@link Census} found.
  *
  * @param up the nodes that answered
+ * @param takingClients those of them that are neither starting nor stopping
  * @param shards those of which any record is known, in order
  */
-record Survey(Roster roster, Set<NodeId> up, int shardCount, List<ShardHealth> shards) {
-  static Survey of(List<Member> members, ShardMap map, Map<NodeId, List<ReplicaReport>> heard) {
+record Survey(Roster roster, Set<NodeId> up, Set<NodeId> takingClients, int shardCount, List<ShardHealth> shards) {
+  static Survey of(List<Member> members, ShardMap map, Map<NodeId, Census.Report> heard) {
     var byShard = new HashMap<Integer, Map<NodeId, ReplicaReport>>();
-    heard.forEach((node, reports) -> {
-      for (ReplicaReport report : reports) {
+    var takingClients = new HashSet<NodeId>();
+    heard.forEach((node, answer) -> {
+      if (answer.takesClients()) {
+        takingClients.add(node);
+      }
+      for (ReplicaReport report : answer.replicas()) {
         byShard.computeIfAbsent(report.record().shard(), _ -> new HashMap<>()).put(node, report);
       }
     });
@@ -39,7 +45,7 @@ record Survey(Roster roster, Set<NodeId> up, int shardCount, List<ShardHealth> s
           .ifPresent(
               newest -> shards.add(new ShardHealth(newest, reports, heard.keySet(), roster)));
     }
-    return new Survey(roster, heard.keySet(), map.shardCount(), shards);
+    return new Survey(roster, heard.keySet(), takingClients, map.shardCount(), shards);
   }
 
   /** The nodes that can be given replicas now. */

@@ -341,6 +341,8 @@ class ClusterHealthTest {
   }
 
   private Survey survey(int shards) {
-    return Survey.of(List.copyOf(members.values()), new ShardMap(shards), heard);
+    var answers = new HashMap<NodeId, Census.Report>();
+    heard.forEach((node, replicas) -> answers.put(node, new Census.Report(true, replicas)));
+    return Survey.of(List.copyOf(members.values()), new ShardMap(shards), answers);
   }
 }

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WireVersionTest {
   /** One for each version, from the second. Add to these, and change none. */
   private static final List<String> FINGERPRINTS =
-      List.of("d9666743", "4203c645", "bac3a178", "9911236c");
+      List.of("d9666743", "4203c645", "bac3a178", "9911236c", "dc5c485b");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
@@ -42,6 +42,7 @@ class WireVersionTest {
           "runtime.forward.Envelope",
           "runtime.forward.Note",
           "runtime.forward.Parcel",
+          "server.admin.Census$Report",
           "server.link.Hello",
           "server.link.Packet");
 

@@ -14,6 +14,7 @@ import dev.holdfast.api.Rehearsal;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.server.FreePorts;
+import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ensemble.TestEnsemble;
@@ -187,6 +188,24 @@ class RehearsalIT {
     assertThat(count(1, "holdfast_shard_owner_doubted_total")).isZero();
     assertThat(count(1, "holdfast_shard_claimed_total") + count(2, "holdfast_shard_claimed_total"))
         .isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void statusTellsNoRollingRestartToGoOnWhileANodeRehearses() throws Exception {
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    try {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> call("GET", basePort + 4, "/cluster").contains("\"underReplicatedShards\":0"));
+
+      assertThat(Commands.commandLine().execute("status", "--admin=127.0.0.1:" + (basePort + 4)))
+          .isIn(3, 4);
+    } finally {
+      joined.get(0).close();
+    }
   }
 
   /** The service never answers, so the node uses up all its patience. */

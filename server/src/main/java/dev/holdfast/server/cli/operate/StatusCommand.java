@@ -14,8 +14,9 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
-      "It exits with 4 if any shard is shut, 3 if some are short or the coordinator is out of"
-          + " reach, 5 if an object is quarantined, suspended, stuck, backlogged or waiting, an"
+      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
+          + " or the coordinator is out of reach,"
+          + " 5 if an object is quarantined, suspended, stuck, backlogged or waiting, an"
           + " event is parked or a node has lately run out of heap, and otherwise with 0."
     })
 public final class StatusCommand implements Callable<Integer> {
@@ -41,7 +42,7 @@ public final class StatusCommand implements Callable<Integer> {
       return SHUT;
     }
     // Rolling restarts go on at 0 or 5, and no node can start without the coordinator.
-    if (health.underReplicatedShards() > 0 || !health.coordinatorUp()) {
+    if (health.underReplicatedShards() > 0 || !health.coordinatorUp() || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
     return heldUp.isEmpty() ? 0 : HELD_UP;

@@ -27,6 +27,11 @@ final class StatusText {
           "The coordinator is out of reach, or no longer holds this cluster. Owners go on serving;"
               + " takeovers and repair wait for it. Restart no node.\n");
     }
+    if (!health.startingOrStopping().isEmpty()) {
+      text.append(
+          "Starting or stopping, and so taking no clients: %s. Restart no other node yet.\n"
+              .formatted(String.join(", ", health.startingOrStopping())));
+    }
     if (!health.shardsWithAcceptedLoss().isEmpty()) {
       text.append(
           "A loss was accepted in the past for %s. See %s\n"

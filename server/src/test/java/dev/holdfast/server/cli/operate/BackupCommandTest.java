@@ -91,7 +91,7 @@ class BackupCommandTest {
     if (path.contains("/shards/")) {
       return new Exports.Part(new byte[0], null).encode();
     }
-    var node = new ClusterHealth.Node("n1", true, "default", "active", 1, 1, 0);
+    var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
     return switch (path) {
       case "/schemas" -> Json.write(Schemas.Encoded.of(SchemaHistory.EMPTY));
       case "/nodes" ->
