@@ -13,8 +13,12 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -43,6 +47,12 @@ final class AdminPort {
 
   private @Nullable Http http;
 
+  /** The first cluster that was met, as last seen. Its nodes stand in for those of the flag. */
+  private volatile @Nullable Roll known;
+
+  /** Those that failed to answer when last asked. They go last, since each can cost a timeout. */
+  private final Set<InetSocketAddress> silent = ConcurrentHashMap.newKeySet();
+
   private record Problem(String detail) {}
 
   synchronized Http http() throws IOException {
@@ -63,6 +73,10 @@ final class AdminPort {
   /** The cluster's nodes that are up now. */
   Roll nodesUp() throws IOException, InterruptedException {
     Roll all = get("/nodes", Roll.class);
+    Roll before = known;
+    if (before == null || before.cluster().equals(all.cluster())) {
+      known = all;
+    }
     List<String> up =
         health().nodes().stream()
             .filter(ClusterHealth.Node::up)
@@ -97,7 +111,13 @@ final class AdminPort {
 
   /** Every order is safe to repeat, so one that a node fails to answer goes to the next. */
   byte[] ask(String method, String path, String body) throws IOException, InterruptedException {
-    return ask(addresses, method, path, body.getBytes(UTF_8));
+    var nodes = new ArrayList<>(addresses);
+    Roll roll = known;
+    if (roll != null) {
+      roll.nodes().forEach(node -> nodes.add(node.admin()));
+    }
+    nodes.sort(Comparator.comparing(Set.copyOf(silent)::contains));
+    return ask(nodes, method, path, body.getBytes(UTF_8));
   }
 
   private byte[] ask(List<InetSocketAddress> nodes, String method, String path, byte[] body)
@@ -112,9 +132,11 @@ final class AdminPort {
         failure = "TLS with " + origin + " failed (" + e.getMessage() + "); see --tls";
         continue;
       } catch (IOException _) {
+        silent.add(address);
         failure = "no node answers at " + origin + "; see --admin and --tls";
         continue;
       }
+      silent.remove(address);
       if (response.statusCode() == HTTP_OK) {
         return response.body();
       }
