@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.NotNowException;
 import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
@@ -47,6 +48,10 @@ public final class AdminService implements Service {
       Problems.of(503, "unavailable", "The node has lately shed load or stalled. Prefer others.");
   private static final Response NO_ANSWER =
       Problems.of(503, "unavailable", "The node or the coordinator did not answer in time.");
+  private static final Response OTHER_BUILD =
+      Problems.badRequest(
+          "This node gives backups of format %d, and the command is of another build. Run it from the nodes' build."
+              .formatted(Manifest.FORMAT));
 
   private final Loop loop;
   private final Supplier<@Nullable Desk> desk;
@@ -127,7 +132,7 @@ public final class AdminService implements Service {
     route("GET", "/schemas", (at, _) -> at.schemas.export());
 
     String backup = "/backups" + NAME;
-    route("PUT", backup, (at, it) -> at.exports.hold(it.name(1)));
+    route("PUT", backup, AdminService::beginBackup);
     route("POST", backup + "/pin", (at, it) -> at.exports.pin(it.name(1)));
     route("POST", backup + "/confirm", (at, it) -> at.exports.confirm(it.name(1)));
     route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.number(2), it.body));
@@ -163,6 +168,13 @@ public final class AdminService implements Service {
     }
     exchange.respond(
         methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
+  }
+
+  /** The command labels the backup with its own format, which it names in the body. */
+  private static CompletableFuture<?> beginBackup(Desk desk, Asked asked) {
+    return asked.text().equals(Integer.toString(Manifest.FORMAT))
+        ? desk.exports.hold(asked.name(1))
+        : CompletableFuture.completedFuture(OTHER_BUILD);
   }
 
   private static Response health(Readiness readiness, boolean pressed) {

@@ -71,6 +71,15 @@ class BackupIT {
   }
 
   @Test
+  void aCommandThatWouldLabelTheBackupWithAnotherFormatIsRefused() throws Exception {
+    try (var cluster = new TestCluster(folder, Ring.class, "--shards=2")) {
+      for (String format : List.of("", "3", "99")) {
+        assertThat(cluster.admin(0, "PUT", "/backups/b", format).body()).contains("another build");
+      }
+    }
+  }
+
+  @Test
   void acceptLossSaysWhatBecameOfShardsThatWereMadeForABackup() throws Exception {
     String backup = folder.resolve("backup").toString();
     try (var cluster = new TestCluster(folder.resolve("a"), Ring.class, "--shards=1")) {

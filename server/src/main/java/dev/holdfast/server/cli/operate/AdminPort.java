@@ -63,7 +63,15 @@ final class AdminPort {
   }
 
   <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
-    return Json.read(ask("GET", path, ""), type);
+    byte[] answer = ask("GET", path, "");
+    try {
+      return Json.read(answer, type);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          "the answer to GET %s is not of this build of Holdfast. Run the command from the nodes' build. %s"
+              .formatted(path, e.getMessage()),
+          e);
+    }
   }
 
   ClusterHealth health() throws IOException, InterruptedException {

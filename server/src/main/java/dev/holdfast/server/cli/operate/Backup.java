@@ -45,9 +45,10 @@ final class Backup {
 
   Manifest take() throws IOException, InterruptedException {
     Instant began = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    byte[] format = Json.write(Manifest.FORMAT);
     try {
       everywhere(node ->
-          held.put(node, Json.read(admin.askAt(node, "PUT", path), Exports.Held.class).epochs()));
+          held.put(node, Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs()));
       requireOneOwnerEach();
       everywhere(node -> admin.askAt(node, "POST", path + "/pin"));
       Instant pinned = Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS);

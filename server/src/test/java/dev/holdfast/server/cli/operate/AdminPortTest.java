@@ -1,9 +1,11 @@
 package dev.holdfast.server.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.holdfast.server.admin.Roll;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,13 @@ class AdminPortTest {
       failing.set(true);
 
       assertThat(admin.nodesUp()).isEqualTo(roll);
+    }
+  }
+
+  @Test
+  void anAnswerOfAnotherBuildIsNotBlamedOnAFlag() throws Exception {
+    try (var port = new FakeAdminPort(_ -> Optional.of(Map.of("shards", 1)))) {
+      assertThatIOException().isThrownBy(port.admin()::health).withMessageContaining("build");
     }
   }
 
