@@ -230,6 +230,23 @@ class GuideTest {
     wire.close();
   }
 
+  /** One at a time, a few dead seeds would use up a whole call. */
+  @Test
+  void whileNoMapComesAllSeedsAreAskedAtOnce() throws InterruptedException {
+    seed.status = 503;
+    owner.status = 503;
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    var guide = new Guide(wire, List.of(URI.create(seed.url()), URI.create(owner.url())), true);
+
+    do {
+      seed.maps.set(0);
+      owner.maps.set(0);
+      guide.refresh(Map.of());
+      Thread.sleep(1000);
+    } while (seed.maps.get() == 0 || owner.maps.get() == 0);
+    wire.close();
+  }
+
   private void sendUntilAnsweredBy(String name, Call<Void, String> call) {
     String answer;
     do {
