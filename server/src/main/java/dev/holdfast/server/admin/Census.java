@@ -45,8 +45,13 @@ public final class Census {
                 ASKINGS_MAX,
                 done ->
                     done.accept(
-                        new Report(takesClients.getAsBoolean(), replicas.get().stream().map(it -> ReplicaReport.of(it, sealed)).toList())),
-                (report, out) -> out.flag(report.takesClients()).list(report.replicas(), ReplicaReport::write),
+                        new Report(
+                            takesClients.getAsBoolean(),
+                            replicas.get().stream()
+                                .map(it -> ReplicaReport.of(it, sealed))
+                                .toList())),
+                (report, out) ->
+                    out.flag(report.takesClients()).list(report.replicas(), ReplicaReport::write),
                 in -> new Report(in.flag(), in.list(ReplicaReport::read))));
   }
 

@@ -40,7 +40,14 @@ public record ClusterHealth(
    *     keep one, if it did not answer
    */
   public record Node(
-      String name, boolean up, boolean takesClients, String zone, String state, int replicas, int owned, int leftOut) {}
+      String name,
+      boolean up,
+      boolean takesClients,
+      String zone,
+      String state,
+      int replicas,
+      int owned,
+      int leftOut) {}
 
   /** Shards that have the same thing wrong with them, on account of the same nodes. */
   public record Trouble(

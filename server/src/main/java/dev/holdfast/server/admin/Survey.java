@@ -22,7 +22,12 @@ import java.util.stream.Stream;
  * @param takingClients those of them that are neither starting nor stopping
  * @param shards those of which any record is known, in order
  */
-record Survey(Roster roster, Set<NodeId> up, Set<NodeId> takingClients, int shardCount, List<ShardHealth> shards) {
+record Survey(
+    Roster roster,
+    Set<NodeId> up,
+    Set<NodeId> takingClients,
+    int shardCount,
+    List<ShardHealth> shards) {
   static Survey of(List<Member> members, ShardMap map, Map<NodeId, Census.Report> heard) {
     var byShard = new HashMap<Integer, Map<NodeId, ReplicaReport>>();
     var takingClients = new HashSet<NodeId>();

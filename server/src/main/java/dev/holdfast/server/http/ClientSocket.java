@@ -129,7 +129,8 @@ final class ClientSocket {
    */
   boolean hasDeliveredAll() {
     return !channel.isOpen()
-        || (channel instanceof EpollSocketChannel linux && linux.tcpInfo().state() == TCP_FIN_WAIT2);
+        || (channel instanceof EpollSocketChannel linux
+            && linux.tcpInfo().state() == TCP_FIN_WAIT2);
   }
 
   void close() {

@@ -199,7 +199,8 @@ class RehearsalIT {
       Awaitility.await()
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
-          .until(() -> call("GET", basePort + 4, "/cluster").contains("\"underReplicatedShards\":0"));
+          .until(
+              () -> call("GET", basePort + 4, "/cluster").contains("\"underReplicatedShards\":0"));
 
       assertThat(Commands.commandLine().execute("status", "--admin=127.0.0.1:" + (basePort + 4)))
           .isIn(3, 4);

@@ -48,7 +48,9 @@ final class Backup {
     byte[] format = Json.write(Manifest.FORMAT);
     try {
       everywhere(node ->
-          held.put(node, Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs()));
+          held.put(
+              node,
+              Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs()));
       requireOneOwnerEach();
       everywhere(node -> admin.askAt(node, "POST", path + "/pin"));
       Instant pinned = Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS);

@@ -42,7 +42,9 @@ public final class StatusCommand implements Callable<Integer> {
       return SHUT;
     }
     // Rolling restarts go on at 0 or 5, and no node can start without the coordinator.
-    if (health.underReplicatedShards() > 0 || !health.coordinatorUp() || !health.startingOrStopping().isEmpty()) {
+    if (health.underReplicatedShards() > 0
+        || !health.coordinatorUp()
+        || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
     return heldUp.isEmpty() ? 0 : HELD_UP;

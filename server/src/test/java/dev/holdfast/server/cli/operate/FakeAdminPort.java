@@ -33,7 +33,8 @@ final class FakeAdminPort implements AutoCloseable {
   }
 
   static ClusterHealth health(boolean coordinatorUp, String state, int replicas, int leftOut) {
-    var node = new ClusterHealth.Node("n1", true, true, "default", state, replicas, replicas, leftOut);
+    var node =
+        new ClusterHealth.Node("n1", true, true, "default", state, replicas, replicas, leftOut);
     return new ClusterHealth(List.of(node), coordinatorUp, 1, 0, 0, List.of(), List.of());
   }
 
