@@ -3,7 +3,7 @@
 **Fixed.** After SIGTERM a node waits up to three seconds for its calls' answers, whether or not all its shards were taken.
 
 **How it showed.** A tester of the operator's tools suspected it from reading, and it was then shown on real processes. Two of five nodes were dead, so one shard of a third had no majority.
-That node got SIGTERM with charges under way in its other shards, which it handed over. It left without their approvals, the provider was slow to repeat them, and the holds expired.
+That node got SIGTERM with charges under way in its other shards, which it handed over. It left without their approvals, the provider was slow to repeat them, and all 15 holds expired. With the fix all 15 were paid.
 
 **The cause.** `NodeServer.stop` waited for answers only if the node owned nothing. Yet an answer is as useful to a shard that has moved, or to one that the node still serves.
 
