@@ -27,7 +27,7 @@ The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor t
 | what changed | what it means |
 |---|---|
 | The link's version is 5 | Stop every node before you start any on the new build |
-| Data folders have format 3, and backups format 4 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
+| Data folders have format 4, and backups format 5 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
 | The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
 | The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
 

@@ -1,6 +1,6 @@
 # An earlier build opened a later build's data
 
-**Fixed.** The formats of data folders and of backups were raised, and are now 3 and 4. The formats before are still read, and a folder is raised as it is opened.
+**Fixed.** The formats of data folders and of backups were raised, and are now 4 and 5. The formats before are still read, and a folder is raised as it is opened.
 
 **How it showed.** A review found that the rows of [idempotency keys](014-another-body-gets-the-first-answer.md), the log and the history of schemas had changed with no version raised. By its code, an earlier build
 would answer a true repeat with 422. On real processes it did not get so far, and stopped with a stack trace.
@@ -10,4 +10,7 @@ would answer a true repeat with 422. On real processes it did not get so far, an
 **Cost.** The only way back to an earlier build is a backup that it made.
 
 **It happened again.** The mark of [untried calls](expiry-behind-a-backlog.md) was added with no new format. A tester went back to 59f0a8b, which sent those calls and left the mark, and on the return 570 of 1,500 approved holds expired.
-Data folders now have format 3 and backups format 4, so that build refuses them.
+Data folders got format 3 and backups format 4, so that build refuses them.
+
+**And once more.** When the marks [gained exceptions](failing-refunds-stopped-new-charges.md), we let each build ignore the other's record, and raised no format. A tester of that fix went back to fd075b4 and forward again, and 800 of 1,500 approved holds expired:
+a build that ignores a mark also leaves it standing. The formats are now 4 and 5, and the link's version is 6. The same two tests cover it.

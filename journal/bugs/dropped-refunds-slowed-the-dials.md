@@ -1,6 +1,6 @@
 # Refunds that the provider hung up on starved charges of connections
 
-**Mended.** While a service hangs up on calls over connections that it had accepted, a new connection that it closes no longer slows the dials.
+**Mended.** A path on which a service keeps hanging up, while it answers another, no longer slows the dials.
 
 **How it showed.** Over HTTP/1.1, a provider read each refund and closed its connection. The node then made about 38 attempts a second in all, and 1,772 of 2,000 holds expired.
 
@@ -8,8 +8,11 @@
 
 **Cause.** A new connection that ends with no word looks like [a service at its limit](a-short-time-out-slowed-the-dials.md), so each such refund brought the pool back to ten dials a second.
 
-**Fix.** `DialLimit` stops drawing that conclusion once the service has hung up on an old connection too, until 64 calls in a row have been answered.
+**What we tried first.** Closing a new connection stopped counting while the service also hung up on old ones. A tester broke that both ways. A provider without keep-alive has no old connections,
+and one that was really full, and hung up on one call in twenty, lost the limit's protection.
 
-**Tests.** `HttpCallsTest.butOneThatHangsUpOnSomeCallsIs` failed without the fix, and `DialLimitTest` has the return to the limit. The tester's case now holds.
+**Fix.** `HangUps` goes by the call's path, without the parts that vary. A path on which connections are closed again and again, while another is answered, is taken to be the cause, and slows no dial.
 
-**Cost.** A service that is at its limit, and also hangs up on calls, is dialled as often as calls fail. A pool that has never had an answer cannot tell the two apart, and stays slow until its first.
+**Tests.** `HttpCallsTest.butOneThatHangsUpOnSomeCallsIs` failed without the fix, and `HangUpsTest` has the rule's limits.
+
+**Cost.** A pool that has never had an answer cannot tell the two apart, and stays slow until its first. So it does if the service hangs up on some calls of the very path that it answers.

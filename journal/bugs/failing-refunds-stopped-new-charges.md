@@ -1,6 +1,6 @@
 # A burst of failing refunds stopped a node's charges for minutes
 
-**Mended, but for charges that are on disk behind them.** At a service that counts as down, one new call of each kind that has not failed now goes first, and its answer lifts the limit.
+**Mended, but for charges that are on disk behind them.** At a service that counts as down, a new call of each kind that is not having its turn now goes first, and its answer lifts the limit.
 
 **How it showed.** 5,000 holds were released while the provider answered refunds with 500. Of 100 holds that were then made on another show, all expired after two minutes, and not one charge had reached the provider. No node failed.
 
@@ -18,7 +18,10 @@
 `FailingKindTest.theNextOwnerDoubtsThatChargeAndNotTheRefundsThatItPassed` keeps the exception.
 
 **Cost.** A service that goes down is called at full speed for up to a second longer, and one that refuses only some calls is not slowed at all while it answers one a second. Each call still backs off.
-The record of marks has a new version. Builds with the other version ignore it, so after such an upgrade all open calls are in doubt once.
+The record of marks has a new version, which [needed new formats](an-earlier-build-opened-a-later-folder.md). After the upgrade all open calls are in doubt once.
+
+**A tester broke the first form of this** with one charge that the provider kept refusing, which made charges a kind that had failed. Now only first attempts count, and a kind is tried again at doubling intervals
+(`FailingKindTest.evenIfAnEarlierChargeKeepsFailing`).
 
 **What remains.** If the refunds that have had no attempt fill their shard's memory for calls, which takes tens of thousands, its charges are on disk behind them. They wait until another shard's call is answered, or their turn comes.
 So do new calls of the kind that is failing. `FailingKindTest.norWhenItIsOnDiskBehindThem` is expected to fail.

@@ -13,3 +13,6 @@
 **Test.** `DialerTest` checks only that setting, since a test cannot choose how much the kernel buffers. The tester's case, on real processes, failed three times of three before and now holds.
 
 **Cost.** A service that sends without pause can keep its thread for 64 MiB at a time, where it was 1 MiB.
+
+**A tester of that fix found its sibling over HTTP/1.1.** One pass hears of only 4,096 sockets, so with 6,000 calls on one thread some timers still passed their answers. `Looks` now takes a pass for each 1,024 sockets.
+`LooksTest` checks only that it takes more passes. That makes a probe of such a thread a little slower.

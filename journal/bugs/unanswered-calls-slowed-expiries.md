@@ -13,3 +13,4 @@
 **Test.** `ManyTimersTest.alsoWhileUnansweredCallsTakeAllTheMemoryThatTheyMay` failed without the fix.
 
 **Cost.** In an outage a node keeps three eighths fewer calls in memory, and reads the others from disk.
+Adding to the whole instead would have broken the heap's budget. `CallsTest.onceANodesWindowsAreFull…` now sets a bound of which the calls' share is what the whole was, with the same assertions.

@@ -21,7 +21,7 @@ record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
 
   private static final int AHEAD_MAX = 16;
 
-  /** Builds that have another take the record for another timeline's, and so doubt every call. */
+  /** An earlier build's record is taken for another timeline's, which puts every call in doubt. */
   private static final String VERSION = "2 ";
 
   record Id(long tenure, long number) {}

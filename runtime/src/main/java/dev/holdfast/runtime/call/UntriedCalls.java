@@ -96,10 +96,13 @@ final class UntriedCalls {
    */
   boolean clearAhead(PendingCall call) {
     Marks.Id id = idOf(call.key());
-    if (!isSaving() && durable.isUntried(id) && durable.hasRoomAhead()) {
-      save(durable.withAhead(id));
+    // A backlog that has no mark yet could get none that is below this call.
+    boolean unmarked = id.tenure() == ownTenure && !durable.hasMark(ownTenure);
+    Marks marks = unmarked ? durable.withMark(ownTenure, lastOwnAttempt + 1) : durable;
+    if (!isSaving() && marks.isUntried(id) && marks.hasRoomAhead()) {
+      save(marks.withAhead(id));
     }
-    return !durable.isUntried(id) && !appended.isUntried(id);
+    return !marks.isUntried(id) && !appended.isUntried(id);
   }
 
   /** Returns the calls that were held back for a mark, if a majority has that now. */

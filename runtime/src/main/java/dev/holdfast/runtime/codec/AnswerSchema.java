@@ -96,15 +96,11 @@ public final class AnswerSchema {
       return;
     }
     Differences differences = differencesFrom(expected);
-    Set<String> unknown = differences.unknownComponents;
-    if (!unknown.isEmpty() && !RoundTrip.keepsAll(answer.get(), echo.get())) {
+    var unknown = new TreeSet<>(differences.unknownComponents);
+    unknown.addAll(differences.unknownConstants);
+    if (!unknown.isEmpty() && !RoundTrip.keeps(answer.get(), echo.get())) {
       throw new SchemaConflictException(
-          "an answer may hold the components %s, which this jar's %s lacks"
-              .formatted(unknown, name));
-    }
-    if (!differences.unknownConstants.isEmpty()
-        && !RoundTrip.keepsValues(answer.get(), echo.get())) {
-      requireConstantsOf(expected);
+          "an answer may hold %s, which this jar's %s lacks".formatted(unknown, name));
     }
   }
 

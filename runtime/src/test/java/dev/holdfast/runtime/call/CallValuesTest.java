@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import tools.jackson.databind.annotation.JsonNaming;
 
@@ -181,6 +183,15 @@ class CallValuesTest {
     assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"_id\":\"77\"}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "{}", "{\"note\":null}", "[{}]"})
+  void alsoIfItIsEmpty(String json) {
+    record Was(String id) {}
+    record Is(String id, Object more) {}
+
+    assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"more\":" + json + "}");
+  }
+
   @Test
   void orUnderNoNameAtAll() {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -213,7 +224,7 @@ class CallValuesTest {
     assertWaits(Is.class, Was.class, "{\"status\":\"PENDING\"}");
 
     upgrade(Long.class, Was.class);
-    answer("{\"status\":\"PAID\",\"other\":1}");
+    answer("{\"status\":\"PAID\"}");
     assertThat(handled).containsExactly(1L, new Was(Status.PAID));
   }
 

@@ -155,9 +155,10 @@ class CallsTest {
 
   @Test
   void onceANodesWindowsAreFullFurtherCallsWaitOnDiskAndAreAllSentLater() {
+    // Calls may take five eighths of it, which is 400 KiB.
     rig =
         new Rig(
-            Limits.DEFAULTS.withMemory(4 << 20, 4 << 20, 400 << 10, 0),
+            Limits.DEFAULTS.withMemory(4 << 20, 4 << 20, 640 << 10, 0),
             Rig.SERVICE.withConcurrency(5000));
     call("x", 2500);
     assertThat(rig.calls).hasSizeBetween(1000, (400 << 10) / 256);

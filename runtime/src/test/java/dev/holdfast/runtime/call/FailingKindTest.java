@@ -109,6 +109,21 @@ class FailingKindTest {
     assertThat(charges).hasSize(1);
   }
 
+  @Test
+  void evenIfAnEarlierChargeKeepsFailing() {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    rig.turn("x", it -> it.calls.post("/", "pending"));
+    refunds("other", 3000);
+    rig.passMillis(2000);
+    rig.turn("x", it -> it.calls.post("/", "pending"));
+    rig.passMillis(200);
+    charge("x", 60_000);
+    rig.passMillis(200);
+
+    assertThat(charges).hasSize(1);
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void norWhenItIsOnDiskBehindThem() {

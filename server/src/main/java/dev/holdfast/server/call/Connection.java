@@ -1,6 +1,7 @@
 package dev.holdfast.server.call;
 
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /** An open connection to a destination. When it closes, it fails the calls that it carries. */
 interface Connection {
@@ -14,8 +15,8 @@ interface Connection {
   /** Once it is closed: whether it ended at once, with no word from the server. */
   boolean wasRejected();
 
-  /** Once it is closed: whether a server that had spoken on it hung up on a call. */
-  boolean wasHungUp();
+  /** If it {@link #wasRejected}: the call that the server may have hung up on instead. */
+  @Nullable Call lastCall();
 
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
   void send(Call call);

@@ -7,9 +7,7 @@ import java.util.function.Consumer;
  * Slows a pool's dials once a service has turned one away. A service at its limit on connections
  * refuses a further one, or accepts and closes it, and each of those fails a call. So after a
  * rejection the pool may dial once in the next interval, and four times as often in each one that
- * passes without another, as in TCP's slow start. A service that hangs up on some calls looks the
- * same on a new connection, so while it does that on old ones, closing a new one is no rejection.
- * For the pool's thread only.
+ * passes without another, as in TCP's slow start. For the pool's thread only.
  */
 final class DialLimit {
   static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -19,11 +17,7 @@ final class DialLimit {
   /** The limit is lifted when it would allow more than this in an interval. */
   private static final int ALLOWANCE_MAX = 256;
 
-  /** After so many answers with no hanging up between, the service is taken to have stopped it. */
-  private static final int ANSWERS_UNTIL_TRUSTED = 64;
-
   private final Consumer<Runnable> afterInterval;
-  private int answersUntilTrusted;
   private boolean limited;
   private int dialsLeft;
   private int nextAllowance;
@@ -40,22 +34,6 @@ final class DialLimit {
     }
     dialsLeft -= limited ? 1 : 0;
     return true;
-  }
-
-  void onAnswer() {
-    answersUntilTrusted = Math.max(0, answersUntilTrusted - 1);
-  }
-
-  /** The service has hung up on a call, over a connection that it had accepted. */
-  void onHungUp() {
-    answersUntilTrusted = ANSWERS_UNTIL_TRUSTED;
-  }
-
-  /** The service has closed a new connection with no word. */
-  void onClosedAtOnce() {
-    if (answersUntilTrusted == 0) {
-      onRejected();
-    }
   }
 
   void onRejected() {

@@ -66,8 +66,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   @Override
-  public boolean wasHungUp() {
-    return heard && !retired && call != null && !call.hasStatus();
+  public @Nullable Call lastCall() {
+    return call;
   }
 
   @Override

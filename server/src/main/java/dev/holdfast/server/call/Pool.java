@@ -40,8 +40,10 @@ final class Pool {
   static final int CONNECTIONS_ASSURED = 64;
 
   private final EventLoop thread;
+  private final Looks looks;
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
+  private final HangUps hangUps = new HangUps();
   private final SocketBudget sockets;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
@@ -66,11 +68,13 @@ final class Pool {
   /** {@code onEnded} gets the calls that ended in a burst. */
   Pool(
       EventLoop thread,
+      Looks looks,
       Dialer dialer,
       SocketBudget sockets,
       int connectionsMax,
       Consumer<List<Call>> onEnded) {
     this.thread = thread;
+    this.looks = looks;
     this.dialer = dialer;
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
@@ -91,7 +95,7 @@ final class Pool {
   void onEnd(Call call) {
     sent.remove(call);
     if (call.wasAnswered()) {
-      dialLimit.onAnswer();
+      hangUps.onAnswer(call.attempt().path());
     }
     ended.add(call);
     settleSoon();
@@ -180,6 +184,7 @@ final class Pool {
     if (opening.isSuccess()) {
       Connection connection = opening.getNow();
       open.add(connection);
+      looks.addSockets(1);
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
@@ -214,12 +219,12 @@ final class Pool {
 
   private void onClosed(Connection connection) {
     open.remove(connection);
+    looks.addSockets(-1);
     sockets.giveBack();
     withRoom.remove(connection);
-    if (connection.wasRejected()) {
-      dialLimit.onClosedAtOnce();
-    } else if (connection.wasHungUp()) {
-      dialLimit.onHungUp();
+    Call call = connection.lastCall();
+    if (connection.wasRejected() && (call == null || !hangUps.isToBlame(call.attempt().path()))) {
+      dialLimit.onRejected();
     }
     settleSoon();
   }
@@ -240,7 +245,7 @@ final class Pool {
   /** A thread that has stood still runs its timers before it reads the answers that have come. */
   private void lookOnceMore() {
     long dueNanos = System.nanoTime();
-    thread.schedule(() -> expire(dueNanos), LAST_LOOK_NANOS, NANOSECONDS);
+    thread.schedule(() -> looks.afterNext(() -> expire(dueNanos)), LAST_LOOK_NANOS, NANOSECONDS);
   }
 
   private void expire(long dueNanos) {

@@ -1,7 +1,5 @@
 package dev.holdfast.server.call;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
 
@@ -11,11 +9,13 @@ import java.util.concurrent.Executor;
  */
 final class Probe {
   private final EventLoop thread;
+  private final Looks looks;
   private final Executor loop;
   private long heardThroughNanos = System.nanoTime();
   private boolean underWay;
 
-  Probe(EventLoop thread, Executor loop) {
+  Probe(EventLoop thread, Looks looks, Executor loop) {
+    this.looks = looks;
     this.thread = thread;
     this.loop = loop;
   }
@@ -31,9 +31,7 @@ final class Probe {
     if (!underWay && !thread.isShuttingDown()) {
       underWay = true;
       Runnable report = () -> loop.execute(() -> onReturn(nowNanos));
-      // What a task schedules runs only after the thread's next look at its sockets, and after the
-      // tasks that this look has posted.
-      thread.execute(() -> thread.schedule(report, 0, NANOSECONDS));
+      thread.execute(() -> looks.afterNext(report));
     }
     return nowNanos - heardThroughNanos;
   }

@@ -32,18 +32,6 @@ class DialLimitTest {
     assertThat(timers).isEmpty();
   }
 
-  @Test
-  void aServiceThatHangsUpOnCallsIsNotTakenToBeFullUntilItHasStopped() {
-    limit.onHungUp();
-    limit.onClosedAtOnce();
-    assertThat(dials()).isEqualTo(WANTED);
-
-    IntStream.range(0, 64).forEach(_ -> limit.onAnswer());
-    limit.onClosedAtOnce();
-
-    assertThat(dials()).isZero();
-  }
-
   private int dialsInNextInterval() {
     timers.remove().run();
     return dials();
