@@ -19,3 +19,6 @@ A call that was first sent after the timer's time does not count, so no timer wa
 **What we tried and took out.** A call that timed out in a stall counted as unsent too. But the transport [reads its sockets before it reports a time-out](calls-thread-stalls.md), so that gained nothing, and repeated stalls would have kept timers waiting.
 
 **One test had to be staged anew,** with its assertions unchanged. `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` left a repeat unanswered for ever, and relied on its timers passing it.
+
+**The fix shut a show,** as a tester of it found. A provider refused 600 charges with error pages of 60 kB. Those that found no room counted as missed answers, and their repeats starved among the others at 50 a second, for over 90 s.
+The transport now skips the body of a response that is no answer (`HttpCallsTest.anErrorPageNeedsNoRoom`). A missed call's repeat is urgent, and a call that fails no longer sets room aside (`MissedAnswersTest.notEvenIfHundredsOfThemAreLarge`).

@@ -14,3 +14,5 @@ Each stall counts as 50 ms of running, so even a node that does nothing but stal
 **Tests.** `StallsTest`. All failed without the fix but `butNoneOfThemUsesItUp`, which keeps the old protection.
 
 **Cost.** An attempt that is made after a stall, and waits for a connection, no longer lengthens the wait of a call that is in doubt only for that stall.
+
+**A tester's reading found a slip in the fix.** A wait that began between waking and the next tick got the whole stall added. It now gets 800 ms at most (`aWaitThatBeginsAsTheNodeWakesIsNotLengthenedByTheStall`).

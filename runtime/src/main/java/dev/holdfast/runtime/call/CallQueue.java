@@ -13,7 +13,9 @@ final class CallQueue {
   /** Why a queue's calls are to be sent. */
   enum Reason {
     NEW,
-    /** A timer waits for their first attempt. That is once for each owner, so no lasting flood. */
+    /**
+     * A timer waits for them without bound. One failure ends that, so they are no lasting flood.
+     */
     URGENT,
     /** A timer waits for a further attempt. */
     HASTENED,

@@ -183,7 +183,9 @@ final class Doubts {
     for (Caller caller : callers.values()) {
       caller.sinceNanos += stallNanos;
       if (caller.patientUntilNanos - tickedAtNanos > 0) {
-        caller.patientUntilNanos += stallNanos;
+        // A wait may have begun since the node woke.
+        long leftNanos = Math.min(caller.patientUntilNanos - tickedAtNanos, PATIENCE_NANOS);
+        caller.patientUntilNanos = nowNanos + leftNanos;
       }
     }
   }

@@ -66,6 +66,18 @@ class StallsTest {
     assertThat(lines).containsExactly("expiry");
   }
 
+  @Test
+  void aWaitThatBeginsAsTheNodeWakesIsNotLengthenedByTheStall() {
+    rig.standStill(Duration.ofSeconds(5));
+    rig.poison.add("charge=approved");
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.settle();
+    rig.service = call -> call.answer(503, "down");
+    rig.passMillis(950);
+
+    assertThat(lines).endsWith("expiry");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNoneOfThemUsesItUp(boolean inherited) {

@@ -30,6 +30,7 @@ final class Call {
   private int status;
   private byte[] body = EMPTY;
   private int bodyBytes;
+  private int skippedBytes;
   private @Nullable Outcome outcome;
 
   Call(Attempt attempt, Consumer<Outcome> done, Consumer<Call> onEnd) {
@@ -111,8 +112,15 @@ final class Call {
       return; // The room is the loop's again.
     }
     int length = part.readableBytes();
-    if (length > CallTransport.ANSWER_BYTES_MAX - bodyBytes) {
+    if (length > CallTransport.ANSWER_BYTES_MAX - bodyBytes - skippedBytes) {
       giveUp(new Oversized(status));
+      return;
+    }
+    // An error page that found no room would pass for a dropped answer, which timers wait for.
+    if (skippedBytes > 0
+        || (bodyBytes + length > CallTransport.UNCHARGED_BYTES / 2
+            && !attempt.destination().answers().test(status))) {
+      skippedBytes += length;
       return;
     }
     if (body.length - bodyBytes < length) {

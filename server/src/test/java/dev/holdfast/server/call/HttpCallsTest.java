@@ -65,6 +65,18 @@ class HttpCallsTest {
 
   @ParameterizedTest
   @EnumSource
+  void anErrorPageNeedsNoRoom(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var cramped =
+          new Attempt(provider.destination(), "/page", "key", new byte[1], null, _ -> false);
+
+      assertThat(caller.start(cramped).join()).startsWith("503");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void onlyATracedCallHasTraceHeaders(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
         var caller = caller()) {

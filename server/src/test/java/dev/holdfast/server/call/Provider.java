@@ -45,7 +45,8 @@ import javax.net.ssl.SSLException;
 
 /**
  * A real server. It answers with what it was sent, except that it holds {@code /held} until told,
- * hangs up on {@code /drop}, refuses {@code /busy} and answers {@code /size} with that many bytes.
+ * hangs up on {@code /drop}, refuses {@code /busy} and {@code /page}, and answers {@code /size}
+ * with that many bytes.
  */
 final class Provider implements AutoCloseable {
   static final String HOST = "pay.test";
@@ -188,6 +189,7 @@ final class Provider implements AutoCloseable {
                 request.headers().get("traceparent") + " " + request.headers().get("tracestate"));
         case "/v1/drop" -> context.close();
         case "/v1/busy" -> answer(context, 503, "later");
+        case "/v1/page" -> answer(context, 503, "x".repeat(60_000));
         case "/v1/size" -> answer(context, 200, "x".repeat(Integer.parseInt(body)));
         default -> answer(context, 200, echo);
       }
