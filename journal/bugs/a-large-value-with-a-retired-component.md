@@ -16,8 +16,16 @@ when 24 objects each removed five such entries of 3 MB, three nodes with heaps o
 `aTurnWhoseOwnWritesAreTooLargeStillFails` shows that the attempts end. In the tester's case all 24 requests now succeed, every copy is there once, and no node dies.
 So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the removing, at 256 MB, while a node was killed.
 
+**The copies outran the disk's reserve.** Found by a tester of the fix. Three requests each removed 45 such values of 3 MB, and went on writing some 300 MB after the disks were short, until the nodes stopped.
+A request was told whether its shard was short once, on arrival. Now it asks each time that it runs, so it gets 429 after at most one more entry, and goes on from there when it is repeated.
+`RollbackTest.aRequestSavesNoMoreCopiesOnceItsShardIsShortOfDisk` was seen to fail without that. In the tester's case the tables now grow by 71 MB, no request succeeds on the short disks, and no node stops.
+
+**Still open,** each with a test in `RollbackTest` that is expected to fail.
+
+- Timers, messages and answers are [never refused for a short disk](tidying-filled-the-disk.md), so one of them saves copies of all that it removes (`aTimerSavesNoMoreThanOneEntryOfCopiesWhileItsShardIsShortOfDisk`). Having them wait would stop their objects, which we did not try.
+- A copy counts towards the turn's own 4 MiB if that same turn has cleared its place in `name#retired` before. The turn then gets 500 and changes nothing (`aTurnMayClearTheOldCopyAndThenOverwriteALargeValue`).
+
 **Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.
 A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.
-A copy still counts towards the turn's own 4 MiB if that same turn has cleared its place in `name#retired` before.
 
 **Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may. Leaving the copy out would lose the component.

@@ -25,9 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -673,6 +675,68 @@ class RollbackTest {
     rig.log.room = true;
     assertThat(rig.turn("x", removal).status).isEqualTo(200);
     assertLargeBuyersAreKeptOnce();
+  }
+
+  @Test
+  void aRequestSavesNoMoreCopiesOnceItsShardIsShortOfDisk() {
+    queueLargeBuyers();
+    Map<String, Shop<CashBuyer>> shops = install(self -> new Shop<>(self, CashBuyer.class));
+    Consumer<Thing> removal = _ -> LARGE.forEach(shops.get("x").queue::remove);
+    rig.log.onAppend = () -> rig.owner().shards.refuseWritesIn(Set.of(rig.shardOf("x")));
+
+    assertThat(rig.turn("x", removal).status).isEqualTo(429);
+    assertThat(rig.log.length()).isOne();
+
+    rig.log.onAppend = () -> {};
+    rig.owner().shards.refuseWritesIn(Set.of());
+    assertThat(rig.turn("x", removal).status).isEqualTo(200);
+    assertLargeBuyersAreKeptOnce();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aTimerSavesNoMoreThanOneEntryOfCopiesWhileItsShardIsShortOfDisk() {
+    queueLargeBuyers();
+    statusOf(
+        self -> {
+          var shop = new Shop<>(self, CashBuyer.class);
+          return self.timers("clear", _ -> LARGE.forEach(shop.queue::remove));
+        },
+        timers -> timers.set("soon", Duration.ofMillis(100)));
+    rig.owner().shards.refuseWritesIn(Set.of(rig.shardOf("x")));
+    long length = rig.log.length();
+
+    rig.passMillis(200);
+
+    assertThat(rig.log.length() - length)
+        .as("the known bug is gone")
+        .isGreaterThanOrEqualTo(LARGE.size());
+    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
+  }
+
+  /** Expected to fail, like the last. */
+  @Test
+  void aTurnMayClearTheOldCopyAndThenOverwriteALargeValue() {
+    record Cells(Cell<CashBuyer> served, Cell<CardBuyer> retired) {}
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    run(CashBuyer.class, shop -> shop.served.clear());
+    run(CardBuyer.class, shop -> shop.served.set(largeBuyer("card")));
+
+    int status =
+        statusOf(
+            self ->
+                new Cells(
+                    self.cell("served", CashBuyer.class),
+                    self.cell("served#retired", CardBuyer.class)),
+            cells -> {
+              cells.retired.clear();
+              cells.served.set(new CashBuyer("b".repeat(3 << 20)));
+            });
+
+    assertThat(status).as("the known bug is gone").isEqualTo(500);
+    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(largeBuyer("card")));
+    assertThat(kept("served#retired")).containsExactly(ALICE);
+    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
   }
 
   @ParameterizedTest
