@@ -7,7 +7,7 @@
 **Cause.** A name is looked up only to dial, and a connection was retired only when idle or silent. The retries kept it from being either. A name's second address was likewise tried only if a dial failed.
 
 **Fix.** Each pool counts by address (`Outages`), so answers from the new address do not hide failures at the old. Any status that the destination does not count as an answer is a failure.
-`Scout` then makes one connection aside, which no call waits for and which changes nothing for other dials. The next call that fails at the old address, and not for the first time, is sent again on that connection before its outcome is reported.
+`Scout` then makes one connection aside, which changes nothing for other dials. A call that fails at the old address, and not for the first time, is sent again on that connection before its outcome is reported.
 So no attempt is taken away from the address in use, and an approval at the other is never dropped. A refusal there does not replace the first outcome, which may be in doubt.
 After an answer, dials go to that address for as long as the name has it, and calls under way finish on their old connections.
 
@@ -17,6 +17,10 @@ After an answer, dials go to that address for as long as the name has it, and ca
 - The second left it once a connection to the next had been made. But a standby that answers 503 accepts connections too, and all dials went to the next address while that trial hung.
 
 A greatest age for connections would have cost a healthy provider thousands of handshakes a minute. A probe with a copy of a call could have been approved with nobody to hear it.
+
+**The connection was closed before its try.** Found by a tester of the fix. With one call waiting, the next failure came so long after the connection was made that the new front had closed it as idle, every time. So the call never followed the name.
+Now the call whose failure begins the trial is held back until the connection comes, and is the one that is tried there. It is held for a tenth of its time-out at most, or a second if that is more. A slower connection is left for the next failure, as before.
+`ScoutTest.theCallThatBeginsATrialIsTheOneThatIsTriedAgain` was seen to fail without that, and the test after it checks the bound. The cost is that wait, for one call that has already failed twice, every ten seconds while the other address is silent.
 
 **Tests.** `ScoutTest`, `OutagesTest`, and `HttpCallsTest.connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne` with the one after it.
 With no trial ever begun, that test and `ScoutTest.callsFollowANameThatHasMovedAndNoAnswerThereIsDropped` failed. The other two of `ScoutTest` failed on the second mend.

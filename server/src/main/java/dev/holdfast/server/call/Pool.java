@@ -79,7 +79,7 @@ final class Pool {
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
-    scout = new Scout(dialer, this::send, this::leave);
+    scout = new Scout(thread, dialer, this::send, this::takeBack, this::leave);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
     thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
   }
@@ -97,6 +97,12 @@ final class Pool {
     if (call.wasAnswered()) {
       hangUps.onAnswer(call.attempt().path());
     }
+    ended.add(call);
+    settleSoon();
+  }
+
+  /** Takes a call that had ended, and that the scout has held back. */
+  private void takeBack(Call call) {
     ended.add(call);
     settleSoon();
   }

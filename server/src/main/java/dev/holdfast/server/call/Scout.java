@@ -2,8 +2,10 @@ package dev.holdfast.server.call;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +14,20 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether a name has a better address than one at which a pool's attempts keep failing.
  * Only an answer is proof: the fault may be one call's, and a standby may accept connections too.
  *
- * <p>So it connects aside, and gives one call that has just failed a second try there. No call
- * waits for that connection, and none is sent there instead of to the address in use.
+ * <p>So it connects aside, and gives one call that has just failed a second try there. Only that
+ * call waits for the connection, and none is sent there instead of to the address in use.
  */
 final class Scout {
   /** Longer than the calls of a service that is down wait to be repeated. */
   private static final long WAIT_NANOS = 3 * Outages.PATIENCE_NANOS;
 
+  private static final long HOLD_NANOS_MIN = Duration.ofSeconds(1).toNanos();
+
   private final Outages outages = new Outages();
+  private final EventLoop thread;
   private final Dialer dialer;
   private final BiConsumer<Call, Connection> send;
+  private final Consumer<Call> handBack;
   private final Consumer<InetAddress> onLeft;
   private @Nullable Trial trial;
 
@@ -38,13 +44,21 @@ final class Scout {
 
   private record Tries(Call first, Call second) {}
 
-  Scout(Dialer dialer, BiConsumer<Call, Connection> send, Consumer<InetAddress> onLeft) {
+  /** What {@code handBack} gets must come to {@link #onEnd} again. */
+  Scout(
+      EventLoop thread,
+      Dialer dialer,
+      BiConsumer<Call, Connection> send,
+      Consumer<Call> handBack,
+      Consumer<InetAddress> onLeft) {
+    this.thread = thread;
+    this.handBack = handBack;
     this.dialer = dialer;
     this.send = send;
     this.onLeft = onLeft;
   }
 
-  /** Takes each call that has ended. Returns the call to report, or null if it is tried again. */
+  /** Takes each call that has ended. Returns the call to report, or null if it comes later. */
   @Nullable Call onEnd(Call call) {
     if (trial != null && trial.tries != null && trial.tries.second == call) {
       return conclude(trial, trial.tries);
@@ -60,7 +74,12 @@ final class Scout {
     // A second try that hangs delays the call's repeat, and its first repeat must come at once.
     boolean canWait = outages.failsAgain(address, call.attempt().idempotencyKey());
     if (outages.onFailure(address, System.nanoTime()) && trial == null) {
-      begin(new Trial(address, dialer.dialBeside(address)));
+      Future<Connection> opening = dialer.dialBeside(address);
+      begin(new Trial(address, opening));
+      if (canWait) {
+        holdFor(opening, call);
+        return null;
+      }
     } else if (canWait && trial != null && tryAgain(trial, call)) {
       return null;
     }
@@ -76,6 +95,20 @@ final class Scout {
         channel.closeFuture().addListener(_ -> forgetIfUnused(next));
       } else {
         forgetIfUnused(next);
+      }
+    });
+  }
+
+  /**
+   * The next failure may be so far off that the service closes the connection as idle first. But
+   * the other address may be silent, so one that is slow to come is left for that next failure.
+   */
+  private void holdFor(Future<Connection> opening, Call call) {
+    long nanos = Math.max(HOLD_NANOS_MIN, call.attempt().destination().timeout().toNanos() / 10);
+    var timer = thread.schedule(() -> handBack.accept(call), nanos, NANOSECONDS);
+    opening.addListener(_ -> {
+      if (timer.cancel(false)) {
+        handBack.accept(call);
       }
     });
   }

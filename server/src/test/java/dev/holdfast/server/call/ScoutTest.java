@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -30,11 +31,13 @@ class ScoutTest {
   private final Queue<String> askedAtSecond = new ConcurrentLinkedQueue<>();
   private final AtomicReference<InetAddress[]> name =
       new AtomicReference<>(new InetAddress[] {FIRST, SECOND});
-  private final Caller caller = new Caller(1, 10, _ -> name.get(), new OutsideTls(null));
+  private final Semaphore lookUps = new Semaphore(1);
+  private final Caller caller = new Caller(1, 10, _ -> lookUp(), new OutsideTls(null));
   private int port;
 
   @AfterEach
   void stop() throws Exception {
+    lookUps.release();
     caller.close();
     servers.forEach(server -> server.stop(0));
   }
@@ -75,6 +78,40 @@ class ScoutTest {
 
     assertThat(call("next")).startsWith("200");
     assertThat(askedAtSecond).containsExactly("charge", "next");
+  }
+
+  /** One call, repeated seldom, would find a connection made for it beforehand closed as idle. */
+  @Test
+  void theCallThatBeginsATrialIsTheOneThatIsTriedAgain() throws Exception {
+    serve(FIRST, _ -> 503);
+    serve(SECOND, _ -> 200);
+    assertThat(call("charge")).startsWith("503");
+
+    for (long start = System.nanoTime(); System.nanoTime() - start <= Outages.PATIENCE_NANOS; ) {
+      Thread.sleep(100);
+    }
+
+    assertThat(call("charge")).startsWith("200");
+  }
+
+  @Test
+  void thatCallIsReportedWithoutATrialIfNoConnectionComes() throws Exception {
+    serve(FIRST, _ -> 503, false);
+    assertThat(call("charge")).startsWith("503");
+    lookUps.acquire();
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          assertThat(call("charge")).startsWith("503");
+          return lookUps.hasQueuedThreads();
+        });
+  }
+
+  private InetAddress[] lookUp() {
+    lookUps.acquireUninterruptibly();
+    lookUps.release();
+    return name.get();
   }
 
   private String call(String key) {
