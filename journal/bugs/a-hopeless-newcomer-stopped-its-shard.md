@@ -15,6 +15,7 @@ A snapshot that is under way when a respite ends is yielded to from then on.
 
 **The tests.** `SeedingStoriesTest.writesThatHaveWaitedInVainDoNotWaitForTheNextInstallToo` and `writesYieldToItAgainAfterARespite` check the respite.
 `andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait` failed before the longer waits, and `writesGoOnSlowlyThroughEachWaitForAnInstallHoweverLong` fails without the ration.
+`aSpareIsFilledThoughEachOfItsInstallsOutlastsTheLongestWait` shows what is left, and is expected to fail.
 
 We ran the tester's case again, once, on real processes. The newcomer was filled after 445 s, in its second wait. Every read was answered, and the longest gap in writes was 6.5 s, though over nine in ten were refused during the two waits.
 

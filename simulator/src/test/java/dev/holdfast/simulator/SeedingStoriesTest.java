@@ -205,6 +205,20 @@ class SeedingStoriesTest extends Stories {
     assertThat(record().voters()).contains(d.replica());
   }
 
+  /** All waits are a fortieth of their usual length here, so the longest is 12.8 s. */
+  @Test
+  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
+  void aSpareIsFilledThoughEachOfItsInstallsOutlastsTheLongestWait() {
+    showSeats = 100_000;
+    settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 4);
+    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+    d.drive().slowTables(seconds(20));
+
+    versionsIn(busy, seconds(500), () -> record().voters().contains(d.replica()));
+
+    assertThat(record().voters()).contains(d.replica());
+  }
+
   @Test
   @KnownBug("054-snapshot-starts-over")
   void aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame() {
