@@ -166,10 +166,18 @@ final class Database implements AutoCloseable {
     });
   }
 
-  /** Returns once all earlier writes have reached the last level, a few tables at a time. */
+  /**
+   * Returns once all earlier writes have reached the last level, a few tables at a time. Each step
+   * frees its tables at once, or the next would need room for one more copy of the same rows.
+   */
   void compact() {
     use(() -> {
-      rocks.compactRange();
+      tuning.setDeletingAtOnce(true);
+      try {
+        rocks.compactRange();
+      } finally {
+        tuning.setDeletingAtOnce(false);
+      }
       return rocks;
     });
   }

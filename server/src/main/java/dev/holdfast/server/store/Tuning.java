@@ -46,6 +46,10 @@ final class Tuning implements AutoCloseable {
     return cache.getUsage();
   }
 
+  void setDeletingAtOnce(boolean atOnce) {
+    tables.setDeleteRateBytesPerSecond(atOnce ? 0 : DELETED_BYTES_PER_SECOND);
+  }
+
   private void stopAtAnyError() {
     options.setParanoidChecks(true).setMaxBgErrorResumeCount(0);
     // All tables are opened at the start: a missing one shows at once, and no read can fail for

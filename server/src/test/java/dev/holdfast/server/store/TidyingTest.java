@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Snapshot;
@@ -16,6 +17,11 @@ class TidyingTest {
   private static final Space SPACE = new Space(1);
 
   @TempDir Path folder;
+
+  @BeforeAll
+  static void loadLibrary(@TempDir Path scratch) throws IOException {
+    Databases.loadLibrary(scratch);
+  }
 
   @Test
   void rowsThatAreStillInMemoryNeedRoomForTheirFlushAndForItsCopy() throws IOException {
@@ -52,6 +58,20 @@ class TidyingTest {
       database.unpin(pin);
 
       assertThat(database.diskBytes()).isEqualTo(bytes);
+    }
+  }
+
+  /** A compaction may rewrite rows level by level, and only one copy of them is counted. */
+  @Test
+  void theTablesThatItReplacesAreFreedAtOnceAndNotBitByBit() throws IOException {
+    try (Database database = withEightMibInTables()) {
+      putEightMib(database);
+      database.flush();
+
+      tidy(database, 20);
+
+      assertThat(folder.resolve("store").toFile().list()).noneMatch(it -> it.endsWith(".trash"));
+      assertThat(database.diskBytes()).isLessThan(9 * MIB);
     }
   }
 
