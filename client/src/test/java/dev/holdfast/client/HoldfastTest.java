@@ -49,6 +49,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -627,6 +628,42 @@ class HoldfastTest {
         wire.close();
       }
     }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  @Timeout(120)
+  void aWatchThatHasWaitedLongForATurnKeepsItsPlace() throws Exception {
+    var uri = URI.create("https://127.0.0.1:1/");
+    var attempts = new AtomicInteger();
+    var leftTheQueue = new Semaphore(0);
+    var mayReturn = new CompletableFuture<Boolean>();
+    var wire =
+        new Wire(
+            HttpClient.newHttpClient(),
+            () -> {
+              if (attempts.incrementAndGet() > 1) {
+                leftTheQueue.release();
+                mayReturn.join();
+              }
+              return Map.of();
+            });
+    var turns = new ArrayList<Handshakes.Turn>();
+    for (int i = 0; i < Handshakes.AT_ONCE; i++) {
+      turns.add(wire.watchHandshakes.awaitTurn(uri, Duration.ZERO));
+    }
+    try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", _ -> {})) {
+      leftTheQueue.acquire();
+      turns.getFirst().end();
+
+      assertThat(wire.watchHandshakes.awaitTurn(uri, Duration.ZERO))
+          .as("the known bug is gone")
+          .isNotNull();
+    } finally {
+      mayReturn.complete(true);
+      wire.close();
+    }
+    Assumptions.abort("known bug: journal/bugs/java-watches-choke-on-handshakes.md");
   }
 
   private static void awaitBody(Socket socket) throws IOException {
