@@ -1,6 +1,6 @@
 # Re-seeding did not finish under load
 
-**Fixed.** A shard's writes yield to a replica that could not be filled otherwise, whether it is new or votes already (see the end). **Open** for a voter that is always slower than its shard: it catches up late, and does not stay.
+**Fixed** for a new replica: a shard's writes yield to one that could not be filled otherwise. **Open** for a trusted voter that is slower than its shard. We made writes yield to that too, and undid it (see the end).
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 
@@ -36,18 +36,21 @@ It does not wait for [one that has died](a-dead-newcomer-stopped-its-shard.md), 
 **What was tried and failed.** We first allowed a window of writes and half of the keys sent, and only from the third snapshot. Where the pin held, the first two lasted so long that the shard had grown out of reach.
 And a patience of one second lost a nearly finished copy to one slow sync.
 
-**A voter that could not catch up.** At first writes never yielded to a trusted voter, lest one bad disk slow a sound majority. But then even a sound voter that had been away stayed behind for good, if each fold was more than a pipeline.
-Writes now yield to a voter as to a newcomer, with three differences (`Patience`, `Pacer`).
+**What is open.** Writes never yield to a trusted voter, which keeps its old copy meanwhile. One that is always slower than its shard stays behind until the load falls, and so can a sound one that has been away, if each fold is more than a pipeline.
+The shard is a copy short meanwhile. Three stories in `SeedingStoriesTest` show that, and are expected to fail: `aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame`, `butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone`
+and `aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds`.
 
-- They begin only when it has needed snapshots for 32 s, so a passing burst is not slowed.
-- The shard keeps a least pace, which is [the ration](a-hopeless-newcomer-stopped-its-shard.md). A voter that falls a whole ration behind that pace is given up for a respite, and is then tried with half the pace, down to a sixteenth.
-- Once it has caught up, writes are left alone for six times as long as they yielded.
+**What was tried for voters.** We first gave a voter a fixed term, which doubled after each respite. A shard that keeps growing gains more in a respite than the next term can copy.
+Then writes yielded to a voter that had needed snapshots for 32 s, as to a newcomer, but with [the ration](a-hopeless-newcomer-stopped-its-shard.md) as a least pace. The last two of those stories passed with that.
 
-The tests are `SeedingStoriesTest.aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds`, `butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone` and `aVoterThatTakesNextToNothingLeavesTheShardItsLeastPaceAndIsThenGivenUp`. Each fails if writes never yield to a voter.
+**Why it was undone.** A tester of the fix found two new bugs, and the first was worse than a copy that stays behind.
 
-**Its cost.** One slow voter can now slow a busy shard, for about a seventh of the time, to a third of its own speed or to the least pace. With 128 MB retained, that pace is at first 2 MB a second for all of an owner's shards that wait, and at last 128 kB.
+- One slow disk stopped a sound majority. Timers that had been set at the earlier rate kept coming due at that rate, and used up [their reserve](timers-wait-for-a-newcomer.md) and then the whole ration.
+  With 50 writes of 100 kB a second, each of which set a timer, no write succeeded for over 26 s, reads were refused, and timers fired 22 s late. Without the pacing, the two sound nodes carried that load with timers 19 ms late.
+- A snapshot that writes yield to needs no credit, so after 32 s every voter's copy escaped `--repair-rate`, even in a shard with no writes.
 
-**What is open.** A voter that is always slower than its shard can stay in sync only if the shard always goes at its speed, which would let one bad disk rule a sound majority. So it is a copy short for most of the time, until the load falls.
-`SeedingStoriesTest.aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame` asks for it within about a minute, and is expected to fail: that voter's copy takes over five minutes.
+We did not try to give up the pacing once timers overdraw. It would add one more mechanism, and one bad disk would still slow a sound majority.
 
-**What failed first.** We gave a voter a fixed term, which doubled after each respite. A shard that keeps growing gains more in a respite than the next term can copy.
+`SeedingStoriesTest.aSlowVoterStopsNoWriteReadOrTimer` keeps the first from coming back. With the pacing, its writes failed from the 33rd second, and its reads of expired holds from the 34th.
+It replaces a story which demanded that a slow voter slow its shard to the least pace.
+We reran both of the tester's cases, once each, on real processes. No write or read was refused, timers were at most 20 ms late, and the copy ran at 1.1 MB/s where the limit was 1.

@@ -20,6 +20,7 @@ A snapshot that is under way when a respite ends is yielded to from then on.
 We ran the tester's case again, once, on real processes. The newcomer was filled after 445 s, in its second wait. Every read was answered, and the longest gap in writes was 6.5 s, though over nine in ten were refused during the two waits.
 
 **The cost.** After one install of over 32 s, a busy shard can stay a copy short for three minutes longer. A disk whose installs take minutes slows its busy shards for minutes, for a seventh of the time, until it is filled.
+`andAsSoonIfItsInstallTakes48SecondsMore` shows that delay, and is expected to fail.
 The respite was eight times the wait while writes stopped altogether. With eight, the story's spare was filled after 64 s, where the story allows 60.
 
 **What we chose not to do.** The waits do not double for ever, since the ration would dwindle to nothing. Keeping the entries on the owner's disk would spare the writes, but the loop would have to wait for that disk.

@@ -1,6 +1,6 @@
 # Three stories failed under rare salts
 
-**Two showed small faults of the system, and one was a mistake in the test.** None lost anything. They were found by a search for [tests that passed by luck](tests-that-passed-by-luck.md).
+**All three showed faults of the system, and the third also a mistake in the test.** None lost anything. They were found by a search for [tests that passed by luck](tests-that-passed-by-luck.md).
 
 ## A handover of a resting shard paused too long
 
@@ -19,11 +19,17 @@ The story is unchanged, and passes under those three salts. `BalancingTest.nodes
 
 ## The slow spare was sometimes another spare
 
-The stories of a slow spare in `SeedingStoriesTest` multiplied its disk's times by 600, and one draw in 64 is ten times as long again. With salt 13 the install took 44 s, which is
-[an open bug](a-hopeless-newcomer-stopped-its-shard.md) with a story of its own. With salt 39 the spare took 1.6 s to answer its first fence. Writes rightly do not wait for that, but the stories counted them against the snapshot.
+The stories of a slow spare in `SeedingStoriesTest` multiplied its disk's times by 600, and one draw in 64 is ten times as long again. With salt 13 the install took 44 s, which met
+[a bug of the system](a-hopeless-newcomer-stopped-its-shard.md) with a story of its own. With salt 39 the spare took 1.6 s to answer its first fence. Writes rightly do not wait for that, but the stories counted them against the snapshot.
 
-Each sync of that disk now takes a steady 257 ms, which is the former mean with its outliers. The load and the limits are unchanged. The main story also runs with an install that takes 24 s more, so that it meets
-a long install every time, and not by chance. Both cases fail if the pacer lets all writes through.
+Under salt 202, `aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` had the same kind of disk, and met the same bug with an install of 48 s.
 
-All the stories were then run under 40 more salts. One failed, with salt 202: `aNewcomerThatStagesMoreSlowlyThanTheShardWritesIsFilledAllTheSame` had the same kind of disk, whose install took 48 s.
-It now has the steady one too. It passes under 32 salts, that one among them, and fails without the pacer.
+At first we gave both stories a disk whose syncs take a steady 257 ms, the former mean, and added a case whose install takes 24 s more. A review judged that milder: only salt 39 was the test's mistake, and the steady disk hid the bug that the other two had met.
+
+So the newcomer's story has its old disk again. The spare's keeps the steady one, because of salt 39, and meets a long install every time, and not by chance:
+
+- With 0 or 24 s more it is filled within the story's two minutes. Both cases fail if the pacer lets all writes through.
+- With 48 s more it is not, since the first wait is in vain and the respite lasts 192 s. That is still open, so `andAsSoonIfItsInstallTakes48SecondsMore` has the same load and limits, and is expected to fail.
+- `butThatSpareIsFilledLaterWhileWritesGoOn` shows that it is filled in the end, under a lighter and longer load.
+
+They were run under the salts 0 to 13, 39 and 202. The newcomer's story passes under all of them, but a draw that makes its install outlast 32 s would still fail it.

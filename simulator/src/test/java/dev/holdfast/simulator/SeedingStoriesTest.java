@@ -13,9 +13,10 @@ import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +95,7 @@ class SeedingStoriesTest extends Stories {
     answer(busy.create(() -> {}).persist());
     c.wipeDisk();
     restart(c);
-    c.drive().slowSyncs(millis(257));
+    c.drive().slowDown(600);
 
     while (status(c).trust() != Trust.TRUSTED && seats < 12_000) {
       busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
@@ -118,6 +119,26 @@ class SeedingStoriesTest extends Stories {
     d.drive().slowSyncs(0);
     d.drive().slowTables(0);
     itEndsWell();
+  }
+
+  /** The first wait is in vain, and the respite after it outlasts the story's two minutes. */
+  @Test
+  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
+  void andAsSoonIfItsInstallTakes48SecondsMore() {
+    andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites(48);
+  }
+
+  @Test
+  void butThatSpareIsFilledLaterWhileWritesGoOn() {
+    BoxOffice busy = givenASlowSpareThatWritesWaitFor();
+    d.drive().slowTables(seconds(48));
+
+    while (!record().voters().contains(d.replica()) && seats < 6000) {
+      busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
+      pass(millis(200));
+    }
+
+    assertThat(record().voters()).contains(d.replica());
   }
 
   @ParameterizedTest(name = "it dies: {0}")
@@ -230,6 +251,7 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  @KnownBug("054-snapshot-starts-over")
   void butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone() {
     showSeats = 100_000;
     BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
@@ -246,21 +268,40 @@ class SeedingStoriesTest extends Stories {
     }
   }
 
+  /** Nobody pays for these holds, so each sets a timer that writes again 20 s later. */
   @Test
-  void aVoterThatTakesNextToNothingLeavesTheShardItsLeastPaceAndIsThenGivenUp() {
-    showSeats = 100_000;
+  void aSlowVoterStopsNoWriteReadOrTimer() {
     settings = Tuning.with(settings, "retainedBytesMax", 512L << 10);
-    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+    givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+    BoxOffice unpaid = world.addShow("unpaid", 12_000, 0, 20_000);
+    answer(unpaid.create(() -> {}).persist());
+    List<Errand> firstHolds = new ArrayList<>();
 
-    long[] versions = LongStream.range(0, 40).map(_ -> versionsIn(busy, seconds(4))).toArray();
+    for (int second = 0; second < 45; second++) {
+      Errand write = holdUnpaid(unpaid);
+      firstHolds.add(write);
+      Optional<Errand> read =
+          second < 21
+              ? Optional.empty()
+              : field(firstHolds.get(second - 21), "hold").map(h -> unpaid.readHold(h).sendTo(a));
+      for (int i = 0; i < 100; i++) {
+        pass(millis(10));
+        holdUnpaid(unpaid);
+      }
 
-    // The load makes 800 of them, and the voter alone would leave room for about 25.
-    assertThat(LongStream.of(versions).min().orElseThrow()).isBetween(50L, 200L);
-    assertThat(versions[versions.length - 1]).isGreaterThan(600);
+      assertThat(field(write, "hold")).as("the write in second %d", second).isPresent();
+      if (read.isPresent()) {
+        assertThat(field(read.get(), "state"))
+            .as("a read in second %d, of a hold that was due a second before", second)
+            .contains("expired");
+      }
+    }
+
+    assertThat(status(a).inSync()).as("the voter is still behind").doesNotContain(c.id());
   }
 
   @Test
-  void writesDoNotYieldAtOnceToASlowVoterThatAlreadyCounts() {
+  void writesNeverYieldToASlowVoterThatAlreadyCounts() {
     BoxOffice busy = givenASlowVoterThatIsBehind();
     long version = busy.show().newest();
     int end = seats + 1000;
@@ -272,6 +313,7 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  @KnownBug("054-snapshot-starts-over")
   void aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds() {
     settings = Tuning.with(Settings.DEFAULTS.withMemory(1 << 20, 256), "foldNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
@@ -465,6 +507,14 @@ class SeedingStoriesTest extends Stories {
       busy.hold(Provider.APPROVED + seats, List.of(seats++), null, true).sendTo(a);
       pass(millis(10));
     }
+  }
+
+  private Errand holdUnpaid(BoxOffice show) {
+    return show.hold(Provider.UNDECIDED + seats, List.of(seats++), null, true).sendTo(a);
+  }
+
+  private static Optional<String> field(Errand errand, String name) {
+    return errand.outcome().map(answer -> answer.json().path(name).stringValue(null));
   }
 
   private long versionsIn(BoxOffice busy, long nanos) {

@@ -11,8 +11,8 @@ import dev.holdfast.replication.log.ShardLog;
  * <p>Once engaged, it lets the shard write a third of what the newcomer takes. The entries that
  * have piled up then dwindle, and after that the keys go twice as fast as the shard can grow.
  *
- * <p>A member that installs takes nothing, and a voter may take next to nothing. The shard then
- * gets a <em>ration</em> besides: the memory that its entries may fill, spread over the whole wait.
+ * <p>A newcomer takes nothing while it installs. The shard then gets a <em>ration</em>: the memory
+ * that its entries may fill, spread over the whole wait.
  */
 final class Pacer {
   private static final int TAKEN_PER_WRITTEN = 3;
@@ -31,11 +31,6 @@ final class Pacer {
 
   /** What has yet to be taken off the ration, for a window that the shard could write at once. */
   private long advanceBytes;
-
-  /** How much of the shard's least pace the member has not earned it. */
-  private long owedBytes;
-
-  private boolean tooSlow;
 
   /**
    * @param rationsAtOnce whether the wait may be too long for the shard to get by on a window
@@ -61,11 +56,8 @@ final class Pacer {
     long writtenBytes = log.weight(end, log.end());
     if (engaged) {
       long earnedBytes = Math.ceilDiv(log.weight(taken, position) + keyBytes, TAKEN_PER_WRITTEN);
-      long repaidBytes = Math.min(owedBytes, earnedBytes);
-      owedBytes -= repaidBytes;
       allowanceBytes =
-          Math.min(
-              allowanceBytes - writtenBytes + earnedBytes - repaidBytes, settings.windowBytes());
+          Math.min(allowanceBytes - writtenBytes + earnedBytes, settings.windowBytes());
     } else {
       leadBytes = Math.max(0, leadBytes + writtenBytes - keyBytes);
       engaged = leadBytes > settings.retainedBytesMax() + SnapshotSender.pipelineBytes(settings);
@@ -82,23 +74,6 @@ final class Pacer {
       allowanceBytes =
           Math.min(allowanceBytes + partBytes, Math.min(bytes, settings.windowBytes()));
     }
-  }
-
-  /**
-   * As {@link #ration}, but the member must make up for it out of what it takes. So one that is
-   * fast enough gains as it would without, and one that is not is soon {@linkplain #isTooSlow found
-   * out}.
-   */
-  void keepLeastPace(long bytes, long nanos) {
-    long beforeBytes = allowanceBytes;
-    ration(bytes, nanos);
-    owedBytes += Math.max(0, allowanceBytes - beforeBytes);
-    tooSlow = owedBytes >= bytes;
-  }
-
-  /** Whether the member has fallen a whole ration behind the shard's least pace. */
-  boolean isTooSlow() {
-    return tooSlow;
   }
 
   /** As {@link #advanceTo}, for a time that says nothing of the newcomer's pace. */

@@ -23,7 +23,6 @@ final class Patience {
   private int snapshots;
 
   private int vainWaits;
-  private long behindSince;
 
   /** For so long, writes wait only as for a first snapshot. */
   private long respiteNanos;
@@ -35,9 +34,6 @@ final class Patience {
   }
 
   void onSnapshot() {
-    if (snapshots == 0 && vainWaits == 0) {
-      behindSince = host.now();
-    }
     snapshots += isInRespite() ? 0 : 1;
   }
 
@@ -47,14 +43,10 @@ final class Patience {
   }
 
   void onWaitedInVain() {
-    beginRespite(longestNanos());
+    respiteNanos = RESPITE_PER_WAIT * longestNanos();
+    respiteSince = host.now();
     snapshots = 0;
     vainWaits = Math.min(vainWaits + 1, VAIN_WAITS_MAX);
-  }
-
-  void beginRespite(long waitedNanos) {
-    respiteNanos = RESPITE_PER_WAIT * waitedNanos;
-    respiteSince = host.now();
   }
 
   boolean isInRespite() {
@@ -68,11 +60,6 @@ final class Patience {
   /** Whether enough has been tried for a newcomer, short of slowing the shard. */
   boolean yieldsToNewcomer() {
     return snapshots > SNAPSHOTS_BEFORE_YIELDING || hasWaitedInVain();
-  }
-
-  /** A voter has its old copy meanwhile, so a passing burst of writes is not slowed for it. */
-  boolean yieldsToVoter() {
-    return host.hasPassed(fullNanos(), behindSince);
   }
 
   /** The wait for a member to which writes do not yield. */
