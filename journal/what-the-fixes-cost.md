@@ -26,7 +26,8 @@ The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor t
 
 | what changed | what it means |
 |---|---|
-| The link's version is 5 | Stop every node before you start any on the new build |
+| The link's version is 6 | Stop every node before you start any on the new build |
+| A node checks the format of a backup | `backup` must be [of the nodes' format](bugs/a-backup-had-its-commands-format.md) |
 | Data folders have format 4, and backups format 5 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
 | The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
 | The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
@@ -37,8 +38,11 @@ The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor t
 |---|---|
 | After a takeover or a stall | An object's timers wait for calls that may have been answered, and its requests for its overdue timers ([001](bugs/001-approved-hold-expires.md)) |
 | After a takeover with a backlog of calls that were sent and not answered | That wait lasts until they have been repeated, [however long that takes](bugs/expiry-behind-a-backlog.md) |
-| After a takeover, at a service that is down or hangs | Each call that a timer waits for is sent once at the full rate, and other repeats get only seven eighths of the slots ([more](bugs/failing-calls-expire-approved-holds.md)) |
-| On SIGTERM | A node with calls under way takes up to three seconds longer to stop |
+| After a takeover, at a service that is down or hangs | Each call that a timer waits for is sent once at the full rate, and a kind of call that hangs gets only part of the last eighth of the slots ([more](bugs/failing-calls-expire-approved-holds.md)) |
+| On SIGTERM | A node with calls under way, or clients that read slowly, takes up to 6.5 s to stop |
+| When an answer has been dropped, or its handler has thrown | Its object's timers [wait for the repeat](bugs/a-missed-answer-found-no-slot.md), however long that needs a slot or room |
+| After a resume | An object's requests wait while a parked timer [needs another jar](bugs/a-resume-let-a-later-timer-pass.md) or [an answer](bugs/a-resume-passed-a-waiting-answer.md) |
+| When an application's code spins or hoards under a `finally` | It [is no longer stopped](bugs/stopped-half-way.md), and can restart its node |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |
 | While a follower cannot reach the coordinator | If it has heard of the last takeover only from a peer, and must cut its log or take a snapshot, it [does not catch up](bugs/a-paused-witness.md) |

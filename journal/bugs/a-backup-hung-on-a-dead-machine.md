@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Without the fix.** With the JDK's own reader of bodies put back, the test hung until its limit of a minute, and failed.
+
+**A tester's attack, at fd075b4.** It held. Backups finished through pauses, kills and wipes (two started over once), and over links of 2 and 8 Mbit/s, so the limit on silence fails no slow link. The tester did not rerun the dropped packets of the first case.

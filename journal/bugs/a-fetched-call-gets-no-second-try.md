@@ -16,3 +16,5 @@ If the service refused that one attempt, or the answer's handler threw, the time
 **Cost.** A backlog on disk that the service does not answer is fetched at 2 MiB in 800 ms, and the timers of its objects wait for that.
 
 **What remains.** A call that the service refuses for those 800 ms goes back to disk, and a later timer does not fetch it again. That is [the remainder of the first fix](failing-calls-expire-approved-holds.md).
+
+**A tester's attack, at 8d07ee8.** The tester read it and reran the earlier case once on real processes, and the fetched call was repeated and approved. The tester did not fill the 2 MiB of kept calls.

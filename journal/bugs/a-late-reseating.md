@@ -26,3 +26,5 @@ An owner of an earlier build makes no such check.
 
 **What was tried and failed.** T3 could count a trusted disk that has no seat. But the run on the seated disk may live on, and acknowledge writes to a later owner that has not met its successor.
 We let such a disk say "unproven" in the model, which is the mildest form of this. With `EPOCHS=3 RESEAT ROLLBACKS=1` it lost a released entry after 23 million states. Under the rule as it is, the same steps cannot be taken.
+
+**A tester's attack, at 8d07ee8.** Twice under load the tester gave a node a new disk while one owner's bytes to the coordinator were held back, put the first disk back, let the bytes through, swapped the disks again and wiped that owner. Full strength returned each time, and none of 7,844 writes was lost. The tester did not confirm that the coordinator refused a reseating in those runs, and the tester did not lose the owner's disk before its request arrived.

@@ -9,3 +9,5 @@
 **The test.** `RehearsalIT.andWaitsForTheAnswersToItsCalls`.
 
 **The cost.** Such a stop takes up to three seconds longer.
+
+**A tester's attack, at fd075b4.** It held in two runs: SIGTERM to a rehearsing owner with 21 charges under way, a provider that takes 2 s, and 8 s to repeat. It left after 1.9 s, all 21 were paid, and the rehearsal's folder was gone.

@@ -13,3 +13,5 @@
 **Test.** `RollbackTest.noTimerPassesAParkedTimerThatNeedsAnotherJar` failed without the fix. The earlier fix's test asserted that a later timer fires, which was this bug. It now has only its message, with the same assertions.
 
 **Cost.** Such an object refuses requests until the jar comes, or an operator drops the timer.
+
+**A tester's attack, at 8d07ee8.** The tester read it, and saw its unit test fail with the fix taken out. Its one rerun of the earlier case was cut off by its own limit of 85 s, so the tester has no verdict from real processes.

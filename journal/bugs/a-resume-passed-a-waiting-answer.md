@@ -13,3 +13,5 @@
 **Tests.** `ForeignCallsTest.alsoByATimerThatASuspensionHasParked` and `AnswerSizesTest.norAfterAResumeOneThatWasTooLargeToParkWithItsCall` failed without the fix.
 
 **Cost.** After a resume or a retry, such an object's requests wait until the service has repeated its answer. They did so already if nothing was parked.
+
+**A tester's attack, at 8d07ee8.** The tester read the replay for a deadlock and saw none, and reran the earlier case once, in which all eight holds were paid. The tester did not stage the answer that is too large to park.

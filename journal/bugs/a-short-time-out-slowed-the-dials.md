@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Without the fix.** With that note taken out, the test failed.
+
+**A tester's attack, at fd075b4.** With a time-out of 100 ms and 400 calls a second, half of whose attempts took 90 to 115 ms, all 8,000 calls were answered without a backlog, each once and with its own answer, over HTTP/1.1 (1,465 dials) and h2c. The fix holds. Its sibling does not: if it is the service that closes the connections of one kind of call, dials still fall to ten a second and healthy calls starve. TLS was not tried.

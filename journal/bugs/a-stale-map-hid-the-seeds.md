@@ -11,3 +11,5 @@
 **Test.** `GuideTest.aLargeMapThatIsWhollyStaleIsReplacedFromASeed`.
 
 **Cost.** The seeds serve a few more maps while nodes are down.
+
+**A tester's attack, at fd075b4.** A proxy gave the Java client a map of 300 stale addresses. With one live seed, a lone write succeeded once: within a second where they refused or answered 200, 401 or 404, and in 6.5, 12 and 14 s where they dropped packets, answered 429 or stayed silent. The fix holds for that. Where most seeds are dead too, 6 of 17 first calls used up their 30 s.

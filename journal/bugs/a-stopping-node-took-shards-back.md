@@ -15,3 +15,5 @@ A leaving node now accepts an invitation in an epoch from which it has had no ap
 The test is `HandoverStoriesTest.butItTakesOneFromAClaimantThatIsWaitingForItsSnapshot`.
 
 **A tester's attack on the latest fix.** The tester sent SIGTERM to two of four nodes within 0.3 s, three times under load, and both left within a second with no write lost or doubled. The tester only read the case of a stuck claimant, and did not stage it.
+
+**A tester's attack, at fd075b4.** It held in four rounds: one node was paused through 135 MB of writes, a second killed, and the third sent SIGTERM as the first woke; once the coordinator was killed too. The lagging node claimed and installed snapshots,

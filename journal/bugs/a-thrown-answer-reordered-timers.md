@@ -16,3 +16,5 @@ An object had 1,500 timers due a millisecond apart, and the handler of one of it
 
 **It came back when the node's windows were full.** A tester of the calls found that on real processes at fd075b4. The lane's bound had shrunk, so the timers that came back were spilled to disk, and later ones in memory fired first.
 A timer that comes back now needs no room. `ManyTimersTest.alsoIfTheNodesWindowsHaveFilledMeanwhile` failed without that, and the tester's case now holds.
+
+**A tester's attack, at 8d07ee8.** The tester read it and reran the case with full windows once, and all 700 timers fired in order.

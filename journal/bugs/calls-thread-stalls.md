@@ -26,3 +26,5 @@ The cost is that on a node so overloaded, an object with a failing call may have
 That relies on the provider's repeat, so a pool also looks at its sockets once more, 5 ms later, before it gives up what was overdue. `HttpCallsTest.anAnswerThatCameInTimeIsReadThoughTheThreadStoodStillPastTheTimeOut` fails without that, and the outside case holds with it alone.
 
 **A tester's attack on the latest fix.** The tester reran the outside case at 78c4f595, with the thread standing still for up to 11 s and across the attempts' time-out, and all 20 holds were paid in each of its three variants. No new attack on the last look was staged.
+
+**A tester's attack, at fd075b4.** The thread for calls stood still across the time-out of 400 calls. No timer fired over HTTP/1.1 with small or 4 kB answers, or over h2c with small ones, even with repeats unanswered. Over h2c with 4 kB answers, all of them in the node's socket, 200 to 324 timers fired. Pausing the whole node for 4 s, with repeats unanswered, let the next owner fire the timers before the answers were passed on, which is the known limit.

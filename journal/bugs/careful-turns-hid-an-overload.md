@@ -14,3 +14,5 @@
 **The cost.** Such an object now answers 429 where it used to answer 503 later.
 
 **A tester's attack on the latest fix.** After four quick kills of an object's owners, 80 writers got only 200s, also across a 1.5 s pause of both followers, and the count was exact. That did not overload it, and the tester did not confirm that its turns were waiting for the log.
+
+**A tester's attack, at fd075b4.** After five quick kills of its owners, 300 keyed writers overloaded an object whose turns take 30 ms, once with both followers paused for 1.5 s. Each run gave 434 200s, about 5,000 429s and no 503; the longest wait was 9.6 s. No request that got 429 had run, and every 200 was in the diary at its place. Nothing broke, but the tester did not confirm that the turns were waiting for the log.

@@ -12,3 +12,5 @@
 **The tests** are `DrainCommandTest` and `ClusterHealthTest.aCopyThatARebuildLeftOutCountsUntilItsShardHasAnOwner`. It was not staged on real processes.
 
 **The cost.** The answer has one more field, which the commands require, so they must be of the same build as the node that they ask.
+
+**A tester's attack, at fd075b4.** It held, now on real processes. n4 was repaired away while down; then the coordinator and n3 were wiped, and the cluster was rebuilt. `drain n4` waited and said why, with n4 up (6 shards), killed (8) and restarted.

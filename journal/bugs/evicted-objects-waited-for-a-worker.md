@@ -12,3 +12,5 @@ It was then evicted, and so no longer counted, but its task kept it alive until 
 **Cost.** One more look at the mailbox for each slice of 2 ms.
 
 **What is left,** by reading. An object whose waiting requests are all refused as overdue is still held until a worker comes to it.
+
+**A tester's attack, at 8d07ee8.** The tester ran the heap case once with 32 objects and heaps of 256 MB, and all 32 requests succeeded and no node died. The tester read `leaveIfEmpty` for a lost wake-up and found none. The tester did not try the case of overdue requests that the file leaves open.

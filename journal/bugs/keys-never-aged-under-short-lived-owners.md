@@ -18,3 +18,5 @@ The first save was at first after 3.5 s, so keys did not age while every owner l
 **The cost.** Up to nine more log entries of a few bytes after each change of owner, three of them in its first two seconds. Doubling from the start cost twelve, and one of those fell where a story of the simulator requires a quiet log.
 
 **A tester's attack on the latest fix.** We repeated 901 keys, up to four minutes old, after 12 faults, and each got its first answer. We did not wait out the hour; by reading, age is still only time that an owner saw pass.
+
+**A tester's attack, at 8d07ee8.** After kills, pauses, a drain and restarts in turn the tester repeated 3,500 keys that were at most about a minute old, and each got its first answer. The tester did not wait out the hour, so that keys now age, and never too fast, is known only by reading.

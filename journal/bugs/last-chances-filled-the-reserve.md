@@ -11,3 +11,5 @@
 **Fix and cost.** They are those of [the second fix for the reserve](the-reserve-starved-a-retry.md).
 
 **Test.** `FailingKindTest.lastChancesThatHangLeaveSlotsForNewCalls` failed without the fix, and the tester's case now holds.
+
+**A tester's attack, at 8d07ee8.** The tester only read this change, and had no time to rerun its case. By the code, one kind's three queues cannot fill the reserve, but Larkfield's two kinds together can, as the journal admits.

@@ -13,3 +13,5 @@
 **Test.** `HttpCallsTest.streamsThatTheServerResetsDoNotEndTheOthers` failed without the fix, and the tester's case now pays every hold.
 
 **Cost.** None is known.
+
+**A tester's attack, at 8d07ee8.** The tester had an h2c provider reset about 25,000 refund attempts with seven error codes, some in the middle of an answer and some twice. All 2,000 holds were paid and no connection was closed, so the fix held in that one run.

@@ -9,3 +9,5 @@
 **The fix** is in `Restore`. A shard that always breaks off halfway would now keep the command going for ever, so its chunks count only in its first ten attempts.
 
 **The test** is `RestoreTest`. **The cost:** such a shard is sent ten times before the command gives up.
+
+**A tester's attack, at fd075b4.** It held. Over 8 Mbit/s a restore of 69 MiB met many failed chunks, ran for 210 s and finished with the right data; so did 15 MiB over 2 Mbit/s. It was up to three times slower than the backup, since 16 chunks share the link,

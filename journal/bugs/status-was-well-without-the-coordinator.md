@@ -10,3 +10,5 @@ so it would have stopped the next node, which could not have started again, and 
 **The fix** is in `StatusCommand`. The 3 already meant that all is served but one more failure may shut a shard, so there is no new code. A shut shard still gives 4.
 
 **The test** is `StatusCommandTest`. **The cost:** a script that takes any code but 0 for an alarm now hears of each outage of the coordinator.
+
+**A tester's attack, at fd075b4.** It held: 3 with the coordinator killed, paused, wiped, and wiped and given another cluster by `init`. For 2.3 s after a SIGSTOP the nodes still say that it is up.

@@ -15,3 +15,5 @@ the followers returned, and the object ran. A `resume` was shown too early in th
 
 **What was not done.** The list waits for no round (G3), since one shard without a majority would then hide all that its node has to say. So an owner that is cut off shows what it last saved, beside the line that
 names the nodes which gave no answer.
+
+**A tester's attack, at fd075b4.** It held. Without a majority neither a `suspend` nor a `resume` showed. With the owner killed as soon as either showed, the next owner agreed. From reading: an owner's own ten-second suspension is listed exactly as an operator's,

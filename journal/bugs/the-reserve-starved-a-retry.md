@@ -21,3 +21,5 @@ Nothing has to guess any longer whether a call will hang. While a timer waits an
 **Cost.** One hanging kind can take up to three quarters of the reserve, and several can take all of it. First attempts then wait for a slot, and their timers with them.
 
 **What remains.** If the calls that hang in seven eighths of the slots are of the charge's own kind, its first repeat may still wait until its timer is due. It then has [the usual 800 ms](001-approved-hold-expires.md).
+
+**A tester's attack, at 8d07ee8.** The tester read the new queues and reran the earlier case with 7,400 hanging refunds once, and its holds were paid. The tester did not stage several hanging kinds at once.

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.app;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import java.lang.reflect.Array;
+import java.time.Duration;
 import java.time.Month;
 import java.time.Year;
 import java.util.Locale;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -43,8 +45,8 @@ final class StrictScalars extends ValueDeserializerModifier {
     /** The name of a constant, or the number that its author has given it. */
     CONSTANT,
     TIME,
-    /** Jackson wraps seconds that no long can hold, so that 1e100 would be the year 1970. */
-    FORMATTED_TIME,
+    /** Whatever a format admits, but Jackson would wrap 1e100 seconds into the year 1970. */
+    FORMATTED,
     ID,
     REAL,
     BYTE;
@@ -57,8 +59,7 @@ final class StrictScalars extends ValueDeserializerModifier {
         case CONSTANT -> !isText || isUnpadded(in.getString());
         case TIME ->
             isText && isUnpadded(in.getString()) && !NUMBER.matcher(in.getString()).matches();
-        case FORMATTED_TIME ->
-            !isNumber || in.getDecimalValue().toBigInteger().bitLength() < Long.SIZE;
+        case FORMATTED -> !isNumber || in.getDecimalValue().toBigInteger().bitLength() < Long.SIZE;
         case ID -> isText && isUnpadded(in.getString()) && in.getStringLength() == UUID_LENGTH;
         case REAL -> isNumber;
         case BYTE -> isNumber && in.getIntValue() <= Byte.MAX_VALUE;
@@ -147,8 +148,8 @@ final class StrictScalars extends ValueDeserializerModifier {
       boolean isText = format.shape() == Shape.STRING || format.shape() == Shape.ANY;
       return switch (form) {
         case TIME -> {
-          if (!isText) {
-            yield new Checked(checked.getDelegatee(), Form.FORMATTED_TIME);
+          if (!isText || namesAUnit(format)) {
+            yield new Checked(checked.getDelegatee(), Form.FORMATTED);
           }
           // A pattern may well be all digits.
           yield format.pattern().isEmpty()
@@ -156,10 +157,19 @@ final class StrictScalars extends ValueDeserializerModifier {
               : new Checked(checked.getDelegatee(), Form.ANY_TEXT);
         }
         // No format makes "NaN" a number, and text would get past the bounds on numbers.
-        case REAL, FORMATTED_TIME -> checked;
-        case BYTE -> checked.getDelegatee();
-        case ANY_TEXT, CONSTANT, ID -> isText ? checked : checked.getDelegatee();
+        case REAL, FORMATTED -> checked;
+        case CONSTANT -> isText ? checked : checked.getDelegatee();
+        case ANY_TEXT, ID -> isText ? checked : new Checked(checked.getDelegatee(), Form.FORMATTED);
+        case BYTE -> new Checked(checked.getDelegatee(), Form.FORMATTED);
       };
+    }
+
+    /** A duration's pattern is a unit, and so is the choice between seconds and milliseconds. */
+    private boolean namesAUnit(JsonFormat format) {
+      return (handledType() == Duration.class && !format.pattern().isEmpty())
+          || Stream.of(format.with(), format.without())
+              .flatMap(Stream::of)
+              .anyMatch(it -> it.name().contains("TIMESTAMPS"));
     }
 
     @Override
@@ -176,6 +186,7 @@ final class StrictScalars extends ValueDeserializerModifier {
      */
     private boolean isGuess(@Nullable Object value, JsonParser in) {
       return switch (value) {
+        case Byte wrapped -> wrapped < 0 && !in.getString().startsWith("-");
         case null -> form != Form.CONSTANT;
         case TimeZone zone -> zone.getID().equals("GMT") && !in.getString().equals("GMT");
         case Locale locale -> locale.equals(Locale.ROOT) && !ROOTS.contains(in.getString());

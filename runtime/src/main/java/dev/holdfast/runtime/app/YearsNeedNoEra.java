@@ -24,7 +24,7 @@ class YearsNeedNoEra extends JacksonAnnotationIntrospector {
     // In the patterns of java.util's dates, a "u" is a day of the week.
     if (format == null
         || !format.hasPattern()
-        || !typeOf(member).toCanonical().contains("java.time.")
+        || !holdsJavaTime(typeOf(member))
         || QUOTED.matcher(format.getPattern()).replaceAll("").contains("G")) {
       return format;
     }
@@ -32,6 +32,12 @@ class YearsNeedNoEra extends JacksonAnnotationIntrospector {
         QUOTED_OR_YEAR
             .matcher(format.getPattern())
             .replaceAll(it -> it.group().equals("y") ? "u" : Matcher.quoteReplacement(it.group())));
+  }
+
+  private static boolean holdsJavaTime(JavaType type) {
+    return type.getContentType() == null
+        ? type.getRawClass().getName().startsWith("java.time.")
+        : holdsJavaTime(type.getContentType());
   }
 
   private static JavaType typeOf(Annotated member) {

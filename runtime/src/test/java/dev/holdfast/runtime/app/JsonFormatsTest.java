@@ -3,9 +3,11 @@ package dev.holdfast.runtime.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,8 +18,11 @@ import java.util.Currency;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TimeZone;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +41,13 @@ class JsonFormatsTest {
       @JsonFormat(pattern = "yyyy-MM-dd", timezone = "UTC") Date old,
       @JsonFormat(shape = Shape.ARRAY) LocalDate parts,
       @JsonFormat(shape = Shape.NUMBER) Instant epoch,
+      @JsonFormat(pattern = "SECONDS") Duration ttl,
+      @JsonFormat(without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) Instant millis,
+      @JsonFormat(shape = Shape.SCALAR) Currency scalar,
+      @JsonFormat(shape = Shape.STRING) Byte small,
+      Map<Locale, Long> byLocale,
+      @JsonFormat(pattern = "yyyy-MM-dd", timezone = "UTC") Map<DayOfWeek, Date> byDay,
+      @JsonFormat(pattern = "yyyy-MM-dd") Optional<LocalDate> maybe,
       TimeZone zone,
       Locale locale) {}
 
@@ -51,6 +63,8 @@ class JsonFormatsTest {
         "'day':'20230230'",
         "'parts':[]",
         "'epoch':' '",
+        "'scalar':' '",
+        "'small':200",
         "'zone':'Europe/Berln'",
         "'locale':'2021-02-30'"
       })
@@ -69,6 +83,8 @@ class JsonFormatsTest {
         "'moment':'2023-02-28T10:30Z'",
         "'expiry':'02/31'",
         "'year':'2023 AD'",
+        "'byDay':{'MONDAY':'2023-02-28'}",
+        "'maybe':'2023-02-28'",
         "'old':'2023-02-28'",
         "'parts':[2023,2,28]",
         "'zone':'Europe/Berlin'",
@@ -77,6 +93,20 @@ class JsonFormatsTest {
       })
   void thatFormIsReadAndWrittenAgain(String field) {
     assertThat(new String(Json.write(read(field)), UTF_8)).contains(field.replace('\'', '"'));
+  }
+
+  @Test
+  void aNumberIsReadInTheUnitThatIsNamed() {
+    assertThat(read("'ttl':3600").ttl()).isEqualTo(Duration.ofHours(1));
+    assertThat(read("'millis':1700000000000").millis()).isEqualTo("2023-11-14T22:13:20Z");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anIllFormedLocaleIsRefusedAsAKeyOrInPart() {
+    assertThat(read("'byLocale':{'2021-02-30':1}").byLocale()).containsKey(Locale.ROOT);
+    assertThat(read("'locale':'de-DE junk'").locale()).isEqualTo(Locale.GERMAN);
+    abort("known bug: journal/bugs/blank-text-was-read-as-null.md");
   }
 
   private static Formatted read(String field) {

@@ -299,6 +299,20 @@ public final class Rig implements Clock {
     outsider.map.learn(record);
   }
 
+  /** Restarts {@code b} with a jar that has a further destination, and gives it the shard. */
+  public void restartWith(Destination further) {
+    sites.remove(b);
+    Blueprint jar =
+        Blueprint.of(
+            app -> {
+              define(app, true).destination(SERVICE);
+              app.destination(further);
+            },
+            Map.of());
+    b = new Site("b", b.self.run() + 1, jar);
+    takeOver(b);
+  }
+
   /** Restarts {@code b} with a jar that makes no calls, and gives it the shard. */
   public void restartWithoutDestination(Consumer<Definition> more) {
     sites.remove(b);

@@ -1,6 +1,7 @@
 package dev.holdfast.server.turn;
 
 import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.io.IOException;
@@ -11,11 +12,13 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +58,7 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
         @Override
         protected Optional<Set<String>> computeValue(Class<?> type) {
           return classFileOf(type)
-              .map(file -> methods(file, it -> releasesAtAThrow(it) || catchesAStop(it)));
+              .map(file -> methods(file, it -> releasesAtAThrow(it) || reliesOnCatching(it)));
         }
       };
 
@@ -67,6 +70,7 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
             file,
             it ->
                 releasesAtAThrow(it)
+                    || (reliesOnCatching(it) && givesBack(it))
                     || takesLock(it)
                     || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC)),
         methods(
@@ -117,10 +121,51 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
         || handlersOf(method).anyMatch(it -> it.catchType().isEmpty());
   }
 
-  private static boolean catchesAStop(MethodModel method) {
-    return handlersOf(method)
-        .flatMap(it -> it.catchType().stream())
-        .anyMatch(it -> CATCH_A_STOP.contains(it.asInternalName()));
+  /**
+   * Whether it would catch a stop, and so may count on always going on. Closing a stream does not
+   * count. For each resource, a {@code try} compiles to two handlers and one suppression.
+   */
+  private static boolean reliesOnCatching(MethodModel method) {
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
+    long handlers =
+        handlersOf(method)
+            .filter(it ->
+                it.catchType()
+                    .filter(type -> CATCH_A_STOP.contains(type.asInternalName()))
+                    .isPresent())
+            .map(ExceptionCatch::handler)
+            .distinct()
+            .count();
+    long resources =
+        code.stream()
+            .filter(it ->
+                it instanceof InvokeInstruction call && call.name().equalsString("addSuppressed"))
+            .count();
+    return handlers > 2 * resources
+        || (handlers > 0 && calls(code, FragileMethods::closesMoreThanAStream));
+  }
+
+  /**
+   * Whether it closes something, or sets a field or uses a concurrent object once it has caught
+   * something.
+   */
+  private static boolean givesBack(MethodModel method) {
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
+    Set<Label> handlers = handlersOf(method).map(ExceptionCatch::handler).collect(toSet());
+    return calls(code, FragileMethods::closesMoreThanAStream)
+        || code.stream()
+            .dropWhile(it -> !(it instanceof LabelTarget at && handlers.contains(at.label())))
+            .anyMatch(FragileMethods::setsSharedState);
+  }
+
+  private static boolean setsSharedState(CodeElement element) {
+    return switch (element) {
+      case FieldInstruction field ->
+          field.opcode() == Opcode.PUTFIELD || field.opcode() == Opcode.PUTSTATIC;
+      case InvokeInstruction call ->
+          call.owner().asInternalName().startsWith("java/util/concurrent/");
+      default -> false;
+    };
   }
 
   private static Stream<ExceptionCatch> handlersOf(MethodModel method) {
@@ -131,8 +176,7 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
   private static boolean takesLock(MethodModel method) {
     List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
     return calls(code, it -> it.name().stringValue().startsWith("unlock"))
-        || calls(code, it -> Rewriter.nameOf(it).equals("java/util/concurrent/Semaphore.release"))
-        || (catchesAStop(method) && calls(code, FragileMethods::closesMoreThanAStream));
+        || calls(code, it -> Rewriter.nameOf(it).equals("java/util/concurrent/Semaphore.release"));
   }
 
   private static boolean closesMoreThanAStream(InvokeInstruction call) {

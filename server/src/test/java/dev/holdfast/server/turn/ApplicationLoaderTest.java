@@ -106,7 +106,8 @@ class ApplicationLoaderTest {
         "permit",
         "compute",
         "copyOnWrite",
-        "future"
+        "future",
+        "caught"
       })
   void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
@@ -129,12 +130,16 @@ class ApplicationLoaderTest {
     assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"caught", "wrapped"})
-  void aStopRunsNoCodeThatCouldShowOthersWhatIsHalfChanged(String way) throws Exception {
+  @Test
+  void codeWithinAFlatMapIsStillStopped() throws Exception {
+    assertThat(failureOnceGivenUp(load(Careful.class), "flatMap")).hasMessageContaining("longer");
+  }
+
+  @Test
+  void aStopRunsNoCodeThatCouldShowOthersWhatIsHalfChanged() throws Exception {
     Consumer<String> code = load(Careful.class);
 
-    assertThat(failureOnceGivenUp(code, way)).hasMessageContaining("longer");
+    assertThat(failureOnceGivenUp(code, "wrapped")).hasMessageContaining("longer");
 
     code.accept("checkUnlessBusy");
   }
@@ -368,6 +373,7 @@ class ApplicationLoaderTest {
         case "compute" -> new ConcurrentHashMap<>().compute(1, (_, _) -> refilled());
         case "copyOnWrite" -> new CopyOnWriteArrayList<>(List.of(1)).removeIf(_ -> refilled());
         case "future" -> CompletableFuture.completedFuture(1).thenApply(_ -> refilled()).join();
+        case "flatMap" -> Stream.of(1).flatMap(_ -> Stream.of(refilled())).forEach(_ -> {});
         case "caught" -> refillAndCatch();
         case "wrapped" -> refillThroughReflection();
         case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
