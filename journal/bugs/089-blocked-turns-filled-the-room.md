@@ -33,3 +33,5 @@ For the stream, `aStreamOfRequestsThatBlockLeavesRoomForOtherRoutes` fails witho
 The turn of a large request takes a few more locks and hashes its body, which we did not measure.
 
 **Review.** For what is left, `UncontainedTest.aStreamOfRequestsThatBlockLeavesRoomForOthers` is expected to fail.
+
+**A tester's attack, at d6ab838.** The first case of B89 held, all 144 requests of 30 kB to another route got 200 beside 432 blocking ones of 200 kB, and 360 messages of 200 kB to slow receivers were handled once and in order across two kills, so one run found nothing.

@@ -11,3 +11,5 @@
 **The tests.** `BackupIT.aCommandThatWouldLabelTheBackupWithAnotherFormatIsRefused` and `AdminPortTest.anAnswerOfAnotherBuildIsNotBlamedOnAFlag`. Both were seen to fail without the fix.
 
 **The cost.** `PUT /backups/ID` needs a body, so every earlier command is refused, even one of format 4. The backup's own format is unchanged.
+
+**A tester's attack, at 32e6737.** The original script passes against 59f0a8b, and with fd075b4d each build's `backup` refuses the other's nodes with status 1 and a reason, although the old command first spends its eight attempts.

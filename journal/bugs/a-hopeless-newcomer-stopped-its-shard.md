@@ -24,3 +24,5 @@ We ran the tester's case again, once, on real processes. The newcomer was filled
 The respite was eight times the wait while writes stopped altogether. With eight, the story's spare was filled after 64 s, where the story allows 60.
 
 **What we chose not to do.** The waits do not double for ever, since the ration would dwindle to nothing. Keeping the entries on the owner's disk would spare the writes, but the loop would have to wait for that disk.
+
+**A tester's attack, at 2324d62.** The tester read Patience, Pacer and Shipper, and its one real run with a wiped node whose tables took 40 s to sync began no snapshot in 65 s, so the tester has not tested this fix on the real system. By reading only, the respite after a vain wait is six times the nominal wait and not six times the time that was paced, so a long paced copy that ends in vain can slow the shard for more than the seventh of the time that is claimed.

@@ -11,3 +11,5 @@
 **Test.** `JsonFormatsTest.thatFormIsReadAndWrittenAgain` failed without the fix, and `anyOtherIsRefused` still refuses the 30th of February.
 
 **Cost.** A year before 1 is now written with a minus sign under such a pattern, where it was written as a year of the era before.
+
+**A tester sent dates under 33 pairs of type and pattern,** and found one wrong: a `java.util.Date` in a map with keys of `java.time` was written with a weekday for its year. Only the innermost type counts now, and `JsonFormatsTest` has that case.

@@ -11,3 +11,5 @@
 **The test.** `HttpServerTest.requestsThatOutlastTheDrainAreAnsweredWith503`, which was seen to fail without the fix.
 
 **The cost.** Such a stop takes up to half a second longer.
+
+**A tester's attack, at 32e6737.** The tester stopped one node, all nodes, and a node without a majority, twice each, under clients that pipelined 1, 8 and 300 keyed writes; every saved write had got 200 or 503, every connection ended with `Connection: close`, no 200 was lost, and the repeats that the tester sampled ran once.

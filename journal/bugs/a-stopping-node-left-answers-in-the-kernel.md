@@ -11,3 +11,5 @@
 **The test.** `HttpServerTest.aDrainDoesNotEndWhileAnAnswerIsStillInTheKernel`, which was seen to fail without the fix.
 
 **The cost.** A slow or vanished client keeps a stopping node for up to three and a half seconds. One that needs longer than that can still lose its answer, and must repeat the request with its key.
+
+**A tester's attack, at 32e6737.** The tester reran the first case, whose slow reader now got both answers and a clean end, and none of the pipelining connections in its six stops was reset; the tester did not try TLS or a node without epoll.

@@ -14,3 +14,5 @@ Data folders got format 3 and backups format 4, so that build refuses them.
 
 **And once more.** When the marks [gained exceptions](failing-refunds-stopped-new-charges.md), we let each build ignore the other's record, and raised no format. A tester of that fix went back to fd075b4 and forward again, and 800 of 1,500 approved holds expired:
 a build that ignores a mark also leaves it standing. The formats are now 4 and 5, and the link's version is 6. The same two tests cover it.
+
+**A tester's attack, at 32e6737.** An upgrade from fd075b4d under load, with a suspended object and a killed node, lost none of 620 writes, its backup restored on this build, and 1,500 holds that were approved while it was down were all paid after the upgrade; fd075b4d refuses both a raised folder and a backup of format 5, so the case of the stale mark now ends at that refusal.

@@ -16,3 +16,9 @@
 
 **A format switched the checks off.** A tester of the clients found that on real processes at fd075b4. Any `@JsonFormat` admitted a number for a time, or blank text for no value, and an unknown time zone was read as GMT.
 A format now loosens the check only as far as the form that it names, and an unknown zone or an ill-formed locale is refused (`StrictScalars`). `JsonFormatsTest.anyOtherIsRefused` failed without that. The cost is a 400 for bodies that were accepted before.
+
+**That refused numbers whose unit an author had named,** as a tester of it found: a `Duration` with the pattern `SECONDS`, or an `Instant` in milliseconds. A service's answer with one was never handled. Those are read again (`aNumberIsReadInTheUnitThatIsNamed`),
+and blank text under any shape, or 200 for a `Byte`, is now refused.
+
+**What is open.** An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
+A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.

@@ -11,3 +11,5 @@
 **Test.** `GuideTest.whileNoMapComesAllSeedsAreAskedAtOnce`, which was seen to fail without the fix.
 
 **Cost.** After a fetch that brought no map, each seed serves one, where only one seed did.
+
+**A tester's attack, at 32e6737.** The tester reran the original script on an overloaded machine, and all 15 lone calls got through four dead seeds and a dead map; the tester also read `Guide` for races between the seeds' answers and found none, but staged no new attack.

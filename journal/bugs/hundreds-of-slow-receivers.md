@@ -22,3 +22,5 @@ A pair that looks stuck, but has several messages in flight, overflows like a sl
 **Cost.** A pair's read may wait for one of four others. After a takeover, an inherited backlog of over 62,500 messages is still passed a plain page at a time, since its senders are charged for it as it is loaded.
 
 **What is open.** `BusyPairsTest.norDoMoreReceiversThanTheWindowHasRows` is expected to fail. Each pair that overflows keeps a little in memory, so there must be a limit. Lifting it needs an index by pair, which changes the stored layout.
+
+**A tester's attack, at 2324d62.** On real processes the tester sent 143,760 numbered messages from four senders to 600 slow receivers, one of them suspended, while the owner was killed twice, paused and stopped, and all arrived once and in order. A neighbour's message took under 0.1 s beside 2,000 senders to a suspended receiver and beside 1,500 senders to a slow one. After the takeovers of the first run it took 13 s or over 15 s, which may be the documented cost of a backlog over 62,500, and its two tries at a smaller inherited backlog gave no result.

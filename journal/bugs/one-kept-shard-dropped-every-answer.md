@@ -12,3 +12,5 @@ That node got SIGTERM with charges under way in its other shards, which it hande
 **The test.** `RehearsalIT.evenIfSomeShardsCannotBeHandedOver`, which was seen to fail without the fix.
 
 **The cost.** A node that keeps a shard and has calls under way takes up to three seconds longer to stop. That includes the last nodes of a cluster that stops as a whole.
+
+**A tester's attack, at 32e6737.** The tester killed two of five nodes, sent SIGTERM to a third that had to keep a shard, and let a provider that never answers repeats approve 15 charges four seconds later; all 15 were paid on this build and all 15 expired on fd075b4d, in one run each.

@@ -11,3 +11,5 @@
 **The test.** `RehearsalIT.statusTellsNoRollingRestartToGoOnWhileANodeRehearses`, which was seen to fail without the fix.
 
 **The cost.** The link's version goes from 5 to 6, so all nodes must be stopped for the upgrade to this build. Each step of a rolling restart now includes the rehearsal.
+
+**A tester's attack, at 32e6737.** The tester reran the rolling restart with a rehearsal of 30 s, and `status` gave 0 only once the restarted node took clients. The guide still named the link's old version, which is corrected.

@@ -24,6 +24,14 @@ The other spares a method that calls `clear` on a field's collection, or assigns
 A tester found that this missed factories such as `ConcurrentHashMap.newKeySet()`, which now count. A tester of the clients then found that it missed a set from a library, or one that passes through a local variable.
 So any assignment to a field of a collection's type counts too, if the method calls anything afterwards. Such a method can no longer be stopped if it spins or hoards.
 
+**A tester broke that rule in two ways** at d6ab838, and both are mended.
+
+- A pause that never ends is not harmless to code that counts on every call ending. An authenticator cleared its "refreshing" flag after a `catch (Throwable)`, which the stop skipped, and it never refreshed again.
+  A method that catches `Throwable` or `Error`, and afterwards sets a field or uses a concurrent object, is now spared. We first spared every such `catch`, which let a loop that swallows the stop spin for ever.
+- Nothing was stopped within `Stream.flatMap`, which catches `Throwable` only to close a stream, so one request could end a node. Closing a stream now spares no method of the JDK's either.
+
+The tests are the case `caught` of `codeThatHoldsALockIsNotStoppedHalfWay`, which used to demand the stop, and `codeWithinAFlatMapIsStillStopped`. A flag that is cleared with no `finally` and no such `catch` still stays set after a stop, as it does after any `Error`.
+
 **What is left** is code that changes shared state in several steps while nothing keeps other threads from reading it, such as a set that one method empties and another fills.
 
 **Why that cannot be closed.** Such an authenticator admits a revoked token whenever another thread asks in the middle of the change, with no stop at all. By the time that it is stopped for being late, it has done so for half a minute.

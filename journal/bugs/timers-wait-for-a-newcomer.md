@@ -14,3 +14,5 @@ Calls' answers share the reserve with timers, so a charge is still made, and its
 
 **The cost.** A node may hold four reserves more in memory, which is a quarter of its share for unfolded entries. A shard whose timers and answers alone write more than the reserve during one wait is overloaded, and they then wait as before.
 Without that bound they could fill the heap, or keep the newcomer from ever being filled.
+
+**A tester's attack, at 2324d62.** The tester could not stage a slow newcomer in the time, since no snapshot began in its one try. The tester tested the reserve behind a paced voter instead: with small timers, reads and timers went on for the few seconds of pacing that the tester saw, but timers that write as much as the requests did used the reserve up, and were then 17 to 22 s late while reads were refused.

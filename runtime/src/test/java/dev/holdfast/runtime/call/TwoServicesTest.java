@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One object has an inherited call at each of two services. */
 class TwoServicesTest {
@@ -22,8 +22,15 @@ class TwoServicesTest {
   private Calls<String> further;
 
   @ParameterizedTest
-  @ValueSource(strings = {"first", "second"})
-  void aTimerWaitsForBothAtOnce(String charge) {
+  @CsvSource({
+    "first, 9000",
+    "second, 9000",
+    "first, 10000",
+    "second, 10000",
+    "first, 11000",
+    "second, 11000"
+  })
+  void aTimerWaitsForBothAtOnce(String charge, int dueMillis) {
     rig.onLine = lines::add;
     rig.declarations =
         self ->
@@ -36,11 +43,11 @@ class TwoServicesTest {
         thing -> {
           thing.calls.post("/", "first");
           further.post("/", "second");
-          thing.timers.set("expiry", Duration.ofSeconds(9));
+          thing.timers.set("expiry", Duration.ofMillis(dueMillis));
         });
     rig.service = call -> call.answer(503, "down");
     rig.restartWith(FURTHER);
-    rig.passMillis(8990);
+    rig.passMillis(dueMillis - 10);
 
     rig.service =
         call -> {
