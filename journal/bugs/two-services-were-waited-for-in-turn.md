@@ -1,8 +1,8 @@
-# A call to a second service got no last chance
+# A timer waited for two services in turn
 
 **Mended.** A due timer now asks each of its shard's outboxes about its object's calls.
 
-**How it showed.** A tester of the core found it by reading, and a unit test shows it. An object had an inherited call at each of two services. While its timer waited for the first, the second call went on backing off, and the timer passed its answer.
+**How it showed.** A tester of the core found it by reading, and a unit test shows it. An object had an inherited call at each of two services. Its timer waited 800 ms for the first, and only then began to wait for the second, so it was over a second late.
 
 **Cause.** Asking an outbox is what hastens its calls, and the asking stopped at the first that had a doubt.
 
