@@ -20,5 +20,7 @@ A format now loosens the check only as far as the form that it names, and an unk
 **That refused numbers whose unit an author had named,** as a tester of it found: a `Duration` with the pattern `SECONDS`, or an `Instant` in milliseconds. A service's answer with one was never handled. Those are read again (`aNumberIsReadInTheUnitThatIsNamed`),
 and blank text under any shape, or 200 for a `Byte`, is now refused.
 
-**What is open.** An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
+Another tester found that `1500.0` was still read as seconds where the unit was milliseconds, and that a very long number wrapped if it came as text. Both are now refused, which `anyOtherIsRefused` checks.
+
+**What is open.** Blank text is still the empty `URI`. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
 A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.

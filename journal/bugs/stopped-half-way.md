@@ -32,6 +32,10 @@ So any assignment to a field of a collection's type counts too, if the method ca
 
 The tests are the case `caught` of `codeThatHoldsALockIsNotStoppedHalfWay`, which used to demand the stop, and `codeWithinAFlatMapIsStillStopped`. A flag that is cleared with no `finally` and no such `catch` still stays set after a stop, as it does after any `Error`.
 
+**Another tester broke that mend** at 8f615c0 by moving the `catch`, or the clearing of the flag, into a method of its own. So every method that catches `Throwable` or `Error` is now spared, unless it loops back after the `catch` and gives nothing back itself (the case `caughtBelow`).
+Nobody has attacked that. **It has a cost that is open:** a huge array is no longer refused under such a `catch`, so one request to an authenticator with that flaw ends its node, where fd075b4 answered 401. We chose that over a wrong answer.
+Throwing an `OutOfMemoryError` that the `catch` does get is left to try. `aHugeArrayIsRefusedUnderACatchOfEverything` is expected to fail.
+
 **What is left** is code that changes shared state in several steps while nothing keeps other threads from reading it, such as a set that one method empties and another fills.
 
 **Why that cannot be closed.** Such an authenticator admits a revoked token whenever another thread asks in the middle of the change, with no stop at all. By the time that it is stopped for being late, it has done so for half a minute.

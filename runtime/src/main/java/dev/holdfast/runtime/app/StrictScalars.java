@@ -6,6 +6,7 @@ import java.lang.reflect.Array;
 import java.time.Duration;
 import java.time.Month;
 import java.time.Year;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class StrictScalars extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.]*");
+  private static final Pattern OVERLONG_NUMBER = Pattern.compile("\\s*[-+]?\\d{19,}(\\.\\d*)?\\s*");
   private static final int UUID_LENGTH = 36;
   private static final Set<String> ROOTS = Set.of("", "und");
 
@@ -47,6 +49,8 @@ final class StrictScalars extends ValueDeserializerModifier {
     TIME,
     /** Whatever a format admits, but Jackson would wrap 1e100 seconds into the year 1970. */
     FORMATTED,
+    /** Jackson takes a number with a point for seconds, whatever unit is named. */
+    WHOLE_UNITS,
     ID,
     REAL,
     BYTE;
@@ -59,7 +63,11 @@ final class StrictScalars extends ValueDeserializerModifier {
         case CONSTANT -> !isText || isUnpadded(in.getString());
         case TIME ->
             isText && isUnpadded(in.getString()) && !NUMBER.matcher(in.getString()).matches();
-        case FORMATTED -> !isNumber || in.getDecimalValue().toBigInteger().bitLength() < Long.SIZE;
+        case FORMATTED ->
+            (!isText || !OVERLONG_NUMBER.matcher(in.getString()).matches())
+                && (!isNumber || in.getDecimalValue().toBigInteger().bitLength() < Long.SIZE);
+        case WHOLE_UNITS ->
+            in.hasToken(JsonToken.VALUE_NUMBER_INT) ? FORMATTED.isAt(in) : TIME.isAt(in);
         case ID -> isText && isUnpadded(in.getString()) && in.getStringLength() == UUID_LENGTH;
         case REAL -> isNumber;
         case BYTE -> isNumber && in.getIntValue() <= Byte.MAX_VALUE;
@@ -148,6 +156,9 @@ final class StrictScalars extends ValueDeserializerModifier {
       boolean isText = format.shape() == Shape.STRING || format.shape() == Shape.ANY;
       return switch (form) {
         case TIME -> {
+          if (namesAnotherUnitThanSeconds(format)) {
+            yield new Checked(checked.getDelegatee(), Form.WHOLE_UNITS);
+          }
           if (!isText || namesAUnit(format)) {
             yield new Checked(checked.getDelegatee(), Form.FORMATTED);
           }
@@ -157,11 +168,17 @@ final class StrictScalars extends ValueDeserializerModifier {
               : new Checked(checked.getDelegatee(), Form.ANY_TEXT);
         }
         // No format makes "NaN" a number, and text would get past the bounds on numbers.
-        case REAL, FORMATTED -> checked;
+        case REAL, FORMATTED, WHOLE_UNITS -> checked;
         case CONSTANT -> isText ? checked : checked.getDelegatee();
         case ANY_TEXT, ID -> isText ? checked : new Checked(checked.getDelegatee(), Form.FORMATTED);
         case BYTE -> new Checked(checked.getDelegatee(), Form.FORMATTED);
       };
+    }
+
+    private boolean namesAnotherUnitThanSeconds(JsonFormat format) {
+      return (handledType() == Duration.class && !Set.of("", "SECONDS").contains(format.pattern()))
+          || List.of(format.without())
+              .contains(JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS);
     }
 
     /** A duration's pattern is a unit, and so is the choice between seconds and milliseconds. */

@@ -48,6 +48,7 @@ class JsonFormatsTest {
       Map<Locale, Long> byLocale,
       @JsonFormat(pattern = "yyyy-MM-dd", timezone = "UTC") Map<DayOfWeek, Date> byDay,
       @JsonFormat(pattern = "yyyy-MM-dd") Optional<LocalDate> maybe,
+      @JsonFormat(pattern = "MILLIS") Duration pause,
       TimeZone zone,
       Locale locale) {}
 
@@ -65,6 +66,9 @@ class JsonFormatsTest {
         "'epoch':' '",
         "'scalar':' '",
         "'small':200",
+        "'millis':1700000000000.0",
+        "'pause':1500.0",
+        "'epoch':'18446744073709551621.0'",
         "'zone':'Europe/Berln'",
         "'locale':'2021-02-30'"
       })

@@ -15,11 +15,13 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -70,7 +72,7 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
             file,
             it ->
                 releasesAtAThrow(it)
-                    || (reliesOnCatching(it) && givesBack(it))
+                    || (reliesOnCatching(it) && (givesBack(it) || !loopsAfterCatching(it)))
                     || takesLock(it)
                     || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC)),
         methods(
@@ -156,6 +158,26 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
         || code.stream()
             .dropWhile(it -> !(it instanceof LabelTarget at && handlers.contains(at.label())))
             .anyMatch(FragileMethods::setsSharedState);
+  }
+
+  /** Such a method may swallow one stop after another, and would never end if it were spared. */
+  private static boolean loopsAfterCatching(MethodModel method) {
+    Set<Label> handlers = handlersOf(method).map(ExceptionCatch::handler).collect(toSet());
+    var passed = new HashSet<Label>();
+    boolean caught = false;
+    for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
+      if (element instanceof LabelTarget at) {
+        caught |= handlers.contains(at.label());
+        if (!caught) {
+          passed.add(at.label());
+        }
+      } else if (caught
+          && element instanceof BranchInstruction to
+          && passed.contains(to.target())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean setsSharedState(CodeElement element) {

@@ -107,7 +107,8 @@ class ApplicationLoaderTest {
         "compute",
         "copyOnWrite",
         "future",
-        "caught"
+        "caught",
+        "caughtBelow"
       })
   void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
@@ -128,6 +129,13 @@ class ApplicationLoaderTest {
   @Test
   void codeThatRefillsAStaticFieldIsNotStoppedHalfWay() throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aHugeArrayIsRefusedUnderACatchOfEverything() throws Exception {
+    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderACatch")).isNull();
+    Assumptions.abort("known bug: journal/bugs/stopped-half-way.md");
   }
 
   @Test
@@ -374,6 +382,8 @@ class ApplicationLoaderTest {
         case "copyOnWrite" -> new CopyOnWriteArrayList<>(List.of(1)).removeIf(_ -> refilled());
         case "future" -> CompletableFuture.completedFuture(1).thenApply(_ -> refilled()).join();
         case "flatMap" -> Stream.of(1).flatMap(_ -> Stream.of(refilled())).forEach(_ -> {});
+        case "caughtBelow" -> tryTo("unlocked");
+        case "hugeUnderACatch" -> tryTo("huge");
         case "caught" -> refillAndCatch();
         case "wrapped" -> refillThroughReflection();
         case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
@@ -450,6 +460,19 @@ class ApplicationLoaderTest {
       try (Held _ = () -> busy.set(false)) {
         refill();
       }
+    }
+
+    /** Its caller may count on its returning, and give something back then. */
+    private void tryTo(String work) {
+      try {
+        accept(work);
+      } catch (Throwable ignored) {
+        report(work);
+      }
+    }
+
+    private static void report(String work) {
+      throw new IllegalStateException("failed: " + work);
     }
 
     private void refillAndCatch() {
