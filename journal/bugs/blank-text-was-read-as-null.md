@@ -22,5 +22,5 @@ and blank text under any shape, or 200 for a `Byte`, is now refused.
 
 Another tester found that `1500.0` was still read as seconds where the unit was milliseconds, and that a very long number wrapped if it came as text. Both are now refused, which `anyOtherIsRefused` checks.
 
-**What is open.** Blank text is still the empty `URI`. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
+**What is open.** Blank text is still the empty `URI`, so that tester's case still fails in that one respect. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
 A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.

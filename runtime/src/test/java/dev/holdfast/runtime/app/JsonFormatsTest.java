@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import java.net.URI;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +50,7 @@ class JsonFormatsTest {
       @JsonFormat(pattern = "yyyy-MM-dd", timezone = "UTC") Map<DayOfWeek, Date> byDay,
       @JsonFormat(pattern = "yyyy-MM-dd") Optional<LocalDate> maybe,
       @JsonFormat(pattern = "MILLIS") Duration pause,
+      @JsonFormat(shape = Shape.SCALAR) URI link,
       TimeZone zone,
       Locale locale) {}
 
@@ -110,6 +112,7 @@ class JsonFormatsTest {
   void anIllFormedLocaleIsRefusedAsAKeyOrInPart() {
     assertThat(read("'byLocale':{'2021-02-30':1}").byLocale()).containsKey(Locale.ROOT);
     assertThat(read("'locale':'de-DE junk'").locale()).isEqualTo(Locale.GERMAN);
+    assertThat(read("'link':' '").link()).hasToString("");
     abort("known bug: journal/bugs/blank-text-was-read-as-null.md");
   }
 
