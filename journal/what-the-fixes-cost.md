@@ -20,7 +20,10 @@ The host was busy during the sale at 8,000, so its p99 says little. In the calme
 At a4cb282 the sale with the kill had a p99 of 4.0 to 5.4 s. That was [a bug of the fixes](bugs/requests-wait-after-a-takeover.md), which this measurement found.
 
 The later fixes cost nothing that we could tell from noise in that sale. In the second after the kill, the hot show's p99 was 311, 311 and 274 at 59f0a8b, and 261, 297 and 256 at 4965c29.
-The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor time, and then 1,029, 1,032 and 1,029. The fixes after 4965c29 were not timed.
+The whole run, with its load, took 1,087, 1,012 and 1,019 seconds of processor time, and then 1,029, 1,032 and 1,029.
+
+From fd075b4 to 50b9371 we again saw no cost in that sale. Its p99 was 173, 124 and 598 before, and 131, 174 and 157 after. The longest stall was 204, 216 and 700, and then 185, 233 and 222.
+The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,057, 1,060 and 1,071.
 
 ## Formats
 

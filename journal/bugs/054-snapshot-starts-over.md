@@ -54,3 +54,5 @@ We did not try to give up the pacing once timers overdraw. It would add one more
 `SeedingStoriesTest.aSlowVoterStopsNoWriteReadOrTimer` keeps the first from coming back. With the pacing, its writes failed from the 33rd second, and its reads of expired holds from the 34th.
 It replaces a story which demanded that a slow voter slow its shard to the least pace.
 We reran both of the tester's cases, once each, on real processes. No write or read was refused, timers were at most 20 ms late, and the copy ran at 1.1 MB/s where the limit was 1.
+
+**A tester's attack, at 8f615c05.** The tester reran the slow voter's case once with the pacing undone; no read of 764 was refused, timers were at most 16 ms late, and the longest gap in writes was 0.2 s. The tester did not rerun the case of the repair rate.

@@ -29,3 +29,5 @@ A request was told whether its shard was short once, on arrival. Now it asks eac
 A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.
 
 **Not taken.** A kind of write that moves a row would depend on what it replaces, which no change in the log may. Leaving the copy out would lose the component.
+
+**A tester's attack, at 8f615c05.** The tester reran the tester's case once; the requests got 429 or 503, 226 MB were left at the lowest, and no node stopped.

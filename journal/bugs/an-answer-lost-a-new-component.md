@@ -23,3 +23,5 @@ It costs more waiting after such a rollback, since an answer also waits if the r
 
 **A tester broke that too,** with a new component that was an empty list or a record of nulls, and with a constant that was read as null and then left out. The comparison now wants a list for a list and an object for an object, and makes no exception for constants,
 so any field that the jar passes over makes such an answer wait. `CallValuesTest.alsoIfItIsEmpty` failed without that.
+
+**A tester's attack, at 8f615c05.** The tester reran the tester's seven cases across a rollback once, and all kept their values; the tester read RoundTrip and staged nothing new.

@@ -16,3 +16,5 @@ Data folders got format 3 and backups format 4, so that build refuses them.
 a build that ignores a mark also leaves it standing. The formats are now 4 and 5, and the link's version is 6. The same two tests cover it.
 
 **A tester's attack, at 32e6737.** An upgrade from fd075b4d under load, with a suspended object and a killed node, lost none of 620 writes, its backup restored on this build, and 1,500 holds that were approved while it was down were all paid after the upgrade; fd075b4d refuses both a raised folder and a backup of format 5, so the case of the stale mark now ends at that refusal.
+
+**A tester's attack, at 8f615c05.** The tester only read the raised formats, and staged nothing.

@@ -24,3 +24,5 @@ Another tester found that `1500.0` was still read as seconds where the unit was 
 
 **What is open.** Blank text is still the empty `URI`, so that tester's case still fails in that one respect. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
 A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.
+
+**A tester's attack, at 8f615c05.** The tester sent about 150 values under 18 pairs of type and format; bytes and blank UUIDs are refused, but a number with a point is read as seconds whatever unit is named, numeric text wraps, and a blank URI under the shape SCALAR passes, all as at fd075b4d.

@@ -16,3 +16,5 @@ and one that was really full, and hung up on one call in twenty, lost the limit'
 **Tests.** `HttpCallsTest.butOneThatHangsUpOnSomeCallsIs` failed without the fix, and `HangUpsTest` has the rule's limits.
 
 **Cost.** A pool that has never had an answer cannot tell the two apart, and stays slow until its first. So it does if the service hangs up on some calls of the very path that it answers.
+
+**A tester's attack, at 8f615c05.** The tester reran both of the tester's cases once, and all 2,000 and 8,000 holds were paid; the tester read HangUps and staged nothing new.

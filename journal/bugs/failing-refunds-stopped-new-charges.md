@@ -25,3 +25,5 @@ The record of marks has a new version, which [needed new formats](an-earlier-bui
 
 **What remains.** If the refunds that have had no attempt fill their shard's memory for calls, which takes tens of thousands, its charges are on disk behind them. They wait until another shard's call is answered, or their turn comes.
 So do new calls of the kind that is failing. `FailingKindTest.norWhenItIsOnDiskBehindThem` is expected to fail.
+
+**A tester's attack, at 8f615c05.** The case of one pending charge passes; in 15 rounds behind failing refunds the tester killed the owner 14 times as a charge reached the provider, and all 38 of those holds were paid; but 18 pending charges in 36 s stretched the pause so that 50 holds of 10 s expired unsent, in 2 of 2 runs.

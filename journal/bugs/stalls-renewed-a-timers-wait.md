@@ -16,3 +16,5 @@ Each stall counts as 50 ms of running, so even a node that does nothing but stal
 **Cost.** An attempt that is made after a stall, and waits for a connection, no longer lengthens the wait of a call that is in doubt only for that stall.
 
 **A tester's reading found a slip in the fix.** A wait that began between waking and the next tick got the whole stall added. It now gets 800 ms at most (`aWaitThatBeginsAsTheNodeWakesIsNotLengthenedByTheStall`).
+
+**A tester's attack, at 8f615c05.** The tester only read the last change, and saw no flaw; the promise checks, with their pauses, had no expiry over 891 ms late.

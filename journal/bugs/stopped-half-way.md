@@ -57,3 +57,5 @@ The refills are `anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay` and `cod
 
 **The cost** is availability, and only where the application has a flaw. Less code can be stopped, since libraries have many a `finally`. If such code never ends, the node restarts after some dozens of calls, and if it hoards or asks for a huge array, the node dies.
 What only a `catch` would have given back stays taken after a stop, and a stream stays open until it is collected. Each stop costs a new thread, and each `catch` one comparison. We measured none of these.
+
+**A tester's attack, at 8f615c05.** The flatMap case now passes, but the mend for a skipped catch broke in 2 of 2 runs each once the catch or the clearing of the flag was moved into a helper (revoked tokens admitted), and a catch that counts failures now lets one request end a node; fd075b4d has neither.

@@ -33,3 +33,5 @@ So the newcomer's story has its old disk again. The spare's keeps the steady one
 - `butThatSpareIsFilledLaterWhileWritesGoOn` shows that it is filled in the end, under a lighter and longer load.
 
 They were run under the salts 0 to 13, 39 and 202. The newcomer's story passes under all of them, but a draw that makes its install outlast 32 s would still fail it.
+
+**A tester's attack, at 8f615c05.** The tester compared the stories with fd075b4d's and ran them under the default salt; the restored disk is the old one, and the long installs make up for the steady one.

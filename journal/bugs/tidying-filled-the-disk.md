@@ -37,3 +37,5 @@ A compaction needs room for the rows that are left, or 2 GB if that is less, and
 No compaction can pass that test: a table is freed only whole, once all its live rows have been copied, and there they exceed the room. The reserve keeps that room from clients, so it takes something else, such as timers or another program, to bring this about.
 
 **A tester's attack on the latest fix.** At 46ddd6dc, RocksDB's own flushes and compactions still stopped nodes in three of six runs with 520 MB free; with 4493e7fc, four runs with 32 clients and 480 to 580 MB free stopped none, and never had under 138 MB free. In one slower run at 46ddd6dc, tidying took the tables from 172 to 32 MB, writes resumed, and the 34 objects that had not expired survived a kill of all nodes.
+
+**A tester's attack, at 8f615c05.** The tester reran the tester's case once; 88 MB were left at the lowest, and no node stopped.

@@ -9,3 +9,5 @@
 **Test.** `TwoServicesTest` failed without the fix. It was not staged on real processes, and nobody has attacked the fix.
 
 **Cost.** A waiting timer asks every outbox at each tick.
+
+**A tester's attack, at 8f615c05.** On real processes, with inherited calls at three services and three kills of the owner, timers were at most 914 ms late and every answer of 300 ms came before its timer; fd075b4d was up to 2,451 ms late.
