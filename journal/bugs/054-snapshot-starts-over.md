@@ -43,16 +43,6 @@ and `aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds`.
 **What was tried for voters.** We first gave a voter a fixed term, which doubled after each respite. A shard that keeps growing gains more in a respite than the next term can copy.
 Then writes yielded to a voter that had needed snapshots for 32 s, as to a newcomer, but with [the ration](a-hopeless-newcomer-stopped-its-shard.md) as a least pace. The last two of those stories passed with that.
 
-**Why it was undone.** A tester of the fix found two new bugs, and the first was worse than a copy that stays behind.
-
-- One slow disk stopped a sound majority. Timers that had been set at the earlier rate kept coming due at that rate, and used up [their reserve](timers-wait-for-a-newcomer.md) and then the whole ration.
-  With 50 writes of 100 kB a second, each of which set a timer, no write succeeded for over 26 s, reads were refused, and timers fired 22 s late. Without the pacing, the two sound nodes carried that load with timers 19 ms late.
-- A snapshot that writes yield to needs no credit, so after 32 s every voter's copy escaped `--repair-rate`, even in a shard with no writes.
-
-We did not try to give up the pacing once timers overdraw. It would add one more mechanism, and one bad disk would still slow a sound majority.
-
-`SeedingStoriesTest.aSlowVoterStopsNoWriteReadOrTimer` keeps the first from coming back. With the pacing, its writes failed from the 33rd second, and its reads of expired holds from the 34th.
-It replaces a story which demanded that a slow voter slow its shard to the least pace.
-We reran both of the tester's cases, once each, on real processes. No write or read was refused, timers were at most 20 ms late, and the copy ran at 1.1 MB/s where the limit was 1.
+**Why it was undone.** A tester of the fix found two new bugs. [One slow voter stopped a sound majority](a-slow-voter-stopped-a-sound-majority.md), which is worse than a copy that stays behind, and [a voter's copy escaped the repair rate](a-voters-copy-escaped-the-repair-rate.md).
 
 **A tester's attack, at 8f615c05.** The tester reran the slow voter's case once with the pacing undone; no read of 764 was refused, timers were at most 16 ms late, and the longest gap in writes was 0.2 s. The tester did not rerun the case of the repair rate.

@@ -16,9 +16,7 @@ when 24 objects each removed five such entries of 3 MB, three nodes with heaps o
 `aTurnWhoseOwnWritesAreTooLargeStillFails` shows that the attempts end. In the tester's case all 24 requests now succeed, every copy is there once, and no node dies.
 So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the removing, at 256 MB, while a node was killed.
 
-**The copies outran the disk's reserve.** Found by a tester of the fix. Three requests each removed 45 such values of 3 MB, and went on writing some 300 MB after the disks were short, until the nodes stopped.
-A request was told whether its shard was short once, on arrival. Now it asks each time that it runs, so it gets 429 after at most one more entry, and goes on from there when it is repeated.
-`RollbackTest.aRequestSavesNoMoreCopiesOnceItsShardIsShortOfDisk` was seen to fail without that. In the tester's case the tables now grow by 71 MB, no request succeeds on the short disks, and no node stops.
+**The fix caused a bug,** which is mended: [a request's copies outran the disk's reserve](retired-copies-outran-the-reserve.md).
 
 **Still open,** each with a test in `RollbackTest` that is expected to fail.
 

@@ -20,7 +20,6 @@ A call that was first sent after the timer's time does not count, so no timer wa
 
 **One test had to be staged anew,** with its assertions unchanged. `ManyTimersTest.timersThatAnAnswerSendsBackKeepTheirOrder` left a repeat unanswered for ever, and relied on its timers passing it.
 
-**The fix shut a show,** as a tester of it found. A provider refused 600 charges with error pages of 60 kB. Those that found no room counted as missed answers, and their repeats starved among the others at 50 a second, for over 90 s.
-The transport now skips the body of a response that is no answer (`HttpCallsTest.anErrorPageNeedsNoRoom`). A missed call's repeat is urgent, and a call that fails no longer sets room aside (`MissedAnswersTest.notEvenIfHundredsOfThemAreLarge`).
+**The fix caused a bug,** which is mended: [large error pages shut a show](error-pages-shut-a-show.md).
 
 **A tester's attack, at 8f615c05.** The case of error pages now expires on time; 2,000 approvals of 60 or 400 kB, some beside error pages as large and some finding no room, were all paid, with the show settled up to 6.6 s late, in one run of each of three mixes.

@@ -12,6 +12,6 @@
 
 **Cost.** A year before 1 is now written with a minus sign under such a pattern, where it was written as a year of the era before.
 
-**A tester sent dates under 33 pairs of type and pattern,** and found one wrong: a `java.util.Date` in a map with keys of `java.time` was written with a weekday for its year. Only the innermost type counts now, and `JsonFormatsTest` has that case.
+**A tester sent dates under 33 pairs of type and pattern,** and found [one wrong](a-date-got-a-weekday-for-its-year.md), which is mended.
 
 **A tester's attack, at 8f615c05.** The tester's case passes, and a pattern on an Optional, an array, a map of lists and a Date under LocalDate keys was read and written rightly.

@@ -21,7 +21,6 @@ a record that is written as an array, and a new constant that an enum read as it
 **The second fix** asks Jackson instead. The jar writes what it has read as JSON again, and the answer waits unless all its values are still there (`RoundTrip`). Four more tests in `CallValuesTest` failed without that, and the tester's case now holds.
 It costs more waiting after such a rollback, since an answer also waits if the round trip only changes a value's form, as it may for a time or a set.
 
-**A tester broke that too,** with a new component that was an empty list or a record of nulls, and with a constant that was read as null and then left out. The comparison now wants a list for a list and an object for an object, and makes no exception for constants,
-so any field that the jar passes over makes such an answer wait. `CallValuesTest.alsoIfItIsEmpty` failed without that.
+**A tester broke that too,** with [components that were empty](a-round-trip-dropped-empty-values.md). That is mended.
 
 **A tester's attack, at 8f615c05.** The tester reran the tester's seven cases across a rollback once, and all kept their values; the tester read RoundTrip and staged nothing new.

@@ -5,15 +5,13 @@
 **How it showed.** A review found that the rows of [idempotency keys](014-another-body-gets-the-first-answer.md), the log and the history of schemas had changed with no version raised. By its code, an earlier build
 would answer a true repeat with 422. On real processes it did not get so far, and stopped with a stack trace.
 
+**Cause.** The fixes that changed those bytes left the formats as they were, so nothing told an earlier build to keep out.
+
 **Tests.** `DataFolderTest.aFolderOfTheFirstFormatIsReadAndThenShutToTheBuildsThatWroteIt`, and `BackupFolderTest.aBackupOfTheFormatBeforeIsReadAndOneOfTheNextIsRefused`.
 
 **Cost.** The only way back to an earlier build is a backup that it made.
 
-**It happened again.** The mark of [untried calls](expiry-behind-a-backlog.md) was added with no new format. A tester went back to 59f0a8b, which sent those calls and left the mark, and on the return 570 of 1,500 approved holds expired.
-Data folders got format 3 and backups format 4, so that build refuses them.
-
-**And once more.** When the marks [gained exceptions](failing-refunds-stopped-new-charges.md), we let each build ignore the other's record, and raised no format. A tester of that fix went back to fd075b4 and forward again, and 800 of 1,500 approved holds expired:
-a build that ignores a mark also leaves it standing. The formats are now 4 and 5, and the link's version is 6. The same two tests cover it.
+**It happened twice more,** with [the mark of untried calls](a-stale-mark-expired-approved-holds.md), and each time approved holds expired.
 
 **A tester's attack, at 32e6737.** An upgrade from fd075b4d under load, with a suspended object and a killed node, lost none of 620 writes, its backup restored on this build, and 1,500 holds that were approved while it was down were all paid after the upgrade; fd075b4d refuses both a raised folder and a backup of format 5, so the case of the stale mark now ends at that refusal.
 

@@ -17,10 +17,7 @@
 **A format switched the checks off.** A tester of the clients found that on real processes at fd075b4. Any `@JsonFormat` admitted a number for a time, or blank text for no value, and an unknown time zone was read as GMT.
 A format now loosens the check only as far as the form that it names, and an unknown zone or an ill-formed locale is refused (`StrictScalars`). `JsonFormatsTest.anyOtherIsRefused` failed without that. The cost is a 400 for bodies that were accepted before.
 
-**That refused numbers whose unit an author had named,** as a tester of it found: a `Duration` with the pattern `SECONDS`, or an `Instant` in milliseconds. A service's answer with one was never handled. Those are read again (`aNumberIsReadInTheUnitThatIsNamed`),
-and blank text under any shape, or 200 for a `Byte`, is now refused.
-
-Another tester found that `1500.0` was still read as seconds where the unit was milliseconds, and that a very long number wrapped if it came as text. Both are now refused, which `anyOtherIsRefused` checks.
+Testers of that mend found three more bugs: [numbers in a named unit were refused](numbers-in-a-named-unit-were-refused.md), [some shapes still switched the checks off](some-shapes-switched-the-checks-off.md), and [a point turned a named unit into seconds](a-point-turned-a-unit-into-seconds.md).
 
 **What is open.** Blank text is still the empty `URI`, so that tester's case still fails in that one respect. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
 A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.

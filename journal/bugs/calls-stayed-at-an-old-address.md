@@ -18,9 +18,7 @@ After an answer, dials go to that address for as long as the name has it, and ca
 
 A greatest age for connections would have cost a healthy provider thousands of handshakes a minute. A probe with a copy of a call could have been approved with nobody to hear it.
 
-**The connection was closed before its try.** Found by a tester of the fix. With one call waiting, the next failure came so long after the connection was made that the new front had closed it as idle, every time. So the call never followed the name.
-Now the call whose failure begins the trial is held back until the connection comes, and is the one that is tried there. It is held for a tenth of its time-out at most, or a second if that is more. A slower connection is left for the next failure, as before.
-`ScoutTest.theCallThatBeginsATrialIsTheOneThatIsTriedAgain` was seen to fail without that, and the test after it checks the bound. The cost is that wait, for one call that has already failed twice, every ten seconds while the other address is silent.
+**The third [left a lone call behind](the-scout-was-closed-before-its-try.md),** which is mended.
 
 **Tests.** `ScoutTest`, `OutagesTest`, and `HttpCallsTest.connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne` with the one after it.
 With no trial ever begun, that test and `ScoutTest.callsFollowANameThatHasMovedAndNoAnswerThereIsDropped` failed. The other two of `ScoutTest` failed on the second mend.

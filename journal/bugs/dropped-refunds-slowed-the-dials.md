@@ -8,8 +8,7 @@
 
 **Cause.** A new connection that ends with no word looks like [a service at its limit](a-short-time-out-slowed-the-dials.md), so each such refund brought the pool back to ten dials a second.
 
-**What we tried first.** Closing a new connection stopped counting while the service also hung up on old ones. A tester broke that both ways. A provider without keep-alive has no old connections,
-and one that was really full, and hung up on one call in twenty, lost the limit's protection.
+**What we tried first.** Closing a new connection stopped counting while the service also hung up on old ones. A tester broke that both ways, with [a provider that has no keep-alive](dropped-refunds-without-keep-alive.md) and with [one that was really full](hang-ups-undid-the-dial-limit.md).
 
 **Fix.** `HangUps` goes by the call's path, without the parts that vary. A path on which connections are closed again and again, while another is answered, is taken to be the cause, and slows no dial.
 

@@ -15,7 +15,4 @@ In the same trial, all 5,000 had their views within 25 s.
 **Cost.** A client opens at most 16 watches at a node in the time that one takes to open. If hundreds of its watches wait for a stuck shard, they use the turns up at 32 a second for each node, and its other watches take seconds longer to connect.
 A client that cannot make even 32 handshakes a second for each node could still choke.
 
-**Still open: stuck watches delay healthy ones.** Found by a tester of the fix. One client had 8,000 watches, and two of five nodes were paused. Of the 4,999 whose shows went on, 25 had not reconnected after 45 s.
-In our runs all had done so after 9 s with 3,000 watches, and after 15 s with 5,000. The likely cause is that a watch which gets no turn in five seconds goes to the back of a queue, so its wait has no bound.
-`HoldfastTest.aWatchThatHasWaitedLongForATurnKeepsItsPlace` shows that, and is expected to fail. No mend was tried. Keeping the place may not be enough, since a watch cannot tell a stuck shard from a paused node, and so shuns healthy nodes too.
-The turns stay, because without them a crowd of watches never connected at all, though every node was well.
+**The fix caused a bug,** which is open: [stuck watches delay healthy ones](stuck-watches-delay-healthy-ones.md).

@@ -14,7 +14,6 @@
 
 **Cost.** A service that sends without pause can keep its thread for 64 MiB at a time, where it was 1 MiB.
 
-**A tester of that fix found its sibling over HTTP/1.1.** One pass hears of only 4,096 sockets, so with 6,000 calls on one thread some timers still passed their answers. `Looks` now takes a pass for each 1,024 sockets.
-`LooksTest` checks only that it takes more passes. That makes a probe of such a thread a little slower.
+**It had [a sibling over HTTP/1.1](one-look-missed-sockets.md),** which is mended too.
 
 **A tester's attack, at 8f615c05.** The tester reran the case of 6,000 sockets once, and no timer passed its answer in its three rounds; nothing new was staged.

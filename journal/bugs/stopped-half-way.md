@@ -24,16 +24,8 @@ The other spares a method that calls `clear` on a field's collection, or assigns
 A tester found that this missed factories such as `ConcurrentHashMap.newKeySet()`, which now count. A tester of the clients then found that it missed a set from a library, or one that passes through a local variable.
 So any assignment to a field of a collection's type counts too, if the method calls anything afterwards. Such a method can no longer be stopped if it spins or hoards.
 
-**A tester broke that rule in two ways** at d6ab838, and both are mended.
-
-- A pause that never ends is not harmless to code that counts on every call ending. An authenticator cleared its "refreshing" flag after a `catch (Throwable)`, which the stop skipped, and it never refreshed again.
-  A method that catches `Throwable` or `Error`, and afterwards sets a field or uses a concurrent object, is now spared. We first spared every such `catch`, which let a loop that swallows the stop spin for ever.
-- Nothing was stopped within `Stream.flatMap`, which catches `Throwable` only to close a stream, so one request could end a node. Closing a stream now spares no method of the JDK's either.
-
-The tests are the case `caught` of `codeThatHoldsALockIsNotStoppedHalfWay`, which used to demand the stop, and `codeWithinAFlatMapIsStillStopped`. A flag that is cleared with no `finally` and no such `catch` still stays set after a stop, as it does after any `Error`.
-
-**Another tester broke that mend** at 8f615c0 by moving the `catch`, or the clearing of the flag, into a method of its own. So every method that catches `Throwable` or `Error` is now spared, unless it loops back after the `catch` and gives nothing back itself (the case `caughtBelow`).
-Nobody has attacked that. **It has a cost that is open:** a huge array is no longer refused under such a `catch`, so one request to an authenticator with that flaw ends its node, where fd075b4 answered 401. We chose that over a wrong answer.
+**Testers broke that rule in three ways,** and each is mended. [A skipped `catch` admitted revoked tokens](a-skipped-catch-admitted-revoked-tokens.md), [also from a method of its own](a-catch-in-another-method-was-skipped.md), and [nothing was stopped within `flatMap`](nothing-was-stopped-within-a-flat-map.md).
+Nobody has attacked the last mend for a `catch`. **It has a cost that is open:** a huge array is no longer refused under such a `catch`, so one request to an authenticator with that flaw ends its node, where fd075b4 answered 401. We chose that over a wrong answer.
 Throwing an `OutOfMemoryError` that the `catch` does get is left to try. `aHugeArrayIsRefusedUnderACatchOfEverything` is expected to fail.
 
 **What is left** is code that changes shared state in several steps while nothing keeps other threads from reading it, such as a set that one method empties and another fills.

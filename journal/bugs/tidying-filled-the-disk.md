@@ -27,9 +27,7 @@ So was `ShortDisksTest.writesAreRefusedWithoutWaitingForAReviewAndAnnouncementsF
 
 **The cost.** Every five minutes, a node that is very short may read as many bytes of live rows as it has free. Writes are refused sooner, by twice the rows in memory: at most 128 MB on an idle node, and about 900 MB on one whose store is far behind. A node has one more thread. No format changes.
 
-**Tidying wrote two copies.** Found by a tester of the fix. Three idle nodes held 476 MB each and had 590 MB free, and all stopped in the tidying. It merges the upper tables, and then rewrites the result with the last level.
-Dead tables are freed at 128 MB a second, so on a fast disk those of the first pass were still there during the second. Now they are freed at once while a tidying runs. In the tester's case 88 MB were then left at the lowest, and no node stopped.
-`TidyingTest.theTablesThatItReplacesAreFreedAtOnceAndNotBitByBit` was seen to fail without that. The cost is that freeing a large table can hold up the syncs of a node that is already short.
+**Tidying [wrote two copies](tidying-wrote-two-copies.md),** and could still stop an idle node. That is mended.
 
 **What is left.** The last 256 MB of the reserve are fixed. They must hold what is written in 50 ms, or in a second if that is over 1 GB, and the entries that the store has yet to get. We could not write fast enough to overrun them.
 A compaction needs room for the rows that are left, or 2 GB if that is less, and 64 MB besides. With less, the room of deleted rows does not come back until more are deleted or an operator makes room.

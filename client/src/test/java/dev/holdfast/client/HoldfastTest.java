@@ -663,7 +663,7 @@ class HoldfastTest {
       mayReturn.complete(true);
       wire.close();
     }
-    Assumptions.abort("known bug: journal/bugs/java-watches-choke-on-handshakes.md");
+    Assumptions.abort("known bug: journal/bugs/stuck-watches-delay-healthy-ones.md");
   }
 
   private static void awaitBody(Socket socket) throws IOException {
