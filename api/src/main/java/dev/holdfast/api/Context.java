@@ -23,10 +23,11 @@ import java.util.function.Supplier;
  * those. A record's components may also be null, or a {@code List}, {@code Map} or {@code Optional}
  * of stored values.
  *
- * <p>An {@code Optional} may not be null, and records may nest 100 deep. Whatever is accepted reads
- * back the same on any node, even text that is cut in the middle of a surrogate pair. A value is
- * copied as it is stored, so changing an array afterwards changes nothing. One that would not read
- * back the same is refused, as when a record's constructor would change its own result again.
+ * <p>An {@code Optional} may not be null, and records may have 64 components and nest 100 deep.
+ * Whatever is accepted reads back the same on any node, even text that is cut in the middle of a
+ * surrogate pair. A value is copied as it is stored, so changing an array afterwards changes
+ * nothing. One that would not read back the same is refused, as when a record's constructor would
+ * change its own result again.
  *
  * <p>Components and enum constants are matched by name, and a later version may add, reorder and
  * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the
@@ -47,9 +48,10 @@ public interface Context {
   /**
    * Returns a name that changes whenever an operator restores a backup or accepts a loss, and so
    * may have taken this object's state back in time. It is empty until then, and afterwards has up
-   * to 40 letters, digits and dots. No name is ever used again. It cannot see one thing: old disks
-   * put back on all nodes together with a reboot, as when virtual machines are rolled back to
-   * snapshots. That looks like a power cut, so operators must restore a backup instead.
+   * to 40 letters, digits and dots. No name is ever used again. It cannot see a rollback of disks
+   * that nothing notices: when all of a shard's go back together with a reboot, and either lose
+   * only the last few seconds or take the coordinator back with them. That looks like a power cut,
+   * so operators must restore a backup, and never roll machines back to snapshots.
    *
    * <p>Counters go back with the state, while clients and services remember the numbers that they
    * were given. So an id that must never be given out twice needs this name beside the number.
@@ -83,7 +85,7 @@ public interface Context {
    * Declares a map, which may be larger than memory.
    *
    * @param keyType {@code Integer} or {@code Long}, in numeric order, or {@code String}, in the
-   *     order of its code points
+   *     order of its code points and of at most 1,024 bytes in UTF-8
    */
   <K, V> OrderedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType);
 

@@ -10,9 +10,9 @@ import java.util.function.Function;
  * gives it a path.
  *
  * <p>A feed is a <b>view</b> and the <b>changes</b> to it, each of which raises its version by 1.
- * The owner sends a change once to each node that has watchers, and only once it is saved. That
- * node, the <b>relay</b>, keeps a copy of the view and serves its own watchers from it, so that the
- * object does the same work for one watcher as for fifty thousand.
+ * Once a change is saved, it is sent once to each node that has watchers. That node, the
+ * <b>relay</b>, keeps a copy of the view and serves its own watchers from it, so that the object
+ * does the same work for one watcher as for fifty thousand.
  *
  * <ul>
  *   <li>A watcher's first message is the whole view, as fresh as a read begun when it connected.
@@ -26,10 +26,12 @@ import java.util.function.Function;
  *   <li>A relay whose view has a component that the owner's lacks, as in a rolling upgrade, sends
  *       its watchers away and refuses new ones with 503. So do all relays while the owner's jar
  *       cannot read a value that the view is made of.
+ *   <li>A relay that has lost touch with the object's replicas sends its watchers away, so that
+ *       they can connect to another node.
  * </ul>
  *
  * @param <V> the view: a {@linkplain Context stored value} of at most 8 MiB
- * @param <C> a change: a stored value too
+ * @param <C> a change: a stored value of at most 1 MiB
  */
 public sealed interface Feed<V, C> {
   /** Returns what distinguishes this feed from all else that its object declares. */

@@ -12,13 +12,14 @@ import java.time.Duration;
  *
  * <p>A timer may be the time-out of a {@linkplain Calls call}. It does not pass an answer that has
  * come. After a change of owner or a stall it also waits for the object's open calls to be answered
- * again: for most of a second, or for as long as it takes to repeat a backlog of calls. A request
- * never passes a timer that was over 900 ms late when the request came.
+ * again: for most of a second, or for as long as it takes to repeat a backlog of calls. It waits,
+ * too, while it or an answer needs another jar. A request never passes a timer that was over 900 ms
+ * late when the request came.
  */
 public interface Timers {
   /**
    * Sets the timer called {@code name} to fire {@code delay} after {@link Context#now}, in place of
-   * any timer of that name.
+   * any timer of that name. A name may have 1,024 bytes in UTF-8.
    */
   void set(String name, Duration delay);
 
