@@ -117,6 +117,6 @@ were only weighed, or tried and thrown away.
 - [Notebooks](notebooks.md): checking deletion, listing, questions, upgrades and both clients under faults.
 - [Separate machines](separate-machines.md): clocks, cold memory and power cuts.
 - [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
-- [Bugs found from outside](bugs): a hundred that were reproduced at fbaa771, and those that their fixes led to, each in a file of its own.
+- [Bugs found from outside](bugs): a hundred that were reproduced at fbaa771, and those that their fixes led to, each in a file of its own. The first hundred are numbered.
 - [The work on batches](the-work-on-batches.md): a rewrite that never passed CI, where it is kept, and which of its fixes came over.
 - [What the fixes cost](what-the-fixes-cost.md): speed, formats and availability, before and after those bugs were fixed.

@@ -5,6 +5,8 @@
 
 **How it showed.** Under faults, 182 of 120,568 holds expired and were refunded, although the provider had answered half a second or more before their time.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The causes.** A new owner fired overdue timers before it had repeated the calls that it inherited. A fenced owner dropped the answers that it had, or got
 later. An owner that woke from a pause fired timers before it had read its sockets.
 

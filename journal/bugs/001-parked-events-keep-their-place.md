@@ -4,6 +4,8 @@
 
 **How it showed.** A show was suspended while its charges were approved, and resumed a second before the holds' time. Of 2,000 holds, 90 expired and were refunded.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A retry took one event for each wait at the gate, and timers that came due meanwhile ran at once.
 
 **Fix.** A `Replay` goes through the parked events in batches of 256: answers, then messages, then timers. Until it ends, the object's timers wait, also those that were

@@ -4,6 +4,8 @@
 
 **How it showed.** Of 150,000 holds that came due in an outage, 115,623 were still held a second after the show answered again, and buyers were told "taken".
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** A new owner served at once, and requests ran between the batches of timers.
 
 **The fix.** `WaitingRoom` holds requests outside the mailbox, within the same bounds on memory. It applies at all times, and not only after a takeover. Timers that come
@@ -18,5 +20,5 @@ If the window is full, an object that has no timers at all is let through. Messa
 
 **A second review** found two ways to see an overdue timer, and mended both. `TimeOutStormTest` found that a request which was in the mailbox at a resume ran before the parked timers; such requests are now refused
 (`ReplayTest.norDoesOneThatIsInTheMailboxAtTheResume`). And a timer that found no thread to spare was moved on by two seconds, so requests passed it. It now stays due, and is tried again after 200 ms
-(`OverdueTurnsTest.aTimerThatFindsNoThreadIsStillWaitedForByRequests`). The cost is that its object's requests wait meanwhile. A timer that waits for another jar is still passed, since that jar may never come.
-So is one whose own turn has not been saved yet, because nobody has been told of that turn.
+(`OverdueTurnsTest.aTimerThatFindsNoThreadIsStillWaitedForByRequests`). The cost is that its object's requests wait meanwhile. A timer that waited for another jar was passed too, until [a later fix](a-waiting-timer-did-not-look-late.md).
+One whose own turn has not been saved yet is still passed, because nobody has been told of that turn.

@@ -4,6 +4,8 @@
 
 **How it showed.** A handler cleared a derived field, and `request.query` then threw. The instance stayed, and a room was booked twice.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Undoing a turn discarded the instance only if the turn had written or sent something.
 
 **Fix.** It always does. A route that declares its body's type reads the body before the handler begins, and refuses a malformed one without a throw. So bad holds do not rebuild a hot show.

@@ -6,6 +6,8 @@
 first constant, `1e999` as infinity, `5` as five seconds, and the keys `"1"` and `"01"` merged. An `OffsetDateTime` lost its offset, and a call sent a
 record that was a map's key as its `toString()`.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **Cause.** We had turned off `ALLOW_COERCION_OF_SCALARS`, and believed that it covered everything.
 
 **Fix.** Settings remove a few of these. `StrictScalars` checks the token before Jackson's reader sees it, and stands aside for a time with a
@@ -21,4 +23,4 @@ reader of `OptionalDouble` to no modifier, so that one is replaced.
 
 **Review.** Its script passed on real processes, and its test fails without `StrictScalars`. Of over a hundred more forms, four still became another value, and are now refused
 (`JsonCoercionTest`): seconds beyond a `long` under `@JsonFormat`, where `1e100` read as 1970; the `Byte` key `"200"`, which read as -56; `"1.0"` and `"1.00"` as keys of a sorted map; and Base64 for a `double[]`.
-A lone key may still be spelt loosely, such as `"+1"`, and a `StringBuilder` still takes a number.
+A lone key may still be spelt loosely, such as `"+1"`, and a `StringBuilder` still takes a number. That is open, and `JsonCoercionTest.aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused` is expected to fail.

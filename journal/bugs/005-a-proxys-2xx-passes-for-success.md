@@ -4,6 +4,8 @@
 
 **How it showed.** A firewall's empty 202, or a maintenance page's 200 of JSON, was reported as a success, with nothing saved.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Only refusals were marked as the object's own.
 
 **Test.** `HoldfastTest.aProxysOwnPageIsNoSuccess`, `holdfast.test.js` and `GatewayTest.aSuccessIsMarkedAsTheClustersOwn`. The scripted nodes of both

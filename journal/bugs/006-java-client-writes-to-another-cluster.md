@@ -5,6 +5,8 @@
 **How it showed.** A node left, and a node of another cluster got its address. An idle client used its old map, and reported a success that its own
 cluster never saw.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Nothing in a request or a map said which cluster it was of.
 
 **Fix.** `Doorstep` checks `Holdfast-Cluster` before the authenticator is asked. The client never takes a map of another cluster. The address may also

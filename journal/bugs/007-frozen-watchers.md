@@ -5,6 +5,8 @@
 **How it showed.** Four nodes split into halves, or one node of seven lost its links to an object's three replicas. The object went on changing.
 A minute later the watchers on the far side still had the old view, with heartbeats arriving, on a node that was ready.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** A relay sat out 503s for ever, and `Reachability` judged only whole nodes. These nodes still heard half of their peers.
 
 **The fix.** `Feeds` asks `Reachability` about the shard of each topic that has been silent for 20 s, and `Reachability` pings that shard's voters if they are

@@ -5,6 +5,8 @@
 **How it showed.** A total was set to 500 without a publish, and then "add 1" and "set to 7" were published. Listeners had 1 where the truth was 501.
 In the same way, watchers got lines that were written while the view was withdrawn.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** To spare watchers a whole view, a relay tried the new stamp's changes on its old copy, and showed them if the end matched the owner's view.
 A fold that ends well can still pass through a false state.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A turn published "closed" and withdrew the view. Up to 77 later changes reached a watcher, and even a cheap view leaked at three changes a second.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** A turn looked only within a budget of a thousandth of the object's time. It also skipped the look when the owner knew of no relay, as after a takeover,
 and yet stored its changes for relays to fetch later.
 

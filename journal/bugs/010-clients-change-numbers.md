@@ -5,6 +5,8 @@
 **How it showed.** TypeScript read 1234567890123456789 as …800, and saved that back. Java rounded a `BigDecimal` to 16 digits in views, changes and
 refusals.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **Cause.** `JSON.parse` makes a double of every number, and so did the tree through which Java read those three.
 
 **Fix.** Java reads them straight from their bytes, and reads a decimal of no declared type as a `BigDecimal`. TypeScript gives a `bigint` for a whole

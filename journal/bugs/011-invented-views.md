@@ -4,6 +4,8 @@
 
 **How it showed.** A new jar added the price to a view. During the rolling upgrade, the upgraded node showed `price: 0` where 500 was stored. Neither jar makes that view.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** The relay read the owner's view by the rule for stored values, which fills in defaults. It did the same with changes.
 
 **The fix.** `Subscription` compares the schemas before it takes a view (`Schema.isCoveredBy`). A change that lacks a component is not shown, and watchers get the whole view

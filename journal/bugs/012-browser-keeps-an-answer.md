@@ -4,6 +4,8 @@
 
 **How it showed.** Chromium gave a handler's old 410 to a plain `fetch()`, after a confirmed write.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** No answer said anything about caching, so HTTP let any cache keep it.
 
 **Test.** `GatewayTest.noCacheMayKeepAnAnswer`.

@@ -4,6 +4,8 @@
 
 **How it showed.** The answer to `parked --drop` was lost, the command asked the next node, and the next saved message was gone.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** All the messages from one sender had the same name.
 
 **Fix.** They still share one notice, under the same key as before. A drop goes ahead only if the notice names exactly that message.

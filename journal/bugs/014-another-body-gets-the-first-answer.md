@@ -4,6 +4,8 @@
 
 **How it showed.** A hold for another seat, with a buyer's name chosen to match the checksums, got the first hold's 201.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Requests were compared by two CRCs, which are linear.
 
 **Fix.** The digest shares a field with the caller's, whose length tells a new row from an old one. Old rows are still compared by their CRCs until

@@ -4,6 +4,8 @@
 
 **How it showed.** Two timers whose names differed only in half a surrogate pair were parked, and one never fired.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **Cause.** UTF-8 turned both halves into `?`, so the second notice replaced the first.
 
 **Fix.** Besides the encoding, a retry now uses the key that it found, and does not make it again from the name. So a notice that an earlier build wrote can still be retried.

@@ -4,6 +4,8 @@
 
 **How it showed.** With real threads, a watcher whose view was "a" was shown a change that had been made from "aS".
 
+**Found by** the search for broken promises at fbaa771, which reproduced it in a unit test. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** The loop dropped a queued view for a newer one, and another thread took the change behind it before the loop had dropped that too.
 
 **The fix.** No order of dropping matters any more, since the change no longer fits. The newer view is also queued before the old entries are removed,

@@ -4,6 +4,8 @@
 
 **How it showed.** Runs that each overwrote 55 MB never reached a checkpoint. The tenth restart left all three nodes dying at every start, and with 256 MB it was the third.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** The log did not say which entries were durable. So a start could fold none, held all of them twice, and copied all of them forward in one burst.
 
 **The fix.**

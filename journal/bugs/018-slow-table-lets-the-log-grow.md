@@ -4,6 +4,8 @@
 
 **How it showed.** A node's table did not sync while 300 MB of overwrites arrived. It counted as well throughout, and after a kill it died at every start.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Folds of overwrites need no table, so they went on, and nothing else looked at a checkpoint that did not end.
 
 **The fix.** When a checkpoint has taken ten silences (6 s) and the log has since grown by three checkpoints' worth (192 MB), `Copies` has no room, and the node sends no heartbeats.

@@ -4,6 +4,8 @@
 
 **How it showed.** The lone member's disk was full for a moment, and it went on serving. At its next restart a shard's epoch went from 3 back to 2, and no node would start.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** ZooKeeper answers a failed write with a new election, and then appends behind the torn record. A restart reads only as far as that record.
 
 **Fix.** `MarkingLog` halts the process when an append, a sync or a change of files fails. It does not unwind first, since closing the log would write its buffer a second time.

@@ -6,6 +6,8 @@ proves it from its own disk or memory leaves a notice in the coordinator, which 
 **How it showed.** Repair moved a shard to two other nodes, and more writes were saved. Everything was killed, and the coordinator's folder from before the repair was put back.
 The replaced voters reopened the shard with five writes of ten, and the others deleted their copies, because the record left them out.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **Cause.** The member logged that its disk was behind its mark, erased the mark and served. Nodes compared only the epoch of their log with the record's, and a change of replicas does not raise the epoch.
 
 **Fix.**

@@ -4,6 +4,8 @@
 
 **How it showed.** A node's data folder and run folder were put back to copies. It was trusted, formed a majority with a lagging node, and five of eight writes were gone.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** A mark was believed wherever it came from, within one boot.
 
 **The fix.** A mark is sealed with its file's device and inode, so a copy is void. A snapshot of a volume brings back the inode too, so a mark outside tmpfs never

@@ -4,6 +4,8 @@
 
 **How it showed.** A loss was accepted with every write on one node. That node restarted without its volume before it had filled the others. The shard opened empty, and stayed so when the volume returned.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The waiver was a flag, and under it any log passed.
 
 **Fix.** `ShardRecord.waiver` is a log point. If no voter reaches it, `status` says again that a majority is lost. The shard reopens by itself when the volume returns, or by another `accept-loss`.

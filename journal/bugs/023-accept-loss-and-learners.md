@@ -4,6 +4,8 @@
 
 **How it showed.** The three voters lost their disks while a learner with every write was restarting. The command said that no copy was left, and the shard opened empty.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** `ShardHealth` waited for silent voters only, though `Survivors` would have used the learner.
 
 **Fix.** A silent learner makes the shard "waiting for nodes", which `accept-loss` leaves alone.

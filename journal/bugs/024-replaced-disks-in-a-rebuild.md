@@ -4,6 +4,8 @@
 
 **How it showed.** Two followers got new disks and more writes were saved. The coordinator was lost with the owner's disk, and the two old disks were put back. The shard reopened with five writes of ten, and `status` exited with 0.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The owner and a new disk can give that disk its seat between them, so the other disks need not know. Two old disks of three then look like a sound majority. A bystander's roster did know, and the rebuild overwrote it.
 
 **Fix.** Under a provisional record T3 allows no lost voter, and `status` has a condition of its own for that. `Conflicts` compares each roster with the reports. It heeds only rosters of the record's own generation,

@@ -5,6 +5,8 @@
 
 **How it showed.** Every node was rebooted on a snapshot from its previous run. Ten writes were saved and five read, and nothing said so.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** A reboot takes the mark away, and then the disks are compared only with each other.
 
 **The fix.** A disk notes each run before the coordinator counts it, so a counted run on this very disk of which it has no note proves that it is old (`RunNote`).

@@ -4,6 +4,8 @@
 
 **How it showed.** A zone was down for longer than the repair's grace, and came back. Up to 8 of 24 shards kept two copies in one zone, with the balancer at rest.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Repair must double up while a zone is away, and the balancer moved replicas only for load.
 
 **Fix.** `ReplicaMoves` moves a follower's copy out of a zone that has two, to the emptiest node of a zone that has fewer. Hot shards are moved too. No other move narrows a spread, so the moves end.

@@ -4,6 +4,8 @@
 
 **How it showed.** Two of three nodes were lost, one was added, and the loss was accepted. The new node died before it had its copy. `status` said to wait, and `accept-loss` did nothing.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** `ShardHealth` never called a majority lost under a waiver, though with most seats barred no barrier can become durable.
 
 **Fix.** Under a waiver, a majority is lost if the seats that are not barred are none.

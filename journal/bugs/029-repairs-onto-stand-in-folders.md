@@ -4,6 +4,8 @@
 
 **How it showed.** Three of five nodes ran without their volumes during a rebuild. Two outages later, healthy shards had most of their copies on those folders. Mounting the volumes shut 3 of 7 shards.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Only the balancer held still.
 
 **Fix.** `Repair` passes those nodes over, and all nodes while it has yet to hear of some shard's record after a rebuild. By R7 every shard of a missing volume stays provisional, so none of them writes to such a folder either.

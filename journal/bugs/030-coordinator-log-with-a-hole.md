@@ -4,6 +4,8 @@
 
 **How it showed.** An earlier file of one member's log was cut short. Its last file still reached the mark, so it voted, and answered a fresh read with an old record.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** ZooKeeper takes the end of any file for a torn write and goes on with the next. It notices that its digests differ, but only logs that.
 
 **Fix.** `Replay` refuses a copy if a digest differs, or if the transactions' numbers skip. Numbers cannot show that the end of an epoch is missing, and digests are not compared

@@ -4,6 +4,8 @@
 
 **How it showed.** A rebuild went ahead with `--lost n3`, and left a shard shut. n3 was found with the newest writes, and the rebuild was repeated as the runbook says. It stayed barred, and ten writes became five.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Any disk's word barred a node for good.
 
 **Fix.** The flag lifts the bar. That is safe in a rebuild alone, because the node has restarted and the new generation shuts its earlier runs out. Without the flag, a barred node that reports

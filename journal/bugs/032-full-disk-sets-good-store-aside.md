@@ -4,6 +4,8 @@
 
 **How it showed.** A node was killed while it wrote a table, and started on a disk that was all but full. It came up as a new disk.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** RocksDB reports a failure to write its options with no code for "no space", and only after it has deleted the unfinished table. So our probe found room.
 
 **The fix.** `Diagnosis` knows that message, and those of a failed append, a full disk, a quota and a lack of memory.

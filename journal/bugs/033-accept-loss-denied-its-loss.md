@@ -4,6 +4,8 @@
 
 **How it showed.** The reply to the order was lost, so the command asked the next node, which found nothing left to do. It had emptied 12 shards, and said that no loss was accepted.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** It believed the last reply alone.
 
 **Fix.** It reads `GET /losses` before and after the order, and reports every shard whose last loss has changed. A run that finds nothing to do names the losses that were accepted earlier, and one that gets no

@@ -4,6 +4,8 @@
 
 **How it showed.** After a rollback, old code promoted Bob from a queue into Alice's place. He got her card, and lost his own.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A record that old code built inherited the unknown components of whatever it overwrote. Nothing can tell the next state of a thing from
 its successor, so this was a guess. Each of three earlier designs guessed less often, and each was wrong somewhere.
 

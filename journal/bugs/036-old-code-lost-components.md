@@ -5,6 +5,8 @@
 **How it showed.** Old code marked a task as done, answered 204, and its note was gone: in another cell, under another key, in a message, beside the
 old task in a list, and after `remove` and `put`.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A record that was rebuilt and stored elsewhere had no link to the one that was read.
 
 **Fix.** Old code cannot read such a task, so it cannot rebuild it.

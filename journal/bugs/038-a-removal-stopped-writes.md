@@ -4,6 +4,8 @@
 
 **How it showed.** With every node on a jar that had dropped `campaign`, paying a hold got 500 each time.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The check at start admitted a removal, and the check of each write then took the component for one that had to be carried.
 
 **Fix.** `Compatibility` demands `@Retired`, and [the old value is kept](040-a-retired-component-was-gone.md) when it is overwritten.

@@ -4,6 +4,8 @@
 
 **How it showed.** `price` became `newPrice`, and later `price` again. A price of 5000 read as 0 in one object, and as an old 100 in another.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The retirement excused the returning name, so the jar seemed only to have lost a component.
 
 **Fix.** The check at start refuses a component that an earlier jar has retired. Under [the one rule](035-old-code-gave-away-components.md), a read also refuses a value whose

@@ -4,6 +4,8 @@
 
 **How it showed.** A jar retired `discount` and changed a line of a list. After a rollback, a discount of 5000 read as 0.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A write dropped a retired component wherever it could not tell which record that belonged to.
 
 **Fix.** Under [the one rule](035-old-code-gave-away-components.md), the old jar waits rather than read a value of the retiring jar. And before the retiring jar overwrites or removes

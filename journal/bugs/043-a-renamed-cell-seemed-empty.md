@@ -4,6 +4,8 @@
 
 **How it showed.** A constructor parsed its id, so the check at start saw none of its cells, and only warned. After a rename, 900 cents read as 0.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The history had no names to compare.
 
 **Fix.** `StateNames` compares the names that an object has stored with those that its instance declares. If one is stored and neither declared nor retired,

@@ -4,6 +4,8 @@
 
 **How it showed.** One key ran twice across the upgrade, and another across the rollback.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **Cause.** `app.retired` took the author's word that no repeat would come. The history then held routes that disagreed, and one could hide another
 that it had never run beside.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** The earlier jar kept its records in a library that was not fetched with it, and a change from `int` to `long` passed.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it in a unit test.
+
 **Cause.** A class that the jar lacked came from the test's class path, so the new record was compared with itself.
 
 **Fix.** `EarlierJar` takes only the JDK, the API, Jackson and SLF4J from there. The kit also checks [partly checked types](043-a-renamed-cell-seemed-empty.md) as a cluster does, and gives a

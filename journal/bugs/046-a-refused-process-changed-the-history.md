@@ -4,6 +4,8 @@
 
 **How it showed.** A draft was started on a data folder that was in use. It never ran, and yet the finished jar was refused for a conflict with it.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The jar was admitted before anything else was tried.
 
 **Fix.** `Schemas.check` changes nothing, and the peers' port is tried beforehand too. The jar is still in the history before the node can own a shard.

@@ -4,6 +4,8 @@
 
 **How it showed.** A record that escapes its text read back `&amp;amp;`. **Cause.** Every read runs the constructor again.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it in a unit test.
+
 **Fix.** `Codec.encode` decodes what it wrote, and encodes that. If the bytes differ it compares the contents, since a constructor may reorder a map.
 
 **Tests.** `CodecTest.aValueThatItsConstructorWouldChangeAgainIsRefused`, and `aConstructorMayTidyItsComponentsAndReorderAMap` for what must still pass.

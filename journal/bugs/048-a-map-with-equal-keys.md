@@ -4,6 +4,8 @@
 
 **How it showed.** An `IdentityHashMap` with two equal keys was stored, and every read threw. **Cause.** Only the reader compared the keys.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it in a unit test.
+
 **Fix.** [Each value is read back](047-a-constructor-changed-its-value-again.md) before it is accepted.
 
 **Test.** `CodecTest.aMapWithEqualKeysIsRefused`. **Cost.** That of reading back.

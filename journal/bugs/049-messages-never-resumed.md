@@ -4,6 +4,8 @@
 
 **How it showed.** A receiver stood still for 3 s under a steady stream, and then idled for 45 s with 400,000 messages waiting.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A pair with rows set aside may not send. Its new rows therefore looked stuck and were set aside too, and each time that restarted the wait for the rewind.
 
 **Fix.** `PagedIndex` notes the first row that is added after any was set aside, and rewinds once the window has held that key for three seconds. Calls get the same rule.

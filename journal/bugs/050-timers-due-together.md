@@ -4,6 +4,8 @@
 
 **How it showed.** Eight objects each had 256 timers that saved a megabyte. All three nodes ran out of heap.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Room was checked when a timer was delivered, 256 at a time, and before each turn only for arrivals.
 
 **The fix.** `TurnRunner` leaves when something is owed and there is no room, and refuses the arrivals as before. `Resident` sends it back at the next release or tick that finds room.

@@ -4,6 +4,8 @@
 
 **How it showed.** With 5,000 calls and answers of 500 kB, nodes died ten times in two minutes. Each new owner sent the calls again.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** Nothing counted bodies, in the transport or in mailboxes.
 
 **The fix.** An attempt whose answer does not fit is given up. That is no failure of the service. The call is sent again only once room has been set aside for it, and its

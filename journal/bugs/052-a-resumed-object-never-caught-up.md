@@ -4,6 +4,8 @@
 
 **How it showed.** Under 2,000 messages a second, a resumed object's parked messages grew from 17,226 to 106,102 in a minute, and its parked timer never fired.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** One message was retried for each wait at the gate, while new ones joined the queue behind it.
 
 **Fix.** `Replay` takes 256 at a time, and `DeliveryEvent` answers that sender "out of order" until its queue is empty. A queue of 13,000 and all that came meanwhile were handled within the first ten seconds.

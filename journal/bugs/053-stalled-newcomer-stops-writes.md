@@ -4,6 +4,8 @@
 
 **How it showed.** A node's empty disk stalled while it was being seeded. The two healthy nodes refused most writes until it was killed.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Pinned entries took the room for writes. With no writes the receiver fell no further behind, so it counted as keeping up for ever.
 
 **The fix.** The pin lapses a second after the last receipt (`SnapshotSender.isKeepingUp`), or [later for a snapshot that has started over](054-snapshot-starts-over.md).

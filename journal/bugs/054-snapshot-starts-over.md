@@ -4,6 +4,8 @@
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** The entries after a snapshot were pinned for a fixed second, so they were gone when the install ended.
 
 **The fix.** That time doubles with each snapshot that starts over, up to 32 s (`Shipper`). It is a second again once the member is close behind, or has restarted.

@@ -5,6 +5,8 @@ An owner whose writes wait 3 s for a majority now says so, and its followers rep
 **How it showed.** With one node's uplink at 1 Mbit/s, no write was answered within 5 s, and that node stayed the owner. The opposite happened
 when every link was slow: one write of 3.9 MB at 50 Mbit/s deposed nine healthy owners in turn.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Heartbeats queue behind entries. Behind many small ones they come late but steadily, and behind a large one they stop.
 
 **The fix.**

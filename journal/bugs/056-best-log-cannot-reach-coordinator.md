@@ -4,6 +4,8 @@
 
 **How it showed.** The owner died. Of the two voters left, the one with the last write could not reach the coordinator, and the other never claimed.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Only a voter whose own log satisfied T3 would claim. That rule was older than a claimant's ability to fetch.
 
 **The fix.** A voter also claims when the best log that it has heard of would satisfy T3, after ten more deferences (`OwnerWatch`). A claimant that has to give way still invites the better voter,

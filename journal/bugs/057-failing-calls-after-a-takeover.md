@@ -4,6 +4,8 @@
 
 **How it showed.** A charge waited 40 s while 4,000 rejected refunds were tried at the rate for a service that is down.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Every row that was read from the store counted as new.
 
 **The fix.** `Dispatcher` has a third queue for them. While the service seems down it takes the newest first, because the oldest are likely to be what is rejected, and a charge in doubt must get through.

@@ -4,6 +4,8 @@
 
 **How it showed.** With the wall clock set back by an hour while a table was being written, no table was finished for 40 s, and so no checkpoint.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** The limiter waits for a deadline by the wall clock. Without it the same steps of the clock hold up nothing.
 
 **The test.** `TuningTest` only checks that there is no limiter. The shim of `holdfast check` does not lengthen a wait that has begun, so it cannot show the hang.

@@ -2,6 +2,10 @@
 
 **Mended.** An empty body is read as an empty string or as `{}`, and an answer of type `Void` takes any body.
 
+**How it showed.** A service answered a call with 204, as webhooks do, and was sent it again and again, although any 2xx is promised to be an answer.
+
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** No type could be read from no bytes, and an unreadable answer is no answer. That still holds for a record that has components, so an empty 200 never pays a hold.
 
 **The test.** `AnswerSizesTest.anEmptyBodyIsAnAnswerWhereNothingIsNeededOfIt`. It cost nothing.

@@ -4,6 +4,8 @@
 
 **How it showed.** Beside 40,000 messages that took 10 ms each, a neighbour's one message had not arrived after 30 s.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The window holds the oldest rows, and only a pair that made no progress at all left it.
 
 **Fix.** A `Conversation` spills its tail into an `Overflow`, and reads it back as its receiver takes it. The messages in memory are always the pair's first, so the order holds.

@@ -4,6 +4,8 @@
 
 **How it showed.** Fifty periodic timers kept an object busy, and the request that would have cancelled them never ran.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** In `Mailbox` a timer always went first.
 
 **The fix** is in `Mailbox.takeInOrder`. A request still never passes a timer that was late when it came ([002](002-overdue-holds.md)), but those are finitely many.

@@ -4,6 +4,8 @@ The second process is now refused while the first has a session with the coordin
 
 **How it showed.** A process with another folder was started under a running node's name, and stopped again. The real node answered 503 for good, and `status` showed it as up.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Any process could register a later run of a name. Peers ignore earlier runs (D1), and nothing told the earlier one.
 
 **The fix.** An applicant with another disk or another peer address waits until the last run's session has ended, and is refused after 18 s (`Registry`).

@@ -4,6 +4,8 @@
 
 **How it showed.** With 160 shards, values of 3.5 MB and heaps of 256 MB, one empty disk killed the other nodes.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Every shard read a part at once, and only then waited for credit. The receiver also kept each part until it had credit for the receipt.
 
 **The fix.** A part is read only when there is room, which is a quarter of the bound on retained entries but at least 32 MB, and two reads at a time. One receiver gets half of it, so that a stalled one stops no other.

@@ -5,6 +5,8 @@
 **How it showed.** A watch lost its node, and never came back after its path's function or its supplier threw, or never answered. In Java the
 supplier's own `Refused` passed for the feed's.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Both were called outside the part that tries again, and with no time limit.
 
 **Fix.** The wait is 5 s in Java and 7 s in TypeScript, and doubles, so that a slow supplier gets its time. Java logs the failure, and TypeScript

@@ -4,6 +4,8 @@
 
 **How it showed.** A supplier of credentials logged in through the same client. That call and all later ones hung, beyond an interrupt or `close()`.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The first fetch asked the supplier, whose call waited for the first fetch.
 
 **Test.** `GuideTest.aSupplierOfCredentialsMayLogInThroughItsOwnClient`.

@@ -4,6 +4,8 @@
 
 **How it showed.** Making a view took 2.5 s, once. Watchers then froze beside an idle, healthy owner, and new ones got no answer.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** The owner told each relay to wait four times as long as the view had taken, after all who were told before it. A relay that waits does not probe, so its lease of five seconds lapsed.
 
 **The fix.** `ViewBudget` caps the wait, and books no further ahead. A probe that only renews the lease would have kept the pushes coming, but left an outdated copy and its joiners waiting as long as before.

@@ -4,6 +4,8 @@
 
 **How it showed.** A view of 3 MB was 19 MB as JSON. On a node with 256 MB of heap, every watcher was closed in the middle of it, however fast it read.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** That one message was over twice the bound, where no watcher may stall at all. Below that, a watcher had a fixed time for a message of any size:
 two seconds under pressure, and otherwise five minutes.
 

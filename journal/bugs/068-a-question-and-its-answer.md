@@ -4,6 +4,8 @@
 
 **How it showed.** A question of 600 kB with an answer of 600 kB was parked, and blocked its pair for good.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** An answer carries its question back, and the limit was on both together.
 
 **Fix.** `Correspondence` checks each value as it encodes it.

@@ -4,6 +4,8 @@
 
 **How it showed.** With a patience of 30 minutes, a heap of 128 MB ran out after 21,000 calls, made one at a time.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** `AbortSignal.timeout` cannot be cancelled, and its listeners kept the whole call until its patience had passed.
 
 **Test.** In `holdfast.test.js`, a call that has ended leaves no timer.

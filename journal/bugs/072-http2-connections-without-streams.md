@@ -4,6 +4,8 @@
 
 **How it showed.** A service ended the use of each connection that way, and left it open. Once the pool was full of them, no call was sent again.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Only connections that had room were swept as idle, and only calls that had been sent could time a connection out. This one had neither.
 
 **Test.** `HttpCallsTest.aConnectionThatAllowsNoMoreStreamsFinishesItsCallsAndMakesWay`.

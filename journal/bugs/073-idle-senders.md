@@ -4,6 +4,8 @@
 
 **How it showed.** 335 requests, each of which had another object pass on 600 kB in a message, killed a node with a heap of 256 MB.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** An object keeps its entries until its next turn finds them folded. A message's row is in no table of the object's, so nothing counted it.
 
 **Fix.** `Overlay` adds up those entries.

@@ -4,6 +4,8 @@
 
 **How it showed.** Pads were watched while they were empty, and then grew to 4 MB each. The node with the watchers, which had 256 MB of heap, died.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** A view was weighed only when it was fetched. What was folded into it was charged only while it was in the recent history.
 
 **The fix.** The mirror encodes the whole view once it has taken in a quarter of its size. Since small changes may add much, it also does so at the first change after a second, or a second

@@ -4,6 +4,8 @@
 
 **How it showed.** `1e-300000000` passed a range check, and the handler then added it to a `BigDecimal`. The object answered nothing more.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Jackson bounds a number's length, but not its exponent.
 
 **Fix.** `BoundedNumbers` wraps the parser, so that the bound also holds in trees and in what Jackson buffers for a polymorphic type. `MapKeys`

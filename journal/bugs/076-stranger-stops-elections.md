@@ -5,6 +5,8 @@
 **How it showed.** A stranger with no certificate sent a byte every 0.3 s to the election port of each member. No leader was elected, so a killed node's shards stayed shut until the stranger left.
 On the leader's quorum port, 9,000 connections held as many threads.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** ZooKeeper shakes hands on the one thread that accepts for elections, and its time limit is for each read. A leader starts a thread for each connection before it knows who is there.
 
 **Fix.** `Handshakes` does them on virtual threads, with ten seconds for the whole of one, and at most 256 for a port. At that bound the oldest is closed. Refusing the newest would let

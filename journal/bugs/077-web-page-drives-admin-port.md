@@ -4,6 +4,8 @@
 
 **How it showed.** Without `--tls`, a page in Chromium dropped a parked timer, and a page whose name resolved to loopback read an object's state.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Whoever reached the port was trusted, and a browser reaches it for any page.
 
 **Fix.** `BrowserGuard` admits IP addresses, `localhost`, the node's own names and those of `--admin-host`. It also admits one word with no port,

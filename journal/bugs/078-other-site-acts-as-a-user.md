@@ -4,6 +4,8 @@
 
 **How it showed.** A page on another port of the same host wrote and watched with the visitor's cookie, even with `SameSite=Strict`.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** A WebSocket and a plain POST need no leave from CORS, and nothing looked at `Origin`.
 
 **Fix.** `Origins` believes `Sec-Fetch-Site` where the browser sends it, and otherwise compares `Origin` with `Host`. Credentials are a cookie, or any

@@ -4,6 +4,8 @@
 
 **How it showed.** Under a umask of 022 anybody could read the log. A user who made the default run folder first, with a link in it, chose a file for the node to overwrite.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Folders got the default permissions, and nothing checked who owned the run folder.
 
 **The fix.** New data and backup folders have mode 0700, and each start sets that on the log's and the store's folders. `RunFolder` refuses a run folder if it or a parent belongs to

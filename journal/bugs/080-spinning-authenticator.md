@@ -6,6 +6,8 @@ A node that has lost 64 helpers of one thread all the same stops, and its servic
 **How it showed.** After 65 requests that made the authenticator spin, every client got 429 for good, and `/health/ready` said 200.
 The same bound let 64 spinning feeds shut all the feeds of a thread.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** A thread cannot be killed, so `HelperThread` bounds how many it gives up. At the bound it refused all work, and only its log said so.
 
 **The fix.** At the bound it halts. Reaching the bound takes two minutes, so the oldest of those calls is not about to end. Failing the probes alone would have left a node that only an operator could mend.

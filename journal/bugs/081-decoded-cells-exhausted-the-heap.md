@@ -4,6 +4,8 @@
 
 **How it showed.** At 256 MB, 29 reads of objects that each had 250,000 tags of one letter killed a node.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Only the stored bytes were counted, and such a value takes over twenty times as much once it is decoded.
 
 **Fix.** `Footprint` estimates the decoded value, so the object is evicted in time. A value that cannot be shared is no longer held at all.

@@ -5,6 +5,8 @@
 **How it showed.** A GET with `Sec-WebSocket-Key1` and `Key2` swallowed 8 bytes of the next request, whose rest ran as a POST. So did bytes behind a
 handshake. No real proxy was tried.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Netty gives that draft's handshake a body, and the reader went on until the connection was handed over.
 
 **Fix.** The reader stops at a handshake. If the answer is not an upgrade, the connection closes after it. An offer of `h2c`, which the JDK's client

@@ -4,6 +4,8 @@
 
 **How it showed.** A timer added a megabyte to a list in each of its quick turns, and killed owner after owner. No turn was slow, so quarantine saw nothing.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The fix.** `HeapReserve` holds a sixteenth of the heap, and at most 64 MiB, through a soft reference. The collector must clear that before it may declare the heap exhausted.
 Once it has, each busy object drops its instance as its turn ends, and the idle ones are evicted. The API has always allowed both, so nobody need be blamed.
 

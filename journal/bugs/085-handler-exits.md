@@ -4,6 +4,8 @@
 
 **How it showed.** A handler called `System.exit`. Its event ran again on each new owner, and killed that one too.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** Such a death looks like a kill from outside, which quarantine rightly never counts.
 
 **The fix.** `Rewriter` replaces those calls as it adds its [checkpoints](091-greedy-fold.md). Refusing the jar instead would also refuse libraries that never reach such a call.

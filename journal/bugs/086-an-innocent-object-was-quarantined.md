@@ -4,6 +4,8 @@
 
 **How it showed.** A timer slept for eight seconds, while requests to other objects exhausted three owners' heaps. The sleeper was quarantined for good. And `MistakesIT` accepted two to four deaths, where two are promised.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The causes.** A trial counted as alone if no other *trial* ran beside it. A hoarding turn was accused only if the loop saw it twice and got that into the log before the heap was gone. Reading the code found two more:
 
 - If the second dead owner came back before the first, its death was counted as the first, and the other's was then ignored.

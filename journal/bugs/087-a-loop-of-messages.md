@@ -4,6 +4,8 @@
 
 **How it showed.** Two objects answered each message with 50. A neighbour's message had not arrived after 45 s, and after a takeover its writes got 429.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The neighbour's message waited behind the loop's. Only requests were refused for a full backlog, so the loop grew without bound. And a new owner did not know whose the backlog was.
 
 **Fix.** The loop's pairs [overflow to disk](060-a-slow-receiver.md). An object that sends several messages for one while its backlog is full rests a millisecond for each, and takes no message meanwhile.

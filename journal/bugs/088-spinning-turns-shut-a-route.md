@@ -4,6 +4,8 @@
 
 **How it showed.** One input made a handler loop in 90 objects. After all had been suspended, innocent objects still got 429 on that route, and the node was ready.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **The cause.** Their threads spun on, and `Bulkhead` counted them for ever.
 
 **The fix.** `Watchdog` interrupts such a turn, and has it throw at its next [checkpoint](091-greedy-fold.md). It does the same ten seconds after an owner is fenced, when nobody can suspend the turn any more.

@@ -4,6 +4,8 @@
 
 **How it showed.** 458 objects blocked with their requests' bodies. Forty seconds after their clients had left, the node still refused every other object.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** A body was charged until its turn ended, and nothing ended a turn but an operator.
 
 **The fix.** Once a second, `OverdueTurns` looks at the turns that have run for longer than the deadline. It refuses what has waited as long behind them. It keeps the oldest that fit in a quarter of the room, and suspends the others' objects for ten seconds.

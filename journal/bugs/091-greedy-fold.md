@@ -4,6 +4,8 @@
 
 **How it showed.** One object's fold allocated without end. Its watchers connected again, and killed each node each time it came back.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** A fold runs outside any log, so quarantine knew nothing of it, and Java cannot stop a thread.
 
 **The fix.** `Rewriter` puts a call before each backward branch, each new array and each lambda's body, in the application's classes and its libraries'. It does nothing unless the thread is a helper.

@@ -4,6 +4,8 @@
 
 **How it showed.** An authenticator allocated an array of the length that a token named. One request stopped each node.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes. [The work on batches](../the-work-on-batches.md) had met it too.
+
 **The cause.** A node exits at any `OutOfMemoryError`, because any thread may be the one that gets it.
 
 **The fix.** The [checkpoints](091-greedy-fold.md) stop the authenticator before the heap runs out, so the node keeps that rule. An allocation inside the JDK meets one only if the call is on a list, as `ByteBuffer.allocate` is.

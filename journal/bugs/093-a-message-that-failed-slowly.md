@@ -4,6 +4,8 @@
 
 **How it showed.** A handler waited eleven seconds and then threw. It ran for ever.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** The sender counted the failures, and gave up on each attempt after ten seconds. It also forgot the count when the message left its memory, or its shard changed hands.
 
 **Fix.** `Inbox` keeps the number of the failing message and its count, until a message is accepted.

@@ -4,6 +4,8 @@
 
 **How it showed.** The first of three members was gone, and its name with it. The other two had a quorum, but every node that started exited.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Only the first member was tried.
 
 **Test.** `CommandsTest.aNodeFindsItsOwnAddressThroughAnyMemberOfTheCoordinator`.

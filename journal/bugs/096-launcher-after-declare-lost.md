@@ -4,6 +4,8 @@
 
 **How it showed.** The barred node was started, was refused and exited. The launcher took that for a failed start, and stopped the healthy nodes.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Test.** `ClusterCommandIT.aClusterComesBackWithoutANodeThatWasDeclaredLost`.
 
 **Cost.** On a folder that has data, the nodes now start after the coordinator has answered, and no longer beside it.

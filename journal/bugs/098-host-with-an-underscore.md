@@ -5,6 +5,8 @@
 **How it showed.** The nodes knew each other as `holdfast_node`. A client that was given their numeric addresses threw `IllegalArgumentException` from
 its calls.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** `java.net.URI` finds no host in such a name, and the map's addresses were not checked.
 
 **Test.** `GuideTest.anOwnerWhoseNameTheJdkCannotCallIsReachedThroughASeed`.

@@ -4,6 +4,8 @@
 
 **How it showed.** With `onlyTheseNodes()`, calls failed at a node that answered only 429, while the other had long been well.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it on real processes.
+
 **Cause.** Failures were forgotten only on the way to refreshing the map, which such a client's calls never did.
 
 **Test.** `GuideTest.aClientWithNoMapReturnsToANodeThatFailedOnce`.

@@ -4,6 +4,8 @@
 
 **How it showed.** A component with `@StoredAs` was null in a call and in its answer. A timer that set itself again every hour fired 500 times in 30 days.
 
+**Found by** the search for broken promises at fbaa771, which reproduced it in a unit test.
+
 **Cause.** `Service` used the clients' names for components, where calls use the stored ones. And `advance` made a thousand equal leaps, so a timer fired up to a leap late, and the next was counted from then.
 
 **Fix.** `Agenda` finds the next timer in the simulated stores, once they have all that was written, and the clock leaps no further than that.

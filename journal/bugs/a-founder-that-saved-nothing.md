@@ -4,6 +4,8 @@
 
 **How it showed.** A founder was killed in its first moments, and later one other disk was lost. The shard stayed shut, with its data safe on the third. The simulator's `Losses` had kept the storm away from that.
 
+**Found by** a reading of what the documents admitted at fbaa771, as one of [the suspicions](suspicions.md).
+
 **Cause.** Only a name's first run was believed to have nothing. A second run could not tell a disk that never held a shard from one that had lost it.
 
 **Fix.** The coordinator notes with a name's first registration that it has not started. A run clears the note after its first checkpoint, and answers no peer before. Only the latest run can clear it.

@@ -2,7 +2,11 @@
 
 **Fixed.** The jar is refused at start.
 
-**Cause.** The check at start asked only whether the key could be stored. A map keyed by a record passed, every turn of its type then threw, and the history
+**How it showed.** A jar whose map had a record for its key was admitted, and every turn of that type then threw.
+
+**Found by** reading the code at fbaa771, as one of [the suspicions](suspicions.md).
+
+**Cause.** The check at start asked only whether the key could be stored. Once such a jar had run, the history
 refused the jar that mended the key. **Fix.** The check asks `StoredMap`.
 
 **Test.** `SchemaHistoryTest.aMapWithATypeOfKeyThatNoMapCanHaveIsRefusedAtStart`. **Cost.** None.

@@ -5,6 +5,8 @@
 **How it showed.** A cluster had been restored, perhaps years before. It lost the coordinator and all three copies of a shard. After the rebuild and `accept-loss`, that shard
 awaited a restore, and nothing but the old backup could open it.
 
+**Found by** a reading of what the documents admitted at fbaa771, as one of [the suspicions](suspicions.md).
+
 **Cause.** Only the shard and the coordinator knew that it had opened, and how many epochs it had been through in earlier clusters.
 
 **Fix.** `RestoreFile` keeps those epochs for all shards. A node's report to a rebuild includes them, and any one node's are enough (`RestoredShards.carryOver`).

@@ -4,6 +4,8 @@
 
 **How it showed.** On an overloaded machine, a node got SIGTERM and handed its shards over. The others handed three of them back, five times in 2.5 s, and 23 requests in hand were closed unanswered when it stopped.
 
+**Found by** the outside check.
+
 **Cause.** To the balancer a node that has just given its shards away looks idle, and a follower accepted every invitation.
 
 **Test.** `HandoverStoriesTest.aLeavingNodeTakesNoShardThatItIsOffered`. The overloaded run was not repeated.
@@ -17,3 +19,4 @@ The test is `HandoverStoriesTest.butItTakesOneFromAClaimantThatIsWaitingForItsSn
 **A tester's attack on the latest fix.** The tester sent SIGTERM to two of four nodes within 0.3 s, three times under load, and both left within a second with no write lost or doubled. The tester only read the case of a stuck claimant, and did not stage it.
 
 **A tester's attack, at fd075b4.** It held in four rounds: one node was paused through 135 MB of writes, a second killed, and the third sent SIGTERM as the first woke; once the coordinator was killed too. The lagging node claimed and installed snapshots,
+and the leaving one claimed, served and was gone within 4 s. No write was lost. The tester did not stall the snapshot itself, and the logs do not show whether an invitation caused the claim.

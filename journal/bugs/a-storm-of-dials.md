@@ -4,6 +4,8 @@
 
 **How it showed.** A service that accepted connections and closed them at once was dialled again at once, and each such dial could fail a call that an open connection would have carried.
 
+**Found by** [the work on batches](../the-work-on-batches.md).
+
 **Cause.** Only a dial that failed made the pool pause, and these succeeded. A destination that is wholly dead was never the trouble, since `Dispatcher` slows to 50 attempts a second when nothing is answered.
 But a service at its limit still answers on its open connections, and so never counted as down.
 

@@ -5,6 +5,8 @@
 **How it showed.** `StackOverflowTest` hung, or failed with a `NoClassDefFoundError` for a class of the JDK's locks, in four runs of four. That had been taken for slowness, and its rounds had been cut from ten to four.
 It has ten again, and passed fourteen runs of fourteen on a busy machine.
 
+**Found by** a review of [the fix for half-made changes](half-made-changes.md).
+
 **Cause.** All parsers shared a pool behind a `ReentrantLock`. When the stack overflows inside `lock()`, the JVM lets it take the lock and throws as it returns, which is before the caller's `try`.
 So nobody unlocks it, and each other thread that makes a parser waits for ever. The log's queue has such a lock too, and the loops take it whenever they log.
 
@@ -15,5 +17,6 @@ The second passed once without its fix, after other tests had had the same code 
 
 **What is left,** by reading alone. The store's read lock can be left held, which delays its closing by ten seconds. Jackson takes a lock when it first meets a type.
 And any class that is first initialized on a nearly full stack stays unusable until the node restarts, which no Java program can prevent.
+`UncontainedTest.anOverflowWhileAClassIsInitializedFailsOnlyItsOwnTurn` shows the last with an imitated overflow, and is expected to fail. The other two have no test.
 
 **Cost.** The pool keeps 16 sets of buffers where it kept 100, and each message that is logged makes a thousand more calls. We measured neither.

@@ -8,7 +8,7 @@ and no call reached the provider until 23.4 s, although it repeats its answers a
 **Cause.** The wait began when the runtime handed the attempt to the transport. A new process had then still to start its threads, read the trust store, dial and shake hands.
 The record does not say how the 0.9 s were divided among those.
 
-**Fix.** `CallTransport.isConnecting` tells the loop that attempts are in a pool with no connection, and `Doubts` does not count such ticks. That ends as soon as an attempt fails, so a
+**Fix.** The transport tells the loop that attempts are in a pool with no connection, and `Doubts` does not count such ticks. That ends as soon as an attempt fails, so a
 service that refuses connections delays nothing further. A node whose application has an HTTPS destination also sets up TLS as it starts (`OutsideTlsTest`).
 
 **Tests.** In `SlowTransportTest`, two tests failed without the fix, and four guard the bounds. `HttpCallsTest` has `theLoopIsToldWhileACallWaitsForItsFirstConnection`.
@@ -17,7 +17,7 @@ The check that showed the bug passed afterwards, with 6,474 holds answered in ti
 **Cost.** After a takeover or a stall, timers in doubt are later by as long as connecting takes. A service that neither accepts nor refuses, or never ends its handshake, delays them until the
 first attempt times out and 800 ms more, and for ten seconds at most. Their objects' requests wait or are refused meanwhile. We prefer that to expiring a hold that was paid.
 
-**Further connections no longer count either.** A review found that the wait ran on once a pool had one connection, although after a takeover HTTP/1.1 needs one for each call. `CallTransport.unwrittenNanos` replaced `isConnecting`.
+**Further connections no longer count either.** A review found that the wait ran on once a pool had one connection, although after a takeover HTTP/1.1 needs one for each call. `CallTransport.unwrittenNanos` replaced that yes or no.
 It gives the age of the oldest attempt that is unwritten, for whatever reason. Attempts are written in order, so `Doubts` stops the clock only for those that are no older, and new calls that queue delay no doubt
 that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnectionDoesNotCountEither` and `HttpCallsTest.andWhileOneWaitsForAFurtherConnection`. The cost above now also falls on a service that takes no further connections.
 
@@ -26,5 +26,6 @@ that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnec
 
 **What still counts against the service** is connecting after a failed attempt.
 That can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
+`SlowTransportTest.anApprovalBehindASlowDialAfterARefusalStillComesBeforeItsTimer` shows the approval that this can lose, and is expected to fail.
 
 **Without the fix.** `andWhileOneWaitsForAFurtherConnection` failed once only a pool with no connection reported its wait. `theWaitForAFurtherConnectionDoesNotCountEither` failed once `Doubts` ignored the report, and `OutsideTlsTest` once the warm-up was taken out.

@@ -6,6 +6,8 @@ so no answer shows a late hold, but a watcher can see one.
 **How it showed.** Once `Reckoning` timed the answer that shows an expiry, one seed in 500 failed. A hand-over had left about a hundred calls to an outbox that held two at a time.
 With the usual limits it takes a backlog to which the provider needs over a second to give a first attempt, as after an outage of the provider.
 
+**Found by** the simulator, in a review of the mend of [001](001-approved-hold-expires.md).
+
 **The cause** is the mend of [001](001-approved-hold-expires.md). Any inherited call may have been answered, so its object's timers wait.
 A new owner that cannot ask about every call within a second must either be late or risk expiring an approved hold, and it chooses to be late.
 

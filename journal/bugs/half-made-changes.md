@@ -4,6 +4,8 @@
 
 **How it showed.** A test set timers, posted calls and sent messages with ever more of the stack free, catching each `StackOverflowError`. The turns were saved with timers, calls and messages that the owner never fired or sent.
 
+**Found by** [the work on batches](../the-work-on-batches.md).
+
 **The cause.** Each is several steps: one or two rows, and an output that tells the shard's index. An overflow can come between any two.
 
 **The fix.** `ObjectState.beginChange` and `endChange` count the changes that are under way, and `commit` refuses a turn that has one left. What outlives a failed turn cannot be mended so.

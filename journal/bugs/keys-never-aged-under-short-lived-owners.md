@@ -14,6 +14,7 @@ Age is still only what some owner has seen pass on its monotonic clock. An owner
 The first save was at first after 3.5 s, so keys did not age while every owner lasted less. `RequestKeysTest.andAlsoIfNoOwnerLastsOverSoManyMillis` fails with that wait. With owners of 100 ms and of 3 s, it finds the key after an hour, and gone after five.
 
 **The limit.** Keys do not age while a shard changes owners seventeen times a second, without a break. Counting time that no owner has saved would need a wall clock, which could forget a key early.
+`RequestKeysTest.andEvenIfEachOwnerIsGoneBeforeItsFirstSave` shows that, and is expected to fail.
 
 **The cost.** Up to nine more log entries of a few bytes after each change of owner, three of them in its first two seconds. Doubling from the start cost twelve, and one of those fell where a story of the simulator requires a quiet log.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** In a unit test, three messages of 800 kB waited for blocked receivers, and a small request to another object of that shard got 429.
 
+**Found by** [the work on batches](../the-work-on-batches.md).
+
 **Cause.** A shard's errands shared one bound, whatever their size.
 
 **Fix.** `Forwarder` counts the two apart. A pair of objects also has at most 1 MiB in flight.

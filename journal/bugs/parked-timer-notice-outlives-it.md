@@ -4,6 +4,10 @@
 
 **How it showed.** It was suspected from reading. After a takeover or an eviction, an object set a timer that was parked, and `parked` went on listing it.
 
+**Found by** reading the code at fbaa771, as one of [the suspicions](suspicions.md).
+
+**The cause.** `set` looked for the old setting only in memory.
+
 **The test.** `ManyTimersTest.settingAParkedTimerThatHasLeftMemoryRemovesItsNotice`.
 
 **The cost.** One read of the store for each timer with a new name, and so for each hold. It has not been measured.

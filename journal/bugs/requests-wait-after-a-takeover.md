@@ -6,6 +6,8 @@ only three or four answers a second on each, and its own queue grew to seconds. 
 **How it showed.** `./holdfast bench sale --rate 5000 --watchers 5000 --duration 20s --at 8s:kill-owner` had a p99 of 95 to 159 ms at fbaa771, and of 4.0 to 5.4 s at a4cb2822, in three runs of three
 on a quiet machine. The longest gap between answers was only 315 ms.
 
+**Found by** the measurement of [what the fixes cost](../what-the-fixes-cost.md).
+
 **The cause** was that rules A2 and A3 in [the architecture](../../docs/architecture.md#calls-and-their-time-outs), the mends of [001](001-approved-hold-expires.md) and [002](002-overdue-holds.md), overlapped by 300 ms.
 While an inherited call's attempt hangs, every timer of its object waits until it is 800 ms late. A request waited for the timers that were 500 ms late. The sale leaves ten payments a second unanswered,
 so the hot show always has such an attempt, and nearly always a timer between those two marks. The wait that was recorded as an occasional cost falls on every request, until the doubt ends after ten seconds.

@@ -11,3 +11,4 @@
 **The test** is `RestoreTest`. **The cost:** such a shard is sent ten times before the command gives up.
 
 **A tester's attack, at fd075b4.** It held. Over 8 Mbit/s a restore of 69 MiB met many failed chunks, ran for 210 s and finished with the right data; so did 15 MiB over 2 Mbit/s. It was up to three times slower than the backup, since 16 chunks share the link,
+each has 15 s, and one that fails sends its shard back to the start. By reading, larger shards on such a link may never finish. Ten false starts were not staged.

@@ -4,6 +4,8 @@
 
 **How it showed.** Connections that never read or spoke held every place on a quiet feed. Only a full socket ever closed a watcher, and a ping of two bytes every 20 s does not fill one.
 
+**Found by** [the work on batches](../the-work-on-batches.md).
+
 **Fix.** A watcher has three seconds to answer, after the time that a reader of 100 bytes a second would need for all that it was sent. A first version gave a flat three seconds.
 That would have let any stranger have the honest slow readers closed, because a ping waits behind the messages.
 

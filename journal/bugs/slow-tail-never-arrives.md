@@ -4,6 +4,8 @@ A claimant now waits for as long as its lender's bytes keep coming, up to 30 s f
 
 **How it showed.** We suspected it from reading, and a story confirmed it: with the coordinator out of the best log's reach, the shard stayed shut.
 
+**Found by** reading the code at fbaa771, as one of [the suspicions](suspicions.md).
+
 **The cause.** A claimant gave the lender's answer 200 ms, though it may be megabytes long. It then dropped the answer when that came, and asked again (`Borrower`).
 
 **The fix.** Neither the fetch nor the claim lapses while a frame from the lender is arriving (`Network.isReceiving`).

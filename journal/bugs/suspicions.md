@@ -20,6 +20,6 @@ Beside the hundred bugs that were reproduced at fbaa771, these had been suspecte
 | Quarantine needs the run folder | Real, and [fixed](quarantine-needed-the-run-folder.md) |
 | A stranger can fill the disk with kept refusals | Real, and [open](a-stranger-fills-the-disk.md). Nothing is lost |
 | A repeat by a renamed caller runs again | [No bug](a-renamed-caller-runs-again.md) |
-| A jar can be forgotten | Real, and [fixed](a-jar-was-forgotten.md) unless every disk that met it is lost too |
+| A jar can be forgotten | Real, and [fixed](a-jar-was-forgotten.md) |
 | A restored shard can stay sealed | Real, and [fixed](a-restored-shard-stayed-sealed.md) |
 | The TypeScript client chokes on its own handshakes | Real, and [fixed](typescript-client-chokes-on-handshakes.md) |

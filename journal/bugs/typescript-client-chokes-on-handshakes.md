@@ -5,6 +5,8 @@
 **How it showed.** Under `check --tls` a quarter of all calls ended as `OutcomeUnknown`, with Node's one thread always busy. It showed again on a busy
 machine, with 400 calls a second to a stand-in server that stalled for 7 s: 422 calls succeeded, and the client never recovered.
 
+**Found by** a reading of what the documents admitted at fbaa771, as one of [the suspicions](suspicions.md).
+
 **Cause.** An attempt that times out loses its connection. All of them then made new ones at once, and the handshakes delayed the thread enough to
 time out the next attempts.
 

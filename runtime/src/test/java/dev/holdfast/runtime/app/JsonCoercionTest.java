@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -292,6 +293,16 @@ class JsonCoercionTest {
     for (Object key : List.of(new Label("x"), "x", 1, true, Status.PAID, Instant.EPOCH)) {
       assertThat(Json.writeForCall(Map.of(key, 1))).asString(UTF_8).doesNotContain("[");
     }
+  }
+
+  record Loose(Map<Integer, Long> byNumber, StringBuilder note) {}
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused() {
+    assertThat(Json.read(json("'byNumber':{'+1':1}"), Loose.class).byNumber()).containsKey(1);
+    assertThat(Json.read(json("'note':5"), Loose.class).note()).hasToString("5");
+    Assumptions.abort("known bug: journal/bugs/004-json-is-coerced.md");
   }
 
   private static byte[] json(String fields) {

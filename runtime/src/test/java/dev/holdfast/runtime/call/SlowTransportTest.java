@@ -75,6 +75,20 @@ class SlowTransportTest {
     assertThat(lines).containsExactly("expiry");
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anApprovalBehindASlowDialAfterARefusalStillComesBeforeItsTimer() {
+    takeOverWithoutAConnection();
+    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
+    rig.passMillis(1500);
+    rig.connecting = false;
+    rig.calls.getLast().answer(200, "approved");
+    rig.passMillis(100);
+
+    assertThat(lines).as("the known bug is gone").containsExactly("expiry", "charge=approved");
+    Assumptions.abort("known bug: journal/bugs/connecting-used-up-the-wait.md");
+  }
+
   @Test
   void aFailureOfLongAgoDoesNotMakeConnectingCount() {
     rig.takeOver(rig.b);

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -245,6 +246,19 @@ class RequestKeysTest {
     }
 
     assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void andEvenIfEachOwnerIsGoneBeforeItsFirstSave() {
+    rig.a.send(increment.withKey("k", false));
+    for (int millis = 0; millis < 5 * 3600_000; millis += 50) {
+      rig.leap(Duration.ofMillis(50));
+      rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+    }
+
+    assertThat(rig.store.count(Layout.REQUEST_KEYS)).as("the known bug is gone").isPositive();
+    Assumptions.abort("known bug: journal/bugs/keys-never-aged-under-short-lived-owners.md");
   }
 
   private ObjectRequest taken(long version) {

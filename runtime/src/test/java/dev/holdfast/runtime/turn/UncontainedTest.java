@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
  * and a turn blocks by running the rest of the test within itself.
  */
 class UncontainedTest {
+  private static boolean isStackFull;
+
   private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
   private int deaths;
 
@@ -105,6 +107,29 @@ class UncontainedTest {
     }
 
     expectBug(rig.store.count(Layout.REQUEST_KEYS) >= requests, "a-stranger-fills-the-disk");
+  }
+
+  /** A real overflow could strike a class of the JDK's, which the other tests need. */
+  @Test
+  void anOverflowWhileAClassIsInitializedFailsOnlyItsOwnTurn() {
+    isStackFull = true;
+    assertThat(rig.a.send(rig.post("deep", _ -> FirstUsed.TEXT)).status).isEqualTo(500);
+    isStackFull = false;
+
+    int status = rig.a.send(rig.post("innocent", _ -> FirstUsed.TEXT)).status;
+
+    expectBug(status == 500, "an-overflow-left-a-lock-held");
+  }
+
+  private static final class FirstUsed {
+    static final String TEXT = make();
+
+    private static String make() {
+      if (isStackFull) {
+        throw new StackOverflowError();
+      }
+      return "made";
+    }
   }
 
   private static void expectBug(boolean shows, String journalFile) {
