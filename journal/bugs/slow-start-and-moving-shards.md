@@ -19,6 +19,10 @@ We saw no move that was stuck. The logs of the run that failed were not at hand,
 Those rates are no floor. In a later run (seed 270106202), at a load average above 150, three waits took 56 to 65 s. In the first of them the balancer made only twelve moves in 18 s,
 while nodes kept doubting each other. So on such a machine the minute is not kept.
 
+The long check met it again at 50b9371, [after 28 million operations](../../faults/outside/verdicts.md#at-50b9371e). In the case that we traced, the node needed 16 s to start, and was then given back about one replica a second.
+Before that fault the balancer had also passed two shards back and forth between two nodes for about a second. We did not find out why.
+A node with TLS now uses about 11.8 s of processor time to start, where it used 9.8 s at fbaa771 (three nodes of each, started once), so the fixes have made a start that outlasts the grace somewhat likelier.
+
 **The test.** `LateReturnStoryTest` has the same cluster and the same 39 s in the simulator. Every shard has three trusted voters all through the return, no replica moves twice, and all is at rest within ten seconds.
 It passed from the start.
 
