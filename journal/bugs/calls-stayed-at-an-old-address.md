@@ -20,6 +20,8 @@ A greatest age for connections would have cost a healthy provider thousands of h
 
 **The third [left a lone call behind](the-scout-was-closed-before-its-try.md),** which is mended.
 
+The scout also [held back an answer that had found no room](the-scout-held-back-a-dropped-answer.md), and [passed the rate](second-tries-passed-the-rate.md).
+
 **Tests.** `ScoutTest`, `OutagesTest`, and `HttpCallsTest.connectionsToAnAddressThatKeepsFailingAreLeftForTheNamesNextOne` with the one after it.
 With no trial ever begun, that test and `ScoutTest.callsFollowANameThatHasMovedAndNoAnswerThereIsDropped` failed. The other two of `ScoutTest` failed on the second mend.
 On real processes, the first case and the testers' three held, once each.

@@ -12,8 +12,13 @@
 
 **Fix.** `HangUps` goes by the call's path, without the parts that vary. A path on which connections are closed again and again, while another is answered, is taken to be the cause, and slows no dial.
 
-**Tests.** `HttpCallsTest.butOneThatHangsUpOnSomeCallsIs` failed without the fix, and `HangUpsTest` has the rule's limits.
+**A pool that had never had an answer stayed slow,** as a review found, and a new owner's pool is often such a one. The charge whose answer would have told the two cases apart timed out behind the refunds, unsent.
+Now, after a hang-up, the next connection goes to the oldest call of a path that has met none (`Pool`).
 
-**Cost.** A pool that has never had an answer cannot tell the two apart, and stays slow until its first. So it does if the service hangs up on some calls of the very path that it answers.
+**Tests.** `HttpCallsTest.evenIfItHasAnsweredNoneYet` was seen to fail without that. The charge of `butOneThatHangsUpOnSomeCallsIs` then got through even with no path ever blamed, so that test now also requires that every refund is sent, and fails again without the blame.
+`HangUpsTest` has the rule's limits. It was seen to fail with each of five parts taken out in turn: the blame itself, the need for a second hang-up, the need for an answer on another path, forgiving a path that is answered, and ignoring what varies.
 
-**A tester's attack, at 8f615c05.** The tester reran both of the tester's cases once, and all 2,000 and 8,000 holds were paid; the tester read HangUps and staged nothing new.
+**Cost.** After each hang-up that slows the dials, a pool may look through all its waiting calls once.
+
+**What remains.** If the service hangs up on some calls of the very path that it answers, it cannot be told from one that is full, and the dials are slowed. Connections that are open carry on.
+Our first attempt, above, showed what is lost by guessing otherwise. `HangUpsTest.hangUpsOnSomeCallsOfThePathThatIsAnsweredSlowNoDial` is expected to fail.

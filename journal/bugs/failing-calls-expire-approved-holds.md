@@ -23,6 +23,8 @@ Calls on disk cost a further scan, and one may be sent twice, once fetched and o
 **Narrowed since.** A last chance used to queue behind all of its object's refused calls. Each kind of call now has [its own turns](the-reserve-starved-a-retry.md), so refused refunds delay no charge
 (`FailingKindTest.aLastChanceDoesNotQueueBehindItsObjectsRefusedRefunds`, which failed before).
 
+Nor do [urgent repeats that hang](urgent-repeats-took-the-last-slots.md) take its slot any longer.
+
 **What remains.** The provider refuses the new owner's repeat of a charge. It then recovers for that charge, but goes on refusing hundreds of the show's other charges and answers nothing. The last chance queues with theirs, at 50 a second, and the timer fires after 800 ms without it.
 So it does if hanging calls leave it no slot, or if failing calls have pushed it out to disk. `FailingNeighboursTest.aChargeThatWasRefusedOnceIsRepeatedAgainBeforeItsTimerFires` is expected to fail.
 

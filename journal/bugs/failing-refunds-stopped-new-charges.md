@@ -20,7 +20,7 @@
 **Cost.** A service that goes down is called at full speed for up to a second longer, and one that refuses only some calls is not slowed at all while it answers one a second. Each call still backs off.
 The record of marks has a new version, which [needed new formats](an-earlier-build-opened-a-later-folder.md). After the upgrade all open calls are in doubt once.
 
-**A tester broke the first form of this** with [one charge that stayed pending](one-pending-charge-kept-the-others-back.md), which is mended.
+**A tester broke the first form of this** with [one charge that stayed pending](one-pending-charge-kept-the-others-back.md), which is mended. So is [the doubling pause](pending-charges-doubled-the-wait.md) that this mend brought.
 
 **What remains.** If the refunds that have had no attempt fill their shard's memory for calls, which takes tens of thousands, its charges are on disk behind them. They wait until another shard's call is answered, or their turn comes.
 So do new calls of the kind that is failing. `FailingKindTest.norWhenItIsOnDiskBehindThem` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Fix.** `Dialer` allows 1,024, which is more than the connection's window lets a server send.
 
-**Test.** `DialerTest` checks only that setting, since a test cannot choose how much the kernel buffers. The tester's case, on real processes, failed three times of three before and now holds.
+**Test.** `DialerTest` checks only that setting, since a test cannot choose how much the kernel buffers. It was seen to fail with the setting taken out. The tester's case, on real processes, failed three times of three before and now holds.
 
 **Cost.** A service that sends without pause can keep its thread for 64 MiB at a time, where it was 1 MiB.
 

@@ -2,9 +2,9 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
@@ -13,13 +13,14 @@ import java.util.TreeMap;
  * @param firstByTenure has, for each tenure, the number of its first call that has had no attempt
  * @param ahead are the calls beyond a mark that may have had one all the same
  */
-record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
-  static final Marks NONE = new Marks(Map.of(), List.of());
+record Marks(Map<Long, Long> firstByTenure, SequencedSet<Id> ahead) {
+  static final Marks NONE = new Marks(Map.of(), new LinkedHashSet<>());
 
   /** The oldest marks are dropped, which only puts more calls in doubt. */
   private static final int MARKS_MAX = 16;
 
-  private static final int AHEAD_MAX = 16;
+  /** Minutes' worth, in a record of a few kilobytes. */
+  private static final int AHEAD_MAX = 1024;
 
   /** An earlier build's record is taken for another timeline's, which puts every call in doubt. */
   private static final String VERSION = "2 ";
@@ -35,7 +36,7 @@ record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
     for (int left = in.count(); left > 0; left--) {
       firsts.put(in.number(), in.number());
     }
-    var ahead = new ArrayList<Id>();
+    var ahead = new LinkedHashSet<Id>();
     for (int left = in.count(); left > 0; left--) {
       ahead.add(new Id(in.number(), in.number()));
     }
@@ -66,10 +67,6 @@ record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
     return isBeyondMark(id) && !ahead.contains(id);
   }
 
-  boolean hasRoomAhead() {
-    return ahead.size() < AHEAD_MAX;
-  }
-
   /** A mark only ever rises. */
   Marks withMark(long tenure, long first) {
     var firsts = new TreeMap<>(firstByTenure);
@@ -86,14 +83,19 @@ record Marks(Map<Long, Long> firstByTenure, List<Id> ahead) {
     return withFirsts(firsts);
   }
 
+  /** With no room for an exception the mark passes the call, which puts more calls in doubt. */
   Marks withAhead(Id id) {
-    var more = new ArrayList<>(ahead);
+    if (ahead.size() >= AHEAD_MAX) {
+      return withMark(id.tenure, id.number + 1);
+    }
+    var more = new LinkedHashSet<>(ahead);
     more.add(id);
     return new Marks(firstByTenure, more);
   }
 
   private Marks withFirsts(Map<Long, Long> firsts) {
-    var bare = new Marks(firsts, List.of());
-    return new Marks(firsts, ahead.stream().filter(bare::isBeyondMark).toList());
+    var marks = new Marks(firsts, new LinkedHashSet<>());
+    ahead.stream().filter(marks::isBeyondMark).forEach(marks.ahead::add);
+    return marks;
   }
 }

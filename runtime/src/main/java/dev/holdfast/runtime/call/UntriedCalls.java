@@ -91,15 +91,15 @@ final class UntriedCalls {
   }
 
   /**
-   * Makes an exception for one call, which leaves the mark where it is. Returns whether the call
-   * may go now. If not, the caller asks again later.
+   * Makes an exception for one call, which as a rule leaves the mark where it is. Returns whether
+   * the call may go now. If not, the caller asks again later.
    */
   boolean clearAhead(PendingCall call) {
     Marks.Id id = idOf(call.key());
     // A backlog that has no mark yet could get none that is below this call.
     boolean unmarked = id.tenure() == ownTenure && !durable.hasMark(ownTenure);
     Marks marks = unmarked ? durable.withMark(ownTenure, lastOwnAttempt + 1) : durable;
-    if (!isSaving() && marks.isUntried(id) && marks.hasRoomAhead()) {
+    if (!isSaving() && marks.isUntried(id)) {
       save(marks.withAhead(id));
     }
     return !marks.isUntried(id) && !appended.isUntried(id);

@@ -77,6 +77,17 @@ class CallsTest {
   }
 
   @Test
+  void aSecondTryAtAnotherAddressCountsAgainstTheRate() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1));
+    call("x", 50);
+
+    rig.secondTries = 2;
+    rig.passMillis(9500);
+
+    assertThat(rig.calls).hasSize(10 - 2);
+  }
+
+  @Test
   void aTimeOutTooLongToKeepIsRefusedWhereItIsDeclared() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Rig.SERVICE.withTimeout(Duration.ofMillis(Long.MAX_VALUE)))

@@ -9,6 +9,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ class FailingKindTest {
   private final List<Rig.Call> charges = new ArrayList<>();
   private final Map<String, Calls<String>> refundsOf = new HashMap<>();
   private Consumer<Rig.Call> onRefund = _ -> {};
+  private boolean refundedThrows;
 
   @BeforeEach
   void declare() {
@@ -39,7 +41,13 @@ class FailingKindTest {
         self ->
             refundsOf.put(
                 self.id(),
-                self.calls("refunds", "service", String.class, Void.class, (_, _) -> {}));
+                self.calls("refunds", "service", String.class, Void.class, (_, _) -> refunded()));
+  }
+
+  private void refunded() {
+    if (refundedThrows) {
+      throw new IllegalStateException("cannot take a refund's answer");
+    }
   }
 
   @ParameterizedTest
@@ -76,6 +84,36 @@ class FailingKindTest {
       charges.removeFirst().answer(200, "approved");
       rig.passMillis(10);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void urgentRepeatsThatHangLeaveASlotForALastChance(boolean missed) {
+    charge("x", 3000);
+    if (missed) {
+      takeOver();
+      var answered = new HashSet<String>();
+      refundedThrows = true;
+      onRefund =
+          call -> {
+            if (answered.add(call.attempt().idempotencyKey())) {
+              call.answer(200, "refunded");
+            }
+          };
+    }
+    refunds("other", 300);
+    rig.turn("other", thing -> thing.timers.set("other's", Duration.ofSeconds(1)));
+    if (!missed) {
+      takeOver();
+    }
+    for (int millis = 0; millis < 5000; millis += 10) {
+      int status = millis < 2990 ? 503 : 200;
+      charges.forEach(call -> call.answer(status, "approved"));
+      charges.clear();
+      rig.passMillis(10);
+    }
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
   }
 
   @ParameterizedTest
@@ -124,6 +162,38 @@ class FailingKindTest {
     assertThat(charges).hasSize(1);
   }
 
+  /** The second case has more of them than an outbox can save as exceptions to its mark. */
+  @ParameterizedTest
+  @CsvSource({"18, 2000", "1100, 300"})
+  void orIfManyHaveOneAfterAnother(int pending, int everyMillis) {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    IntStream.range(0, 20).forEach(_ -> refunds("other", 1000));
+    rig.passMillis(2000);
+    for (int i = 0; i < pending; i++) {
+      rig.turn("x", it -> it.calls.post("/", "pending"));
+      rig.passMillis(everyMillis);
+    }
+    charge("x", 60_000);
+    rig.passMillis(200);
+
+    assertThat(charges).hasSize(1);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void norIfOneThatFailsIsMadeJustAfterIt() {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("other", 3000);
+    rig.passMillis(2000);
+    rig.turn("x", it -> List.of("charge", "pending").forEach(call -> it.calls.post("/", call)));
+    rig.passMillis(5000);
+
+    assertThat(charges).as("the bug still shows").isEmpty();
+    abort("known bug: journal/bugs/pending-charges-doubled-the-wait.md");
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void norWhenItIsOnDiskBehindThem() {
@@ -137,6 +207,31 @@ class FailingKindTest {
 
     assertThat(charges).as("the bug still shows").isEmpty();
     abort("known bug: journal/bugs/failing-refunds-stopped-new-charges.md");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1024, 1025})
+  void theNextOwnerDoubtsAChargeHoweverManyWentAheadBeforeIt(int pending) {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    IntStream.range(0, 20).forEach(_ -> refunds("other", 1000));
+    rig.passMillis(2000);
+    for (int i = 0; i < pending; i++) {
+      rig.turn("other", it -> it.calls.post("/", "pending"));
+      rig.passMillis(300);
+    }
+    charge("x", 1000);
+    rig.passMillis(200);
+    assertThat(charges).hasSize(1);
+    charges.clear();
+
+    rig.wallOffsetMillis += 5000;
+    takeOver();
+    rig.passMillis(500);
+    charges.removeFirst().answer(200, "approved");
+    rig.passMillis(1000);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
   }
 
   @Test

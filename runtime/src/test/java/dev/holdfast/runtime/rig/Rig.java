@@ -106,6 +106,9 @@ public final class Rig implements Clock {
   /** Since when the transport's thread has stood still. */
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
 
+  /** How many attempts the transport has sent twice, and has yet to own up to. */
+  public int secondTries;
+
   public HandLog log;
   public boolean isStateChecked = true;
   public boolean workersSpin;
@@ -545,6 +548,13 @@ public final class Rig implements Clock {
     @Override
     public long unwrittenNanos(Destination destination) {
       return connecting ? nanos : unwrittenSinceNanos.stream().map(it -> nanos - it).sum();
+    }
+
+    @Override
+    public int takeSecondTries(Destination destination) {
+      int taken = secondTries;
+      secondTries = 0;
+      return taken;
     }
 
     @Override

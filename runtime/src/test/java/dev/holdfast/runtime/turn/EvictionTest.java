@@ -27,6 +27,33 @@ class EvictionTest {
     assertNothingHoldsTheObjectAfter(thing -> thing.label.set("a".repeat(3 << 20)));
   }
 
+  @Test
+  void norOneWhoseOtherRequestsWereRefusedAsOverdueDuringItsLastTurn() {
+    var waiting = new ArrayList<Rig.Answer>();
+    rig.turn(
+        "x",
+        _ -> {
+          waiting.add(rig.a.submit(rig.post("x", _ -> "never")));
+          rig.passMillis(15_000);
+          rig.stallsWorker = task -> task instanceof TurnTask && queued.add(task);
+        });
+    rig.passMillis(20);
+
+    assertThat(waiting.getFirst().status).isGreaterThanOrEqualTo(429);
+    assertThat(rig.a.shards.stats().objects()).isZero();
+    assertThat(queued).isEmpty();
+  }
+
+  @Test
+  void oneWhoseOverdueRequestsWaitForAWorkerIsStillCounted() {
+    rig.stallsWorker = task -> task instanceof TurnTask && queued.add(task);
+    rig.turn("x", _ -> {});
+    rig.passMillis(60_000);
+
+    assertThat(queued).hasSize(1);
+    assertThat(rig.a.shards.stats().objects()).isOne();
+  }
+
   private void assertNothingHoldsTheObjectAfter(Consumer<Thing> turn) {
     Consumer<Thing> occupyWorkers =
         _ -> rig.stallsWorker = task -> task instanceof TurnTask && queued.add(task);

@@ -31,6 +31,8 @@ final class Call {
   private byte[] body = EMPTY;
   private int bodyBytes;
   private int skippedBytes;
+  private boolean foundNoRoom;
+  private boolean triedTwice;
   private @Nullable Outcome outcome;
 
   Call(Attempt attempt, Consumer<Outcome> done, Consumer<Call> onEnd) {
@@ -41,7 +43,14 @@ final class Call {
 
   /** Returns a second try at the same attempt. Only one of the two may be reported. */
   Call again() {
-    return new Call(attempt, done, onEnd);
+    var second = new Call(attempt, done, onEnd);
+    triedTwice = true;
+    second.triedTwice = true;
+    return second;
+  }
+
+  boolean wasTriedTwice() {
+    return triedTwice;
   }
 
   Attempt attempt() {
@@ -84,9 +93,13 @@ final class Call {
     return address;
   }
 
-  /** Once it has ended: whether its status is one that the destination counts as an answer. */
+  /**
+   * Once it has ended: whether its status is one that the destination counts as an answer. That
+   * this node had no room for the body is no failure of the service's.
+   */
   boolean wasServed() {
-    return !(outcome instanceof Failed) && attempt.destination().answers().test(status);
+    return (foundNoRoom || !(outcome instanceof Failed))
+        && attempt.destination().answers().test(status);
   }
 
   /** Once it has ended: whether it has a status, but not such a one. */
@@ -127,6 +140,7 @@ final class Call {
       int capacity =
           Math.clamp(2L * body.length, bodyBytes + length, CallTransport.ANSWER_BYTES_MAX);
       if (capacity > CallTransport.UNCHARGED_BYTES && !attempt.room().tryHold(capacity)) {
+        foundNoRoom = true;
         fail("there is no room for the response");
         return;
       }

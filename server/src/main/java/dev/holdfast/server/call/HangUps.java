@@ -40,6 +40,11 @@ final class HangUps {
     return again && lastAnswered != null && !shapeOf(lastAnswered).equals(shape);
   }
 
+  /** Returns whether a connection was closed on such a path, which has had no answer since. */
+  boolean hasMet(String path) {
+    return unanswered.contains(shapeOf(path));
+  }
+
   private static String shapeOf(String path) {
     return VARYING.matcher(path).replaceAll("");
   }

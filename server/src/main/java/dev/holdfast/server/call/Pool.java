@@ -62,6 +62,7 @@ final class Pool {
   private int dialing;
   private int expectedCapacity;
   private int wanted;
+  private boolean justRejected;
   private boolean settling;
   private boolean timerSet;
 
@@ -146,13 +147,31 @@ final class Pool {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
       Connection connection = withRoom.lastEntry().getKey();
       while (!unsent.isEmpty() && connection.hasRoom()) {
-        send(unsent.remove(), connection);
+        send(takeUnsent(), connection);
       }
       connection.flush();
       if (!connection.hasRoom()) {
         withRoom.remove(connection);
       }
     }
+  }
+
+  /**
+   * After a hang-up, one call of another path goes first. Only its answer can show that the service
+   * is not full, and at ten dials a second it would time out before its turn came.
+   */
+  private Call takeUnsent() {
+    if (justRejected) {
+      justRejected = false;
+      for (var calls = unsent.iterator(); calls.hasNext(); ) {
+        Call call = calls.next();
+        if (!hangUps.hasMet(call.attempt().path())) {
+          calls.remove();
+          return call;
+        }
+      }
+    }
+    return unsent.remove();
   }
 
   private void send(Call call, Connection connection) {
@@ -231,6 +250,7 @@ final class Pool {
     Call call = connection.lastCall();
     if (connection.wasRejected() && (call == null || !hangUps.isToBlame(call.attempt().path()))) {
       dialLimit.onRejected();
+      justRejected = true;
     }
     settleSoon();
   }

@@ -225,6 +225,22 @@ class HttpCallsTest {
       Destination destination = provider.destination().withTimeout(PATIENCE);
       assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
 
+      var dropped =
+          IntStream.range(0, 600)
+              .mapToObj(_ -> caller.start(destination, "/drop", "key", "{}"))
+              .toList();
+
+      assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);
+      assertThat(dropped).noneMatch(call -> call.join().contains("waiting for a connection"));
+    }
+  }
+
+  @Test
+  void evenIfItHasAnsweredNoneYet() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+
       IntStream.range(0, 600).forEach(_ -> caller.start(destination, "/drop", "key", "{}"));
 
       assertThat(caller.call(destination, "/charges")).isEqualTo(ECHO);

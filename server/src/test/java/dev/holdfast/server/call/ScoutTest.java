@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +37,7 @@ class ScoutTest {
   private final Semaphore lookUps = new Semaphore(1);
   private final Caller caller = new Caller(1, 10, _ -> lookUp(), new OutsideTls(null));
   private int port;
+  private volatile int bodyBytes;
 
   @AfterEach
   void stop() throws Exception {
@@ -87,11 +91,28 @@ class ScoutTest {
     serve(SECOND, _ -> 200);
     assertThat(call("charge")).startsWith("503");
 
-    for (long start = System.nanoTime(); System.nanoTime() - start <= Outages.PATIENCE_NANOS; ) {
-      Thread.sleep(100);
-    }
+    waitOutPatience();
 
     assertThat(call("charge")).startsWith("200");
+    assertThat(caller.takeSecondTries(destination())).isOne();
+    assertThat(caller.takeSecondTries(destination())).isZero();
+  }
+
+  /** Until the runtime hears that an answer was let go, a timer may pass it. */
+  @Test
+  void anAnswerThatFindsNoRoomIsNotHeldBackForATrial() throws Exception {
+    var status = new AtomicInteger(503);
+    serve(FIRST, _ -> status.get());
+    serve(SECOND, _ -> 200);
+    assertThat(call("charge")).startsWith("503");
+    waitOutPatience();
+    status.set(200);
+    bodyBytes = 2 * CallTransport.UNCHARGED_BYTES;
+
+    var attempt = new Attempt(destination(), "/", "charge", new byte[0], null, _ -> false);
+
+    assertThat(caller.start(attempt).join()).contains("no room");
+    assertThat(askedAtSecond).isEmpty();
   }
 
   @Test
@@ -114,9 +135,18 @@ class ScoutTest {
     return name.get();
   }
 
+  private static void waitOutPatience() throws InterruptedException {
+    for (long start = System.nanoTime(); System.nanoTime() - start <= Outages.PATIENCE_NANOS; ) {
+      Thread.sleep(100);
+    }
+  }
+
+  private Destination destination() {
+    return Destination.at("pay", URI.create("http://pay.test:" + port)).withTimeout(PATIENCE);
+  }
+
   private String call(String key) {
-    var destination = Destination.at("pay", URI.create("http://pay.test:" + port));
-    return caller.start(destination.withTimeout(PATIENCE), "/", key, "{}").join();
+    return caller.start(destination(), "/", key, "{}").join();
   }
 
   private void serve(InetAddress address, ToIntFunction<String> statusByKey) throws IOException {
@@ -142,7 +172,8 @@ class ScoutTest {
             }
             int status = statusByKey.applyAsInt(key);
             if (status != HANG_UP) {
-              exchange.sendResponseHeaders(status, -1);
+              exchange.sendResponseHeaders(status, bodyBytes == 0 ? -1 : bodyBytes);
+              exchange.getResponseBody().write(new byte[bodyBytes]);
             }
           }
         });
