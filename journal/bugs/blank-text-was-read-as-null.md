@@ -19,7 +19,6 @@ A format now loosens the check only as far as the form that it names, and an unk
 
 Testers of that mend found three more bugs: [numbers in a named unit were refused](numbers-in-a-named-unit-were-refused.md), [some shapes still switched the checks off](some-shapes-switched-the-checks-off.md), and [a point turned a named unit into seconds](a-point-turned-a-unit-into-seconds.md).
 
-**What is open.** Blank text is still the empty `URI`, so that tester's case still fails in that one respect. An ill-formed locale is still read as the root locale if it is a map's key, and as its first part if it has one that is sound. No fix has been tried, and `anIllFormedLocaleIsRefusedAsAKeyOrInPart` is expected to fail.
-A `Long` or a `BigDecimal` with the shape `STRING` is written as text, and then refused as text, with a 400.
+Two more were mended last: [ill-formed locales and blank links](an-ill-formed-locale-was-read-as-another.md), and [numbers that are written as text](a-number-refused-its-own-text.md).
 
 **A tester's attack, at 8f615c05.** The tester sent about 150 values under 18 pairs of type and format; bytes and blank UUIDs are refused, but a number with a point is read as seconds whatever unit is named, numeric text wraps, and a blank URI under the shape SCALAR passes, all as at fd075b4d.

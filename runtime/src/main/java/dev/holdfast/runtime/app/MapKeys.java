@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.app;
 
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import tools.jackson.core.JsonGenerator;
@@ -115,9 +116,10 @@ final class MapKeys {
       if (key == null
           || (key instanceof Number number && !BoundedNumbers.isInBounds(number))
           || (key instanceof Byte wrapped && wrapped < 0 && !text.startsWith("-"))
+          || (key instanceof Locale locale && !LocaleText.isWellFormed(text, locale))
           || (context.getAttribute(Seen.class) instanceof Seen seen && !seen.keys.add(key))) {
         throw context.weirdKeyException(
-            type, text, "empty, out of bounds, or the same as an earlier key");
+            type, text, "empty, ill-formed, out of bounds, or the same as an earlier key");
       }
       return key;
     }

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.app;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import java.lang.reflect.Array;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Month;
 import java.time.Year;
@@ -40,7 +41,6 @@ final class StrictScalars extends ValueDeserializerModifier {
   private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.]*");
   private static final Pattern OVERLONG_NUMBER = Pattern.compile("\\s*[-+]?\\d{19,}(\\.\\d*)?\\s*");
   private static final int UUID_LENGTH = 36;
-  private static final Set<String> ROOTS = Set.of("", "und");
 
   private enum Form {
     ANY_TEXT,
@@ -92,7 +92,8 @@ final class StrictScalars extends ValueDeserializerModifier {
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
     Form form = formOf(bean.getBeanClass(), usual.logicalType());
-    return form == null ? usual : new Checked(usual, form);
+    return QuotedScalars.around(
+        form == null ? usual : new Checked(usual, form), bean.getBeanClass());
   }
 
   @Override
@@ -199,14 +200,16 @@ final class StrictScalars extends ValueDeserializerModifier {
     }
 
     /**
-     * Blank text would be no value at all, an unknown zone GMT, and an ill-formed tag no locale.
+     * Blank text would be no value or an empty one, an unknown zone GMT, and an ill-formed tag
+     * another locale.
      */
     private boolean isGuess(@Nullable Object value, JsonParser in) {
       return switch (value) {
         case Byte wrapped -> wrapped < 0 && !in.getString().startsWith("-");
         case null -> form != Form.CONSTANT;
         case TimeZone zone -> zone.getID().equals("GMT") && !in.getString().equals("GMT");
-        case Locale locale -> locale.equals(Locale.ROOT) && !ROOTS.contains(in.getString());
+        case Locale locale -> !LocaleText.isWellFormed(in.getString(), locale);
+        case URI link -> link.toString().isEmpty() && !in.getString().isEmpty();
         default -> false;
       };
     }

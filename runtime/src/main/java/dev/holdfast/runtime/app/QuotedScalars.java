@@ -1,0 +1,71 @@
+package dev.holdfast.runtime.app;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.type.LogicalType;
+
+/**
+ * Reads a number or a boolean whose author has it written as text. What is between the quotes is
+ * read as if it had none, so it meets the same checks and {@linkplain BoundedNumbers bounds}.
+ */
+final class QuotedScalars extends DelegatingDeserializer {
+  private static final Pattern LITERAL =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?|true|false");
+
+  private final boolean isQuoted;
+
+  private QuotedScalars(ValueDeserializer<?> usual, boolean isQuoted) {
+    super(usual);
+    this.isQuoted = isQuoted;
+  }
+
+  /** Returns {@code usual} itself for any other type. To Jackson a character is an integer. */
+  static ValueDeserializer<?> around(ValueDeserializer<?> usual, Class<?> type) {
+    LogicalType logical = usual.logicalType();
+    boolean isLiteral =
+        logical == LogicalType.Float
+            || logical == LogicalType.Boolean
+            || (logical == LogicalType.Integer && type != char.class && type != Character.class);
+    return isLiteral ? new QuotedScalars(usual, false) : usual;
+  }
+
+  @Override
+  protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+    return new QuotedScalars(usual, isQuoted);
+  }
+
+  @Override
+  public ValueDeserializer<?> createContextual(
+      DeserializationContext context, @Nullable BeanProperty property) {
+    ValueDeserializer<?> usual = super.createContextual(context, property).getDelegatee();
+    JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+    return format != null
+            && format.shape() == JsonFormat.Shape.STRING
+            && format.radix() == JsonFormat.DEFAULT_RADIX
+        ? new QuotedScalars(usual, true)
+        : usual;
+  }
+
+  @Override
+  public Object deserialize(JsonParser in, DeserializationContext context) {
+    if (!isQuoted || !in.hasToken(JsonToken.VALUE_STRING)) {
+      return super.deserialize(in, context);
+    }
+    if (!LITERAL.matcher(in.getString()).matches()) {
+      return context.reportInputMismatch(this, "not in the form of its type");
+    }
+    try (JsonParser bare = JsonParsers.of(in.getString().getBytes(US_ASCII))) {
+      bare.nextToken();
+      return super.deserialize(bare, context);
+    }
+  }
+}
