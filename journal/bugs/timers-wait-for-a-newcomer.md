@@ -11,6 +11,8 @@ So it was when pinned entries had filled the node's memory.
 Calls' answers share the reserve with timers, so a charge is still made, and its approval handled, before its hold expires. New writes wait until the overdraft has been made good, so the newcomer is filled all the same.
 
 **The tests.** `SeedingStoriesTest.norDoTimersWaitForOneThatIsStillInstalling` failed before the fix. `CopiesTest.whatIsOwedMayOverdrawThatRoomByAReserve` and the three after it check the bounds.
+Those four were later run against five mutations of `Copies.hasRoom`. With no reserve, as before the fix, the first three fail. The fourth forbids a reserve, so it fails instead when one is given for what the store has yet to take.
+Loosening the bound of the shard, of the node or of the pace fails the test of that bound. None needed strengthening.
 
 **The cost.** A node may hold four reserves more in memory, which is a quarter of its share for unfolded entries. A shard whose timers and answers alone write more than the reserve during one wait is overloaded, and they then wait as before.
 Without that bound they could fill the heap, or keep the newcomer from ever being filled.
