@@ -12,9 +12,11 @@ public record StoppedObject(ObjectAddress object, Cause cause, String event, lon
     /** Its owners kept dying while they ran the event. */
     QUARANTINED,
     /**
-     * It was stopped by an operator, or by its owner for filling a backlog of calls or messages.
+     * It was stopped until it is resumed: by an operator, or by its owner for a loop of messages.
      */
     SUSPENDED,
+    /** Its owner has stopped it for being stuck, and will resume it within seconds. */
+    BRIEFLY_SUSPENDED,
     /** The event's handler blocks or spins. */
     STUCK,
     /** Its undelivered messages have filled its shard's backlog, so its writes are refused. */

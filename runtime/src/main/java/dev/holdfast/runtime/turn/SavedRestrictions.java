@@ -3,7 +3,6 @@ package dev.holdfast.runtime.turn;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
-import dev.holdfast.runtime.turn.Restriction.State;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,9 +53,11 @@ final class SavedRestrictions {
           Restriction restriction = Objects.requireNonNull(it.restriction);
           return new StoppedObject(
               it.object,
-              restriction.state() == State.QUARANTINED
-                  ? StoppedObject.Cause.QUARANTINED
-                  : StoppedObject.Cause.SUSPENDED,
+              switch (restriction.state()) {
+                case QUARANTINED -> StoppedObject.Cause.QUARANTINED;
+                case BRIEFLY_SUSPENDED -> StoppedObject.Cause.BRIEFLY_SUSPENDED;
+                default -> StoppedObject.Cause.SUSPENDED;
+              },
               restriction.event().name(),
               nowNanos - it.atNanos);
         });

@@ -317,7 +317,7 @@ class QuarantineTest {
           rig.passMillis(12_000);
         };
     rig.turn("x", x -> IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "call")));
-    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.SUSPENDED);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.BRIEFLY_SUSPENDED);
 
     rig.passMillis(10_000);
 
@@ -340,7 +340,20 @@ class QuarantineTest {
         };
     fillBacklogAndSetTimer();
 
-    assertThat(causes).containsExactly(Cause.STUCK, Cause.SUSPENDED);
+    assertThat(causes).containsExactly(Cause.STUCK, Cause.BRIEFLY_SUSPENDED);
+  }
+
+  @Test
+  void anOwnersBriefSuspensionDoesNotPassForAnOperatorsOrder() {
+    Quarantine quarantine = rig.tenant().objects().quarantine();
+    quarantine.suspendBriefly(X);
+    rig.settle();
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.BRIEFLY_SUSPENDED);
+
+    quarantine.suspend(X);
+    rig.passMillis(20_000);
+
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.SUSPENDED);
   }
 
   @Test
