@@ -12,7 +12,8 @@
 
 **The cost.** When no node answers, a command tries more addresses before it says so.
 
-**What is open.** If the named node is cut off from its peers but still answers, the command believes it that nobody else is up, and `restore` gives up after two minutes. Naming another node works. No fix has been tried; the command could ask the nodes that are said to be down.
-`AdminPortTest.alsoIfItIsCutOffFromThemAndTakesThemForDown` is expected to fail.
+**A node that was cut off was still believed.** A tester of that fix found that `restore` gave up after two minutes if the named node answered, but took its peers for down.
+If the named node sees some node down, the command now asks others, and believes the one that sees the most. It asks two that are up, or all if no majority is said to be up. Views are not merged, since a node that is cut off may still claim shards.
+`AdminPortTest.alsoIfItIsCutOffFromThemAndTakesThemForDown` and `orFromOnlyOneOfThem` fail without that. It costs two more censuses while a node is down, and a time-out of 15 s when most machines are really dead.
 
 **A tester's attack, at 32e6737.** The original script passes, and so do a backup whose named node is killed and restarted or paused and a restore whose named node is paused, but a restore whose named node is cut off from its peers still gives up after two minutes, in 2 of 2 runs.

@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Option;
 /** How the operator's commands reach a cluster: through the admin port of any one node. */
 final class AdminPort {
   private static final int OVERLOADED = 429;
+  private static final int AT_ONCE = 16;
   private static final int REPEATS_MAX = 100;
   private static final Duration REPEAT_PAUSE = Duration.ofMillis(100);
 
@@ -85,15 +88,41 @@ final class AdminPort {
     if (before == null || before.cluster().equals(all.cluster())) {
       known = all;
     }
+    List<Roll.Entry> up = upIn(health(), all);
+    return new Roll(
+        all.cluster(), all.shards(), up.size() < all.nodes().size() ? widestView(all, up) : up);
+  }
+
+  /**
+   * A node that is cut off takes the others for down, so whoever sees the most is believed. Views
+   * are not merged, since a node that is cut off may still claim shards that it has lost.
+   */
+  private List<Roll.Entry> widestView(Roll all, List<Roll.Entry> up)
+      throws IOException, InterruptedException {
+    // Asking a dead machine costs a time-out. Of two that are up, one has not been asked yet.
+    List<Roll.Entry> witnesses =
+        2 * up.size() > all.nodes().size() ? up.stream().limit(2).toList() : all.nodes();
+    var views = new ConcurrentLinkedQueue<>(List.of(up));
+    Together.each(
+        witnesses,
+        AT_ONCE,
+        node -> {
+          try {
+            views.add(upIn(Json.read(askAt(node, "GET", "/cluster"), ClusterHealth.class), all));
+          } catch (IOException | IllegalArgumentException _) {
+            // It may well be down.
+          }
+        });
+    return Collections.max(views, Comparator.comparingInt(List::size));
+  }
+
+  private static List<Roll.Entry> upIn(ClusterHealth health, Roll all) {
     List<String> up =
-        health().nodes().stream()
+        health.nodes().stream()
             .filter(ClusterHealth.Node::up)
             .map(ClusterHealth.Node::name)
             .toList();
-    return new Roll(
-        all.cluster(),
-        all.shards(),
-        all.nodes().stream().filter(it -> up.contains(it.name())).toList());
+    return all.nodes().stream().filter(it -> up.contains(it.name())).toList();
   }
 
   /** Asks one node, for what no other can answer. */

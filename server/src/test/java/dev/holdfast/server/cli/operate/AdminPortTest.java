@@ -2,14 +2,15 @@ package dev.holdfast.server.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdminPortTest {
@@ -31,20 +32,24 @@ class AdminPortTest {
     }
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void alsoIfItIsCutOffFromThemAndTakesThemForDown() throws Exception {
-    var down = new ClusterHealth.Node("n1", false, false, "default", "active", 1, 0, 0);
-    Optional<?> cutOff =
-        Optional.of(new ClusterHealth(List.of(down), false, 1, 1, 1, List.of(), List.of()));
-    try (var named = new FakeAdminPort(path -> path.equals("/nodes") ? answer(path) : cutOff);
-        var other = new FakeAdminPort(this::answer)) {
-      var node = new Roll.Entry("n1", other.address().getHostString(), other.address().getPort());
-      roll = new Roll("ours", 1, List.of(node));
+    assertThat(nodesUpIfEachSees("n1", "n2 n3", "n2 n3")).containsExactly("n2", "n3");
+  }
 
-      assertThat(named.admin().nodesUp().nodes()).as("the bug still shows").isEmpty();
-    }
-    abort("known bug: journal/bugs/backup-and-restore-died-with-their-admin-node.md");
+  @Test
+  void orFromOnlyOneOfThem() throws Exception {
+    assertThat(nodesUpIfEachSees("n1 n3", "n2 n3", "n1 n2 n3")).containsExactly("n1", "n2", "n3");
+  }
+
+  @Test
+  void butANodeThatIsCutOffIsNotUpOnItsOwnWord() throws Exception {
+    assertThat(nodesUpIfEachSees("n1 n3", "n2", "n1 n3")).containsExactly("n1", "n3");
+  }
+
+  @Test
+  void andTheNamedNodeIsBelievedIfNoOtherAnswers() throws Exception {
+    assertThat(nodesUpIfEachSees("n1", "", "")).containsExactly("n1");
   }
 
   @Test
@@ -52,6 +57,33 @@ class AdminPortTest {
     try (var port = new FakeAdminPort(_ -> Optional.of(Map.of("shards", 1)))) {
       assertThatIOException().isThrownBy(port.admin()::health).withMessageContaining("build");
     }
+  }
+
+  /** The flag names n1. */
+  private List<String> nodesUpIfEachSees(String first, String second, String third)
+      throws Exception {
+    try (var n1 = seeing(first);
+        var n2 = seeing(second);
+        var n3 = seeing(third)) {
+      roll = new Roll("ours", 1, List.of(entry("n1", n1), entry("n2", n2), entry("n3", n3)));
+      return n1.admin().nodesUp().nodes().stream().map(Roll.Entry::name).toList();
+    }
+  }
+
+  /** A node that sees nobody does not answer. */
+  private FakeAdminPort seeing(String names) throws IOException {
+    List<ClusterHealth.Node> nodes =
+        Stream.of("n1", "n2", "n3")
+            .map(it ->
+                new ClusterHealth.Node(it, names.contains(it), true, "default", "active", 1, 0, 0))
+            .toList();
+    var health = new ClusterHealth(nodes, true, 1, 1, 0, List.of(), List.of());
+    return new FakeAdminPort(path ->
+        names.isEmpty() ? Optional.empty() : Optional.of(path.equals("/nodes") ? roll : health));
+  }
+
+  private static Roll.Entry entry(String name, FakeAdminPort port) {
+    return new Roll.Entry(name, port.address().getHostString(), port.address().getPort());
   }
 
   private Optional<?> answer(String path) {
