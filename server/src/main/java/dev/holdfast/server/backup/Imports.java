@@ -11,6 +11,7 @@ import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of a restore. It answers once a step is durable. Any thread may use it.
@@ -28,12 +29,14 @@ public final class Imports {
    *
    * @param cluster the id of the node's cluster
    * @param backup the one that the cluster was made for, or empty
+   * @param format the latest of a backup that the node can read. Earlier builds leave it out.
    * @param emptied the open shards that have lost all of its data since they were restored
    * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
    */
   public record Standing(
       String cluster,
       String backup,
+      @Nullable Integer format,
       List<Integer> sealed,
       List<Integer> open,
       List<Integer> emptied,
@@ -51,6 +54,7 @@ public final class Imports {
         new Standing(
             cluster,
             backup,
+            Manifest.FORMAT,
             List.copyOf(shards.sealed().keySet()),
             shards.served(),
             shards.emptied(),

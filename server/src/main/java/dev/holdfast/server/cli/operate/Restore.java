@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,9 +23,12 @@ import java.util.function.LongSupplier;
  * later.
  */
 final class Restore {
-  private static final int AT_ONCE = 16;
+  private static final int AT_ONCE_MAX = 16;
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A request that fails only after so long has run out of time. */
+  private static final Duration TIMED_OUT = Duration.ofSeconds(10);
 
   /** After so many false starts a shard's chunks are no sign of progress, or it might never end. */
   private static final int FALSE_STARTS_MAX = 10;
@@ -37,6 +41,8 @@ final class Restore {
   private final LongSupplier nanos;
   private final Map<Integer, Integer> falseStarts = new ConcurrentHashMap<>();
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
+  private final AtomicInteger timeOuts = new AtomicInteger();
+  private int atOnce = AT_ONCE_MAX;
   private volatile long movedAtNanos;
   private volatile String lastFailure = "No node owns them.";
 
@@ -93,6 +99,7 @@ final class Restore {
     movedAtNanos = nanos.getAsLong();
     while (true) {
       var survey = RestoreSurvey.take(admin, cluster, this::note);
+      requireReaders(survey);
       survey.open.forEach(progress::finished);
       int left = manifest.shards().size() - survey.open.size();
       if (left == 0) {
@@ -105,8 +112,30 @@ final class Restore {
       }
       // In the order of shards, which mixes the nodes.
       Together.each(
-          survey.sealed.entrySet(), AT_ONCE, it -> load(cluster, it.getKey(), it.getValue()));
+          survey.sealed.entrySet(), atOnce, it -> load(cluster, it.getKey(), it.getValue()));
+      narrowIfCrowded(survey.sealed.size());
       Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Chunks that share a slow link would all run out of time, in every round. */
+  private void narrowIfCrowded(int shardsTried) {
+    int sharing = Math.min(atOnce, shardsTried);
+    if (2 * timeOuts.getAndSet(0) > shardsTried && sharing > 1) {
+      atOnce = sharing / 2;
+      movedAtNanos = nanos.getAsLong();
+      report.progress("  the link may be slow, so only %d will be sent at once.".formatted(atOnce));
+    }
+  }
+
+  /** A node takes rows without looking at them, and would later misread those of a later format. */
+  private void requireReaders(RestoreSurvey survey) throws IOException {
+    for (Map.Entry<String, Integer> node : survey.formats.entrySet()) {
+      if (node.getValue() < manifest.format()) {
+        throw new IOException(
+            "the backup has format %d, and %s is of an earlier build that may not read it. Run the nodes and this command from the same build."
+                .formatted(manifest.format(), node.getKey()));
+      }
     }
   }
 
@@ -115,11 +144,13 @@ final class Restore {
     BackupFolder.Verified file = Objects.requireNonNull(verified.get(shard));
     String after = "/restore/" + cluster + "/shards/" + shard + "/after/";
     var sent = new AtomicInteger();
+    var askedAtNanos = new AtomicLong(nanos.getAsLong());
     try {
       folder.read(
           file,
           chunk -> {
             admin.askAt(owner, "POST", after + sent.get(), chunk);
+            askedAtNanos.set(nanos.getAsLong());
             sent.incrementAndGet();
             progress.moved(chunk.length);
             if (falseStarts.getOrDefault(shard, 0) < FALSE_STARTS_MAX) {
@@ -134,6 +165,9 @@ final class Restore {
       throw damage;
     } catch (IOException failure) {
       falseStarts.merge(shard, sent.get() > 0 ? 1 : 0, Integer::sum);
+      if (nanos.getAsLong() - askedAtNanos.get() > TIMED_OUT.toNanos()) {
+        timeOuts.incrementAndGet();
+      }
       note(failure);
     }
   }

@@ -5,6 +5,7 @@ import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -23,6 +24,9 @@ final class RestoreSurvey {
   final Set<Integer> open = new ConcurrentSkipListSet<>();
   final Set<Integer> emptied = new ConcurrentSkipListSet<>();
   final Set<Integer> emptiedByLastLoss = new ConcurrentSkipListSet<>();
+
+  /** The latest format that each node can read, by name, or 0 if its build does not say. */
+  final Map<String, Integer> formats = new ConcurrentSkipListMap<>();
 
   private final String cluster;
 
@@ -68,6 +72,7 @@ final class RestoreSurvey {
     if (!standing.cluster().equals(cluster)) {
       throw new IOException(node.name() + ": a node of another cluster has its address.");
     }
+    formats.put(node.name(), Objects.requireNonNullElse(standing.format(), 0));
     standing.sealed().forEach(shard -> sealed.put(shard, node));
     open.addAll(standing.open());
     emptied.addAll(standing.emptied());

@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ResourceLock(Resources.SYSTEM_OUT)
 class RestoreTest {
@@ -32,6 +35,7 @@ class RestoreTest {
   private final AtomicInteger failuresLeft = new AtomicInteger();
   private FakeAdminPort port;
   private volatile boolean open;
+  private volatile Integer nodesFormat = Manifest.FORMAT;
 
   @BeforeEach
   void listen() throws IOException {
@@ -58,6 +62,23 @@ class RestoreTest {
     assertThatIOException().isThrownBy(this::restore).withMessageContaining("not open yet");
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(ints = Manifest.FORMAT - 1)
+  void aNodeThatMayNotReadTheBackupsFormatIsSentNoneOfIt(Integer format) {
+    nodesFormat = format;
+
+    assertThatIOException().isThrownBy(this::restore).withMessageContaining("earlier build");
+    assertThat(nanos).as("the time that chunks took").hasValue(0);
+  }
+
+  @Test
+  void aNodeOfALaterFormatTakesIt() throws Exception {
+    nodesFormat = Manifest.FORMAT + 1;
+
+    assertThat(restore()).isTrue();
+  }
+
   private boolean restore() throws IOException, InterruptedException {
     var backup = new BackupFolder(folder.resolve("backup"));
     backup.create();
@@ -77,7 +98,13 @@ class RestoreTest {
       case "/restore" ->
           Optional.of(
               new Imports.Standing(
-                  "new", "backup", open ? none : shard, open ? shard : none, none, none));
+                  "new",
+                  "backup",
+                  nodesFormat,
+                  open ? none : shard,
+                  open ? shard : none,
+                  none,
+                  none));
       default -> load(path);
     };
   }
