@@ -20,4 +20,6 @@ With only that change to fd075b4d, the three seeds run as before up to the trial
 **Test.** `LingeringFlushStoriesTest` has two stories. One shows that a shard with both faults waits, loses nothing, and serves again once the flush ends, though the link is still cut.
 The other shows that a trial waits for such a flush. It failed without the fix under all 20 salts that were tried, and both passed with it under 41.
 
+**Cost.** None to the system. A seed's trial may begin later.
+
 **A wrong guess.** The third node kept reporting gaps, and we suspected that detoured frames crowded its link. The gaps only followed from the entries that it would not take.

@@ -12,6 +12,8 @@ behind each other. These were first attempts, whose answers are read as soon as 
 
 **Tests.** `TimeOutsTest.aStallDoesNotMakeATimerWaitForItsNeighboursSlowCalls`. `butACrowdThatTimedOutInTheStallIsAwaited` guards the case in which the answers are really lost.
 
+**Cost.** None was measured.
+
 **A tester's attack on the latest fix.** The tester read the change, and nine pauses under load expired no approved hold; the tester did not rerun its case or time expiries after a pause. After a kill, a neighbour's crowd still delays an expiry by 7 s.
 
 That [is mended](a-neighbours-crowd-shuts-a-show.md).

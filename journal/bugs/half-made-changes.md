@@ -13,4 +13,6 @@ So the tables that a read fills now publish a slot, or a larger table, only when
 
 **The test.** `StackOverflowTest`. `aHandlerMayCatchAnOverflowOfItsOwnOrARefusalAndCarryOn` is the correct use.
 
+**The cost.** Each such change counts up and down once. That was not measured.
+
 **Review.** The tests of timers and of calls fail if `commit` ignores a torn change. That of messages passed in that run. The test also hung, which was [a bug of its own](an-overflow-left-a-lock-held.md).

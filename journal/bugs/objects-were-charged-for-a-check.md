@@ -7,3 +7,5 @@
 **Found by** that test, which also guards the fix.
 
 **The cause.** An instance is charged for what its constructor allocates. The check for renamed cells had come to run at every load, within the span that is metered, although it keeps nothing.
+
+**The cost.** None is known.

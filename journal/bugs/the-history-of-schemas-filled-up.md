@@ -2,7 +2,7 @@
 
 **Fixed.** The history keeps only the latest version of each declaration.
 
-**How it showed.** By reading, and then in a test of its size. Every version of every declaration was kept whole, and at 900 kB every changed jar is refused for good. Thirty
+**How it showed.** By reading, and then in a test of its size. **Cause.** Every version of every declaration was kept whole, and at 900 kB every changed jar is refused for good. Thirty
 declarations that share a record of 1 kB would get there in thirty changes of that record.
 
 **Found by** reading the code at fbaa771, as one of [the suspicions](suspicions.md).

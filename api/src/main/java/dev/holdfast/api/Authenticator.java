@@ -24,8 +24,8 @@ public interface Authenticator {
    * Returns the caller's name, or nothing to have the request refused with 401 {@code
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
    * never returns, or fills the heap, may be made to throw in any loop, except while it holds a
-   * lock or has a {@code finally} to run. No {@code catch} sees that throw. So change what calls
-   * share under a lock, or replace it in one step.
+   * lock, has a {@code finally} to run, or would catch {@code Throwable} outside a loop. No {@code
+   * catch} sees that throw. So change what calls share under a lock, or replace it in one step.
    */
   Optional<String> callerOf(Knock knock);
 
