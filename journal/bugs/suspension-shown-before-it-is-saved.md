@@ -17,4 +17,4 @@ the followers returned, and the object ran. A `resume` was shown too early in th
 names the nodes which gave no answer.
 
 **A tester's attack, at fd075b4.** It held. Without a majority neither a `suspend` nor a `resume` showed. With the owner killed as soon as either showed, the next owner agreed. From reading: an owner's own ten-second suspension is listed exactly as an operator's,
-so an order that was lost can pass for done.
+so an order that was lost can pass for done. That [is mended](a-brief-suspension-passed-for-an-order.md).
