@@ -31,6 +31,9 @@ The share also leaves out what waits behind a blocked turn, and what a node has 
 
 For the stream, `aStreamOfRequestsThatBlockLeavesRoomForOtherRoutes` fails without the share, and `turnsThatNeverEndDoNotKeepTheirRoutesShareFromTheNextOwner` fails if fenced turns stay counted.
 
+A review found that the share had weakened `blockedTurnsDoNotKeepTheRoomBeyondTheirDeadline`, whose small innocent request now got in even if no turn was given up.
+It sends 250 kB instead, and gets 429 if overdue turns are left their room.
+
 **The cost.** An object whose turn is given up answers 503 for ten seconds. A correct but slow route is refused once its running bodies reach 7/16 of the room (56 MB at most), where large ones had a half and modest ones all of it.
 The turn of a large request takes a few more locks and hashes its body, which we did not measure.
 

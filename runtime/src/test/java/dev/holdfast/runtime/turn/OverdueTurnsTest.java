@@ -34,7 +34,7 @@ class OverdueTurnsTest {
         250_000,
         () -> {
           rig.passMillis(12_000);
-          assertThat(send("innocent", 20_000, () -> {}).status).isEqualTo(200);
+          assertThat(send("innocent", 250_000, () -> {}).status).isEqualTo(200);
         });
 
     assertThat(countOf("blocked10")).as("the oldest, which was left to finish").isEqualTo("1");
