@@ -45,7 +45,7 @@ The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,
 | On SIGTERM | A node with calls under way, or clients that read slowly, takes up to 6.5 s to stop |
 | When an answer has been dropped, or its handler has thrown | Its object's timers [wait for the repeat](bugs/a-missed-answer-found-no-slot.md), however long that needs a slot or room |
 | After a resume | An object's requests wait while a parked timer [needs another jar](bugs/a-resume-let-a-later-timer-pass.md) or [an answer](bugs/a-resume-passed-a-waiting-answer.md) |
-| When an application's code spins or hoards under a `finally` | It [is no longer stopped](bugs/stopped-half-way.md), and can restart its node |
+| When an application's code spins or hoards under a `finally` | It [is no longer stopped](bugs/stopped-half-way.md), and can restart its node. A hoarder [gets an error](bugs/a-catch-shielded-a-greedy-authenticator.md) unless it may hold a lock |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |
 | While a follower cannot reach the coordinator | If it has heard of the last takeover only from a peer, and must cut its log or take a snapshot, it [does not catch up](bugs/a-paused-witness.md) |

@@ -16,7 +16,7 @@ The JDK's calls that take a size meet the same checkpoint as an array: `ByteBuff
 `StringBuilder`, `StringBuffer` and `ByteArrayOutputStream` (`ApplicationLoaderTest.anArrayThatTheJdkIsAskedToMakeMeetsTheSameCheckpoint`).
 
 **What is left.** No such list is complete, and a method reference to one of those calls is not checked either. The only general cure is to go on after an `OutOfMemoryError`. We rejected that, because any thread may be the one that gets it,
-and one that swallows it may leave the log or the store half changed. So one `Collections.nCopies(n, x).toArray()` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can code [that is spared](stopped-half-way.md), as under a lock or a `finally`, and a copy that keeps a little more in each of many calls and never shows it.
+and one that swallows it may leave the log or the store half changed. So one `Collections.nCopies(n, x).toArray()` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can code [that is spared](stopped-half-way.md), as under a lock (though [no longer under a mere `finally`](a-catch-shielded-a-greedy-authenticator.md)), and a copy that keeps a little more in each of many calls and never shows it.
 Noting the running feed in a file and barring it after a restart would cover those, but would also bar whichever innocent feed was waiting for memory at that moment. We did not build that.
 
 **The tests.** `CheckpointsIT.aFeedThatWouldFillTheHeapLosesItsWatchersAndIsNamed`. `oneThatOnlyMakesMoreGarbageThanTheHeapHoldsIsLeftAlone` shows that garbage alone is not punished,

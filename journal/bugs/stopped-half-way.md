@@ -25,8 +25,7 @@ A tester found that this missed factories such as `ConcurrentHashMap.newKeySet()
 So any assignment to a field of a collection's type counts too, if the method calls anything afterwards. Such a method can no longer be stopped if it spins or hoards.
 
 **Testers broke that rule in three ways,** and each is mended. [A skipped `catch` admitted revoked tokens](a-skipped-catch-admitted-revoked-tokens.md), [also from a method of its own](a-catch-in-another-method-was-skipped.md), and [nothing was stopped within `flatMap`](nothing-was-stopped-within-a-flat-map.md).
-Nobody has attacked the last mend for a `catch`. **It has a cost that is open:** a huge array is no longer refused under such a `catch`, so one request to an authenticator with that flaw ends its node, where fd075b4 answered 401. We chose that over a wrong answer.
-Throwing an `OutOfMemoryError` that the `catch` does get is left to try. `aHugeArrayIsRefusedUnderACatchOfEverything` is expected to fail.
+The last mend for a `catch` let one request to a greedy authenticator end its node, until such code was given [an error that it can catch](a-catch-shielded-a-greedy-authenticator.md).
 
 **What is left** is code that changes shared state in several steps while nothing keeps other threads from reading it, such as a set that one method empties and another fills.
 
@@ -47,7 +46,7 @@ A sound guess would say yes for nearly every library, and so be the third choice
 For thread-locals, `AuthenticationTest.theNextCallerDoesNotMeetTheThreadLocalsOfACallThatWasStopped` and `WatchdogTest.theThreadOfAStoppedTurnTakesItsThreadLocalsWithIt`. Each failed without the fix.
 The refills are `anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay` and `codeThatRefillsAStaticFieldIsNotStoppedHalfWay`. For what is left, `codeThatIsStoppedLeavesNothingHalfChanged` is expected to fail.
 
-**The cost** is availability, and only where the application has a flaw. Less code can be stopped, since libraries have many a `finally`. If such code never ends, the node restarts after some dozens of calls, and if it hoards or asks for a huge array, the node dies.
+**The cost** is availability, and only where the application has a flaw. Less code can be stopped, since libraries have many a `finally`. If such code never ends, the node restarts after some dozens of calls, and if it hoards or asks for a huge array under what may be a lock, the node dies.
 What only a `catch` would have given back stays taken after a stop, and a stream stays open until it is collected. Each stop costs a new thread, and each `catch` one comparison. We measured none of these.
 
 **A tester's attack, at 8f615c05.** The flatMap case now passes, but the mend for a skipped catch broke in 2 of 2 runs each once the catch or the clearing of the flag was moved into a helper (revoked tokens admitted), and a catch that counts failures now lets one request end a node; fd075b4d has neither.

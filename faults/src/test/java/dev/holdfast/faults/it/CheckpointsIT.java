@@ -60,6 +60,13 @@ class CheckpointsIT {
   }
 
   @Test
+  void oneThatCatchesEverythingGetsTheErrorAndGivesItsOwnAnswer() {
+    Call call = Call.get("/things/a?mistake=huge&caught=yes");
+
+    await("it is turned away", () -> node.ask(call).status() == 401);
+  }
+
+  @Test
   void oneThatOnlyMakesMoreGarbageThanTheHeapHoldsIsLeftAlone() {
     // On a busy machine an attempt may run out of time, which is not what this is about.
     await("it is served", () -> node.ask(Call.get("/things/a?mistake=churn")).status() == 200);

@@ -1,6 +1,7 @@
 package dev.holdfast.faults.mistakes;
 
 import dev.holdfast.api.Application;
+import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Counter;
@@ -37,13 +38,26 @@ public final class Mistakes implements Application {
   public void define(Definition app) {
     URI service = URI.create(app.setting("payments").orElse("http://127.0.0.1:1"));
     app.destination(Destination.at("service", service).withBacklog(100));
-    app.authenticator(knock -> Optional.of(make(knock.query("mistake").orElse("none"))));
+    app.authenticator(Mistakes::callerOf);
     app.type("thing", Thing::new)
         .watch("/shows/{id}/watch", NEWS)
         .get("/things/{id}", (thing, _) -> Reply.ok(thing.done.get()))
         .post(
             "/things/{id}/{where}/{mistake}",
             (thing, request) -> thing.order(request.path("where"), request.path("mistake")));
+  }
+
+  private static Optional<String> callerOf(Authenticator.Knock knock) {
+    String mistake = knock.query("mistake").orElse("none");
+    return knock.query("caught").isPresent() ? tryToMake(mistake) : Optional.of(make(mistake));
+  }
+
+  private static Optional<String> tryToMake(String mistake) {
+    try {
+      return Optional.of(make(mistake));
+    } catch (Throwable failure) {
+      return Optional.empty();
+    }
   }
 
   private static String make(String mistake) {

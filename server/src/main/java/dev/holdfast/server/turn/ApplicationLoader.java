@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.StackWalker.StackFrame;
@@ -39,21 +40,21 @@ public final class ApplicationLoader extends URLClassLoader {
   }
 
   /**
-   * Returns whether a frame's method must not be stopped half way.
+   * Returns whether a frame's method must be spared such a throw.
    *
    * @param shared whether the objects that it works on outlive a throw
    */
-  static boolean isFragile(StackFrame frame, boolean shared) {
+  static boolean isFragile(StackFrame frame, Throw kind, boolean shared) {
     FragileMethods methods =
         frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
             ? loader.fragileMethodsByClass.get(frame.getClassName())
             : null;
     if (methods != null) {
-      return methods.includes(frame, shared);
+      return methods.includes(frame, kind, shared);
     }
     // Holdfast's own code expects any throw from an application's.
     boolean ours = !hasLoaded(frame) && frame.getClassName().startsWith("dev.holdfast.");
-    return !ours && FragileMethods.includesUnchanged(frame);
+    return !ours && FragileMethods.includesUnchanged(frame, kind);
   }
 
   @Override

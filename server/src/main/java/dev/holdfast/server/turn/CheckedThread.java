@@ -2,6 +2,7 @@ package dev.holdfast.server.turn;
 
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.lang.StackWalker.StackFrame;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -39,7 +40,7 @@ abstract class CheckedThread extends Thread {
 
   abstract void beforeAllocating(long bytes);
 
-  /** Whether a checkpoint has thrown. Its thread-locals may be half changed, so it must retire. */
+  /** Whether it has been stopped. Its thread-locals may be half changed, so it must retire. */
   final boolean hasAborted() {
     return aborted != null;
   }
@@ -52,19 +53,19 @@ abstract class CheckedThread extends Thread {
 
   /** Code that ran because of a stop could let other threads at what is half changed. */
   final void beforeCatching() {
-    if (aborted != null && !isSpared()) {
+    if (aborted != null && !isSpared(Throw.STOP)) {
       throw aborted;
     }
   }
 
   /** Whether a throw from here could leave a class unusable, or shared state half changed. */
-  static boolean isSpared() {
+  static boolean isSpared(Throw kind) {
     List<StackFrame> outermostFirst = STACK.walk(Stream::toList).reversed();
     boolean shared = outermostFirst.stream().anyMatch(CheckedThread::authenticates);
     return outermostFirst.stream().anyMatch(CheckedThread::initializesClass)
         || outermostFirst.stream()
             .dropWhile(frame -> !ApplicationLoader.hasLoaded(frame))
-            .anyMatch(frame -> ApplicationLoader.isFragile(frame, shared));
+            .anyMatch(frame -> ApplicationLoader.isFragile(frame, kind, shared));
   }
 
   /** An object or a feed's copy is dropped once it has thrown, but an authenticator is not. */

@@ -20,6 +20,7 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
@@ -37,10 +38,19 @@ import java.util.stream.Stream;
  * survives. So it may release nothing and run no code: that rule is exact. The guesses at locks and
  * at refills only spare more.
  *
- * @param always those that are never stopped
- * @param ifShared those that are not stopped if their object is shared
+ * @param toAStop those that are never stopped
+ * @param toAnError those that seem to keep other threads from a change, or to be refilling
+ * @param ifShared those that get neither throw if their object is shared
  */
-record FragileMethods(Set<String> always, Set<String> ifShared) {
+record FragileMethods(Set<String> toAStop, Set<String> toAnError, Set<String> ifShared) {
+  /** What a checkpoint can throw. */
+  enum Throw {
+    /** It passes every {@code catch} by. */
+    STOP,
+    /** An {@code OutOfMemoryError}, for which each {@code catch} and {@code finally} runs. */
+    ERROR
+  }
+
   /** What may be left unclosed, for the collector. Anything else may be a lock, or a pool's. */
   private static final Pattern STREAMS =
       Pattern.compile("java/(io/(?!Closeable)|util/zip/|util/stream/).*");
@@ -53,14 +63,18 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
   /** The constructors and factories of collections that can be filled. */
   private static final Pattern MAKES = Pattern.compile("<init>|new.*|synchronized.*|noneOf");
 
+  /** What takes or releases a lock that is made by hand, or by a library. */
+  private static final Pattern LOCKS =
+      Pattern.compile(
+          ".*\\.(unlock.*|release.*|leave|compareAndSet|getAndSet)|.*/AtomicBoolean\\.set.*");
+
   private static final Set<String> CATCH_A_STOP = Set.of("java/lang/Throwable", "java/lang/Error");
 
-  private static final ClassValue<Optional<Set<String>>> OF_UNCHANGED_CLASSES =
+  private static final ClassValue<Optional<FragileMethods>> OF_UNCHANGED_CLASSES =
       new ClassValue<>() {
         @Override
-        protected Optional<Set<String>> computeValue(Class<?> type) {
-          return classFileOf(type)
-              .map(file -> methods(file, it -> releasesAtAThrow(it) || reliesOnCatching(it)));
+        protected Optional<FragileMethods> computeValue(Class<?> type) {
+          return classFileOf(type).map(FragileMethods::ofUnchanged);
         }
       };
 
@@ -75,6 +89,7 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
                     || (reliesOnCatching(it) && (givesBack(it) || !loopsAfterCatching(it)))
                     || takesLock(it)
                     || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC)),
+        methods(file, it -> mayHoldLock(it) || empties(it, Opcode.GETSTATIC, Opcode.PUTSTATIC)),
         methods(
             file,
             it ->
@@ -82,18 +97,26 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
                     && empties(it, Opcode.GETFIELD, Opcode.PUTFIELD)));
   }
 
+  private static FragileMethods ofUnchanged(ClassModel file) {
+    return new FragileMethods(
+        methods(file, it -> releasesAtAThrow(it) || reliesOnCatching(it)),
+        methods(file, FragileMethods::mayHoldLock),
+        Set.of());
+  }
+
   /**
    * Judges a frame of a class that is not rewritten, such as {@code ConcurrentHashMap.compute},
    * which holds a lock around the application's function. One that cannot be read is spared.
    */
-  static boolean includesUnchanged(StackFrame frame) {
+  static boolean includesUnchanged(StackFrame frame, Throw kind) {
     return OF_UNCHANGED_CLASSES
         .get(frame.getDeclaringClass())
-        .map(it -> it.contains(methodOf(frame)))
+        .map(it -> it.includes(frame, kind, false))
         .orElse(true);
   }
 
-  boolean includes(StackFrame frame, boolean shared) {
+  boolean includes(StackFrame frame, Throw kind, boolean shared) {
+    Set<String> always = kind == Throw.STOP ? toAStop : toAnError;
     return always.contains(methodOf(frame)) || (shared && ifShared.contains(methodOf(frame)));
   }
 
@@ -199,6 +222,23 @@ record FragileMethods(Set<String> always, Set<String> ifShared) {
     List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
     return calls(code, it -> it.name().stringValue().startsWith("unlock"))
         || calls(code, it -> Rewriter.nameOf(it).equals("java/util/concurrent/Semaphore.release"));
+  }
+
+  /** A wide guess, since it only leaves the code to exhaust the heap. Any flag may be a lock. */
+  private static boolean mayHoldLock(MethodModel method) {
+    List<CodeElement> code = method.code().map(CodeModel::elementList).orElse(List.of());
+    return method.flags().has(AccessFlag.SYNCHRONIZED)
+        || code.stream().anyMatch(MonitorInstruction.class::isInstance)
+        || calls(code, it -> LOCKS.matcher(Rewriter.nameOf(it)).matches())
+        || calls(code, FragileMethods::closesMoreThanAStream)
+        || (!method.methodName().equalsString(INIT_NAME)
+            && code.stream().anyMatch(FragileMethods::setsFlag));
+  }
+
+  private static boolean setsFlag(CodeElement element) {
+    return element instanceof FieldInstruction field
+        && setsSharedState(field)
+        && field.type().equalsString("Z");
   }
 
   private static boolean closesMoreThanAStream(InvokeInstruction call) {

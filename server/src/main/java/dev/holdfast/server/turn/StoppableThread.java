@@ -1,13 +1,15 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.server.process.HeapReserve;
+import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.lang.management.ManagementFactory;
 
 /**
  * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
  * checkpoint} once it has been given up, or if it is about to exhaust the heap. {@linkplain
- * FragileMethods Some code} is left to go on, even if that costs the node a restart: a throw would
- * hand its state to the next caller half changed.
+ * FragileMethods Some code} is not stopped. Where the heap has no room for it, it gets an {@code
+ * OutOfMemoryError}, as it would in any JVM. Under a lock it is left to go on, even if that costs
+ * the node a restart: a throw would hand its state to the next caller half changed.
  */
 final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;
@@ -23,6 +25,9 @@ final class StoppableThread extends CheckedThread {
 
   /** Most of a heap's use may be garbage, so above this a collection has to tell. */
   private static final long USED_BYTES_MAX = HEAP_BYTES / 32 * 25;
+
+  /** The collector and the node's own work need the rest. */
+  private static final long FULL_BYTES = HEAP_BYTES / 8 * 7;
 
   /** After this many ever larger allocations, a task is taken to be doubling a buffer. */
   private static final int GROWTHS_MAX = 4;
@@ -60,6 +65,11 @@ final class StoppableThread extends CheckedThread {
     givenUp = true;
   }
 
+  /** Whether a checkpoint has thrown, even if the task has caught that. */
+  boolean hasThrown() {
+    return hasAborted() || outOfMemory;
+  }
+
   @Override
   void checkpoint() {
     if (--untilReading <= 0) {
@@ -69,9 +79,8 @@ final class StoppableThread extends CheckedThread {
 
   @Override
   void beforeAllocating(long bytes) {
-    if (bytes > ARRAY_BYTES_MAX && !isSpared()) {
-      outOfMemory = true;
-      throw abort("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+    if (bytes > ARRAY_BYTES_MAX) {
+      saveHeap(bytes, "It asks for " + bytes + " bytes, which is over an eighth of the heap.");
     }
     if (bytes >= LARGE_BYTES || --untilReading <= 0) {
       read(bytes);
@@ -83,12 +92,17 @@ final class StoppableThread extends CheckedThread {
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;
     allocatedAtReading = allocated;
-    if (givenUp) {
-      stopUnlessSpared("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
-    } else if (keepsGrowing(stepBytes)) {
-      stopUnlessSpared("It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
+    if (givenUp && !isSpared(Throw.STOP)) {
+      throw abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+    }
+    if (keepsGrowing(stepBytes)) {
+      saveHeap(
+          2 * stepBytes, "It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
     } else if (fillsHeap(allocated, askedBytes)) {
-      stopUnlessSpared("It is filling the heap.");
+      saveHeap(askedBytes, "It is filling the heap.");
+    }
+    if (givenUp) {
+      untilReading = STRIDE_MAX; // Walking the stack is dear.
     } else {
       stride = stepBytes < LITTLE_BYTES ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
       untilReading = stepBytes < LARGE_BYTES ? stride : 0;
@@ -137,11 +151,30 @@ final class StoppableThread extends CheckedThread {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  private void stopUnlessSpared(String why) {
-    if (!isSpared()) {
-      outOfMemory = !givenUp;
+  /**
+   * Code that is spared a stop may swallow the error and go on with old data, so it gets none while
+   * there is room for what it needs next.
+   */
+  private void saveHeap(long neededBytes, String why) {
+    if (!isSpared(Throw.STOP)) {
+      outOfMemory = true;
       throw abort(why);
     }
-    untilReading = STRIDE_MAX; // Walking the stack is dear.
+    if (!isSpared(Throw.ERROR) && lacksRoomFor(neededBytes)) {
+      outOfMemory = true;
+      throw new OutOfMemoryError(why);
+    }
+  }
+
+  private static boolean lacksRoomFor(long bytes) {
+    long keptBytesMax = FULL_BYTES - bytes;
+    if (keptBytesMax < 0) {
+      return true;
+    }
+    if (usedBytes() <= keptBytesMax) {
+      return false;
+    }
+    System.gc();
+    return keptBytes() > keptBytesMax;
   }
 }

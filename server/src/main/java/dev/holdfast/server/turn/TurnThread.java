@@ -1,6 +1,7 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.runtime.port.TurnTask;
+import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +77,7 @@ final class TurnThread extends CheckedThread {
 
   private void check(long comingBytes) {
     untilReading = 0;
-    if (stopped && !isSpared()) {
+    if (stopped && !isSpared(Throw.STOP)) {
       throw abort("Its turn has been given up.");
     }
     long allocated = METER.getCurrentThreadAllocatedBytes();

@@ -37,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.ObjectMapper;
 
@@ -131,11 +133,106 @@ class ApplicationLoaderTest {
     assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aHugeArrayIsRefusedUnderACatchOfEverything() throws Exception {
-    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderACatch")).isNull();
-    Assumptions.abort("known bug: journal/bugs/stopped-half-way.md");
+    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderACatch"))
+        .hasMessage("caught")
+        .hasCauseInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
+  void aHugeArrayIsRefusedUnderAFinallyWhichRuns() throws Exception {
+    Consumer<String> code = load(Careful.class);
+
+    assertThat(failureOnAHelper(code, "hugeUnderAFinally")).isInstanceOf(OutOfMemoryError.class);
+
+    code.accept("checkNoneIsRunning");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hoard, It is filling the heap.",
+    "append, It keeps growing a buffer",
+    "halves, It asks for",
+    "garbage, finished"
+  })
+  void aCatchOfEverythingGetsAnErrorOnlyWhereTheHeapWouldRunOut(String work, String outcome)
+      throws Exception {
+    Process process =
+        java(
+                Greedy.class,
+                "-Xmx256m",
+                "-XX:+UseZGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Dwork=" + work)
+            .start();
+
+    try (var output = process.inputReader()) {
+      assertThat(output.readAllAsString()).contains("outcome: " + outcome);
+    }
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void aThreadWhoseErrorWasCaughtServesNobodyElse() throws Exception {
+    Consumer<String> code = load(Careful.class);
+    var stopped = new AtomicBoolean();
+
+    var _ =
+        failureOf(
+            () -> {
+              var _ = catchThrowable(() -> code.accept("hugeUnderACatch"));
+              stopped.set(HelperThread.isStopped());
+            },
+            false);
+
+    assertThat(stopped).isTrue();
+  }
+
+  @Test
+  void aCatchOfEverythingGetsNoErrorForAnArrayThatFits() throws Exception {
+    assertThat(failureOnAHelper(load(Careful.class), "large")).hasMessageContaining("an eighth");
+    assertThat(failureOnAHelper(load(Careful.class), "largeUnderACatch")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "method",
+        "block",
+        "lock",
+        "wrapper",
+        "semaphore",
+        "collection",
+        "flag",
+        "field",
+        "permit",
+        "compute",
+        "copyOnWrite",
+        "caught",
+        "wrapped",
+        "static"
+      })
+  void aCatchOfEverythingAroundALockLetsNoErrorLeaveItHalfWay(String lock) throws Exception {
+    Consumer<String> code = load(Careful.class);
+    code.accept("becomeGreedy");
+
+    assertThat(failureOnAHelper(code, "try:unlocked")).hasCauseInstanceOf(OutOfMemoryError.class);
+    assertThat(failureOnAHelper(code, "try:" + lock)).isNull();
+
+    code.accept(lock.equals("static") ? "checkStatic" : "check");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anErrorReleasesNoLockOverWhatIsHalfChanged() throws Exception {
+    Consumer<String> code = load(Careful.class);
+    code.accept("becomeGreedy");
+
+    assertThat(failureOnAHelper(code, "hidden"))
+        .as("the known bug is gone")
+        .isInstanceOf(OutOfMemoryError.class);
+    Assumptions.abort("known bug: journal/bugs/a-catch-shielded-a-greedy-authenticator.md");
   }
 
   @Test
@@ -260,13 +357,9 @@ class ApplicationLoaderTest {
   /** Expected to fail, like the last. It takes a JVM of its own. */
   @Test
   void nativeCodeCannotEndTheProcess() throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classes = System.getProperty("java.class.path");
     Process process =
-        new ProcessBuilder(
-                java, "--enable-native-access=ALL-UNNAMED", "-cp", classes, Native.class.getName())
+        java(Native.class, "--enable-native-access=ALL-UNNAMED")
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
 
     assertThat(process.waitFor()).as("the known bug is gone").isEqualTo(Native.STATUS);
@@ -291,6 +384,14 @@ class ApplicationLoaderTest {
       }
       assertThat(loader.loadClass(names.getFirst()).getClassLoader()).isSameAs(loader);
     }
+  }
+
+  private static ProcessBuilder java(Class<?> main, String... flags) {
+    var words = new ArrayList<String>();
+    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.addAll(List.of(flags));
+    words.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    return new ProcessBuilder(words).redirectError(ProcessBuilder.Redirect.DISCARD);
   }
 
   private static @Nullable Throwable failureOnAHelper(Consumer<String> code, String work)
@@ -359,6 +460,9 @@ class ApplicationLoaderTest {
     private Set<Integer> revoked = new HashSet<>();
     private final Lock lock = new ReentrantLock();
     private final AtomicBoolean busy = new AtomicBoolean();
+    private final LongAdder running = new LongAdder();
+    private volatile boolean refilling;
+    private int greed;
 
     @Override
     public void accept(String work) {
@@ -384,6 +488,14 @@ class ApplicationLoaderTest {
         case "flatMap" -> Stream.of(1).flatMap(_ -> Stream.of(refilled())).forEach(_ -> {});
         case "caughtBelow" -> tryTo("unlocked");
         case "hugeUnderACatch" -> tryTo("huge");
+        case "hugeUnderAFinally" -> countWhileRunning("huge");
+        case "checkNoneIsRunning" -> assertThat(running.sum()).isZero();
+        case "large" -> Checkpoints.beforeAllocating(Runtime.getRuntime().maxMemory() / 7);
+        case "largeUnderACatch" -> tryTo("large");
+        case "becomeGreedy" -> greed++;
+        case "checkStatic" -> assertThat(KNOWN.size()).isEqualTo(10_000);
+        case "field" -> refillUnderAField();
+        case "hidden" -> countWhileRunning("unlocked");
         case "caught" -> refillAndCatch();
         case "wrapped" -> refillThroughReflection();
         case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
@@ -402,7 +514,28 @@ class ApplicationLoaderTest {
           assertThat(List.of(grid.length, grid[1].length)).containsExactly(2, 3);
         }
         case "stream" -> assertThat(readAll(new Unpadded())).containsExactly(7);
+        case String it when it.startsWith("try:") -> tryTo(it.substring("try:".length()));
         default -> refill();
+      }
+    }
+
+    /** Readers that wait for the count to be zero would make a lock of it. */
+    private void countWhileRunning(String work) {
+      running.increment();
+      try {
+        accept(work);
+      } finally {
+        running.decrement();
+      }
+    }
+
+    private void refillUnderAField() {
+      assertThat(refilling).isFalse();
+      refilling = true;
+      try {
+        refill();
+      } finally {
+        refilling = !refilling;
       }
     }
 
@@ -466,13 +599,13 @@ class ApplicationLoaderTest {
     private void tryTo(String work) {
       try {
         accept(work);
-      } catch (Throwable ignored) {
-        report(work);
+      } catch (Throwable failure) {
+        report(failure);
       }
     }
 
-    private static void report(String work) {
-      throw new IllegalStateException("failed: " + work);
+    private static void report(Throwable failure) {
+      throw new IllegalStateException("caught", failure);
     }
 
     private void refillAndCatch() {
@@ -534,8 +667,9 @@ class ApplicationLoaderTest {
       fill();
     }
 
-    private static void refillAStaticField() {
+    private void refillAStaticField() {
       KNOWN.clear();
+      askForRoom();
       for (int token = 0; token < 10_000; token++) {
         KNOWN.add(token);
       }
@@ -567,7 +701,14 @@ class ApplicationLoaderTest {
       set.clear();
     }
 
+    private void askForRoom() {
+      if (greed > 0) {
+        accept("huge");
+      }
+    }
+
     private void fill() {
+      askForRoom();
       for (int token = 0; token < 10_000; token++) {
         revoked.add(token);
       }
@@ -578,6 +719,45 @@ class ApplicationLoaderTest {
         return in.readAllBytes();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  public static final class Greedy implements Consumer<String> {
+    static void main() throws Exception {
+      var _ = failureOnAHelper(load(Greedy.class), System.getProperty("work"));
+    }
+
+    @Override
+    public void accept(String work) {
+      try {
+        allocate(work);
+        System.out.println("outcome: finished");
+      } catch (Throwable failure) {
+        System.out.println("outcome: " + failure.getMessage());
+      }
+    }
+
+    private static void allocate(String work) {
+      var kept = new ArrayList<byte[]>();
+      var text = new StringBuilder();
+      int half = (int) (Runtime.getRuntime().maxMemory() / 2);
+      switch (work) {
+        case "hoard" -> {
+          while (kept.add(new byte[10_000])) {}
+        }
+        case "append" -> {
+          while (!text.append(work).isEmpty()) {}
+        }
+        case "halves" -> {
+          while (kept.add(new byte[half])) {}
+        }
+        default -> {
+          for (int i = 0; i < 5; i++) {
+            kept.clear();
+            kept.add(new byte[half]);
+          }
+        }
       }
     }
   }
