@@ -24,3 +24,4 @@ With shortages never reported, both of `FullHeapIT`'s tests of a leak failed, ea
 
 **Why the rest stays open.** A handler may rely on whatever a static field holds, so clearing one could give wrong answers. Only the end of the process frees it safely, and the object then leaks at its next owner.
 To stop the object instead, a node must know whose turns added what is *kept*, and the JVM tells only what a thread has *allocated*. A leaking object and one that makes as much garbage look the same, so a guess would stop correct objects. This was reasoned, and not tried.
+[An attempt at the neighbouring bug](086-an-innocent-object-was-quarantined.md) did show that even what a turn's thread has allocated can leave out all that the turn keeps.

@@ -19,3 +19,8 @@ A second review ended the tests' own JVM with the cases that the fix had left ou
 before it runs, and a method handle is exchanged as it is looked up. `theProcessCannotBeEnded` has each of them. The cost is two comparisons for each reflective call.
 
 **What is left.** `aClassThatTheApplicationLoadsItselfCannotEndTheProcess` is expected to fail. Only an agent could rewrite what another loader defines. Native code can end a process whatever its JVM does, so only a process for each application would contain that. `nativeCodeCannotEndTheProcess` calls `_exit` through `java.lang.foreign`, and is expected to fail. Barring that one name would leave `abort`, `kill` and any wild pointer.
+
+**An attempt with an agent, which we did not keep.** In a small program, an agent made `System.exit`, `Runtime.exit` and `Runtime.halt` themselves refuse any caller that neither the JDK nor the main jar had loaded.
+That did contain a class from a loader of the application's own. But it puts a walk of the stack before the node's own halt, which is what keeps a node with a broken invariant from answering.
+On a nearly full stack, `halt` then overflowed at 200 or more depths before it worked, against 39 without the agent, and in one run the JVM's support for agents printed failed assertions.
+It would also attach an agent to every correct application's node, and leave native code as it is. So this half can be fixed, but we judged the risk to the halt greater than the gain. We did not try it on a node.

@@ -24,3 +24,10 @@ A trial that runs beside it, and is not greedy itself, is recorded as not alone 
 **The cost.** A greedy turn waits for one round trip and up to one tick. Each turn of a loop in a handler counts down a field, and each run of turns reads its thread's meter. We did not measure that.
 
 **Review.** `WatchdogTest` fails if a greedy turn does not pause. For what is left, `UncontainedTest.aSlowTurnIsNotQuarantinedForHeapsThatAStaticFieldExhaustsBesideIt` is expected to fail.
+
+**An attempt at the rest, which failed.** We had the node excuse a trial that is not greedy when [the heap's reserve](084-a-leak-in-an-objects-fields.md) is spent beside it.
+In a story in which the trial's own turn spent the reserve and then the heap, it cost all 20 owners that the story allowed and was never quarantined, where it now costs two.
+
+We then looked for a sign that would tell the two apart, in a JVM with ZGC and 256 MB. When the reserve was spent, an innocent thread that slept beside a leak was waiting, and had allocated 35 kB.
+A guilty one that had given its hoarding to `CompletableFuture.runAsync` was waiting too, and had allocated 81 kB. One that asked the JDK for a single huge array had allocated 608 bytes.
+So any rule that reads the turn's own thread, and lets the sleeper off, lets such a culprit kill every owner for ever. That is worse than stopping one object of a cluster whose nodes are dying anyway, so we took the change out.
