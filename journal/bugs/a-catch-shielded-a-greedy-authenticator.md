@@ -16,6 +16,7 @@ Code that is only late still gets nothing, so a refresh that stalls still ends a
 - The error at an eighth of the heap, where other code is stopped. A correct refresh that needs more would swallow the error each time, and serve its old list of revoked tokens for ever.
 - The error everywhere, as in any JVM. It would release a lock over what is half changed, which is a wrong answer where the node's death is only a delay. So there is none in a class's initializer, in a refill, or in a method that may hold a lock (`FragileMethods.mayHoldLock`).
   That guess is wide: a monitor, a call such as `unlock`, `release` or `compareAndSet`, a `close` of anything but a stream, or the setting of any flag.
+  At first it took the flag that each stream sets for a lock, so the JDK's methods now count only if they also clean up at a throw (`theFlagsOfAStreamAreNotTakenForALock`, which failed before).
 - Parking the thread for good. That is the pause that never ends, which left a flag set and revoked tokens admitted.
 
 **What is left.**
@@ -26,6 +27,6 @@ Code that is only late still gets nothing, so a refresh that stalls still ends a
 
 **The tests.** In `ApplicationLoaderTest`: `aHugeArrayIsRefusedUnderACatchOfEverything`, `aHugeArrayIsRefusedUnderAFinallyWhichRuns`, `aThreadWhoseErrorWasCaughtServesNobodyElse`, and `aCatchOfEverythingGetsAnErrorOnlyWhereTheHeapWouldRunOut`, which fills a real heap.
 Each failed with the error taken out. `aCatchOfEverythingAroundALockLetsNoErrorLeaveItHalfWay` failed with the guess taken out, and `aCatchOfEverythingGetsNoErrorForAnArrayThatFits` with the error thrown at an eighth.
-`CheckpointsIT.oneThatCatchesEverythingGetsTheErrorAndGivesItsOwnAnswer` shows it on real nodes.
+`CheckpointsIT.oneThatCatchesEverythingGetsTheErrorAndGivesItsOwnAnswer` shows it on real nodes. The tester's case now gets 401 from all three nodes, and the cases of the skipped `catch` and of `flatMap` still pass.
 
 **The cost,** which we did not measure. Each class is searched once more as it loads. Such code waits for a collection when it asks for a large array that the garbage leaves no room for, and it cannot use the last eighth of the heap.

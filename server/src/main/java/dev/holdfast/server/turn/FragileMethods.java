@@ -97,10 +97,12 @@ record FragileMethods(Set<String> toAStop, Set<String> toAnError, Set<String> if
                     && empties(it, Opcode.GETFIELD, Opcode.PUTFIELD)));
   }
 
+  /** The JDK releases its locks at any throw. Its other flags, such as a stream's, are no locks. */
   private static FragileMethods ofUnchanged(ClassModel file) {
+    Predicate<MethodModel> cleansUp = it -> releasesAtAThrow(it) || reliesOnCatching(it);
     return new FragileMethods(
-        methods(file, it -> releasesAtAThrow(it) || reliesOnCatching(it)),
-        methods(file, FragileMethods::mayHoldLock),
+        methods(file, cleansUp),
+        methods(file, cleansUp.and(FragileMethods::mayHoldLock)),
         Set.of());
   }
 

@@ -141,6 +141,14 @@ class ApplicationLoaderTest {
   }
 
   @Test
+  void theFlagsOfAStreamAreNotTakenForALock() throws Exception {
+    Consumer<String> code = load(Careful.class);
+    code.accept("becomeGreedy");
+
+    assertThat(failureOnAHelper(code, "try:flatMap")).hasCauseInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
   void aHugeArrayIsRefusedUnderAFinallyWhichRuns() throws Exception {
     Consumer<String> code = load(Careful.class);
 
