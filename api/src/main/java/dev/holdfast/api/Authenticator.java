@@ -26,6 +26,8 @@ public interface Authenticator {
    * never returns, or fills the heap, may be made to throw in any loop, except while it holds a
    * lock, has a {@code finally} to run, or would catch {@code Throwable} outside a loop. No {@code
    * catch} sees that throw. So change what calls share under a lock, or replace it in one step.
+   * Code with such a {@code finally} or {@code catch}, and no lock, gets an ordinary {@link
+   * OutOfMemoryError} where the heap has no room for it.
    */
   Optional<String> callerOf(Knock knock);
 
