@@ -12,4 +12,7 @@
 
 **The cost.** A slow or vanished client keeps a stopping node for up to three and a half seconds. One that needs longer than that can still lose its answer, and must repeat the request with its key.
 
+**What is open.** [A script](../../faults/outside/open/a-slow-reader-loses-its-answer.py) shows that loss, and is expected to fail. A reader of 5 kB a second got 27 kB of 106, and never the 201 of its saved hold. A quick one got all.
+A longer wait would only move the line, and an endless one would let any client keep a node from stopping.
+
 **A tester's attack, at 32e6737.** The tester reran the first case, whose slow reader now got both answers and a clean end, and none of the pipelining connections in its six stops was reset; the tester did not try TLS or a node without epoll.
