@@ -63,7 +63,10 @@ final class Http2Streams {
             // No key comes twice, so indexing them would only push out the headers that do.
             .headerSensitivityDetector((name, _) -> IDEMPOTENCY_KEY.contentEquals(name))
             // These defend a server. Here they would close the connection, with all its healthy
-            // calls, because the service resets the streams of those that fail.
+            // calls, because the service resets the streams of those that fail, or flushes an
+            // answer
+            // that is still empty.
+            .decoderEnforceMaxConsecutiveEmptyDataFrames(0)
             .decoderEnforceMaxRstFramesPerWindow(0, 0)
             .encoderEnforceMaxRstFramesPerWindow(0, 0)
             .gracefulShutdownTimeoutMillis(0)

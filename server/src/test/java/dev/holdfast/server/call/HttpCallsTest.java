@@ -265,6 +265,35 @@ class HttpCallsTest {
   }
 
   @Test
+  void norDoEmptyPartsOfAnAnswer() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(PATIENCE);
+      var inParts = caller.start(destination, "/empty-parts", "key", "{}");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      var held = startHeld(caller, destination, 1);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 2);
+
+      provider.release();
+
+      assertThat(inParts.join()).isEqualTo("200 at last");
+      assertEachEchoes(held);
+    }
+  }
+
+  /** Attempts are repeated, as the runtime would, so a slow machine only needs more of them. */
+  @Test
+  void aHandshakeThatOutlastsTheTimeOutServesALaterAttempt() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2_TLS, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(Duration.ofMillis(400));
+      provider.handshakeMillis = 500;
+
+      await().atMost(PATIENCE).until(() -> caller.call(destination, "/charges").equals(ECHO));
+    }
+  }
+
+  @Test
   void watchersLeaveRoomForTheConnectionsThatCallsAreWaitingFor() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {

@@ -18,6 +18,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -25,9 +27,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -40,13 +44,13 @@ import java.net.URI;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import org.assertj.core.api.ThrowingConsumer;
 
 /**
  * A real server. It answers with what it was sent, except that it holds {@code /held} until told,
  * hangs up on {@code /drop}, refuses {@code /busy} and {@code /page}, and answers {@code /size}
- * with that many bytes.
+ * with that many bytes. It holds {@code /empty-parts} too, and begins its body with empty parts.
  */
 final class Provider implements AutoCloseable {
   static final String HOST = "pay.test";
@@ -57,6 +61,9 @@ final class Provider implements AutoCloseable {
 
   /** As a load balancer at its limit does, it closes each new connection at once. */
   volatile boolean full;
+
+  /** How long it stands still for each new connection, and so draws its handshake out. */
+  volatile long handshakeMillis;
 
   private final EventLoopGroup group = Transport.group("provider", 1);
   private final ChannelGroup connections = new DefaultChannelGroup(group.next());
@@ -137,13 +144,14 @@ final class Provider implements AutoCloseable {
     group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
-  private void accept(Channel channel) {
+  private void accept(Channel channel) throws InterruptedException {
     accepted.incrementAndGet();
     if (full) {
       channel.close();
       return;
     }
     connections.add(channel);
+    Thread.sleep(handshakeMillis);
     if (wire.scheme.equals("https")) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -165,7 +173,7 @@ final class Provider implements AutoCloseable {
     channel.pipeline().addLast(codec, new HttpObjectAggregator(8 << 20), new Handler());
   }
 
-  private static ChannelHandler initializer(Consumer<Channel> setUp) {
+  private static ChannelHandler initializer(ThrowingConsumer<Channel> setUp) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -182,6 +190,7 @@ final class Provider implements AutoCloseable {
       String echo = String.join(" ", request.method().name(), request.uri(), key, body);
       switch (request.uri()) {
         case "/v1/held" -> held.add(() -> answer(context, 200, echo));
+        case "/v1/empty-parts" -> held.add(() -> answerAfterEmptyParts(context));
         case "/v1/trace" ->
             answer(
                 context,
@@ -198,6 +207,17 @@ final class Provider implements AutoCloseable {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       context.close();
+    }
+
+    private static void answerAfterEmptyParts(ChannelHandlerContext context) {
+      context.writeAndFlush(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK));
+      // Netty's codec would leave empty DATA frames out, so they are written past it.
+      var stream = (Http2StreamChannel) context.channel();
+      for (int i = 0; i < 10; i++) {
+        var frame = Unpooled.buffer().writeZero(5).writeInt(stream.stream().id());
+        stream.parent().pipeline().context(Http2FrameCodec.class).writeAndFlush(frame);
+      }
+      context.writeAndFlush(new DefaultLastHttpContent(Unpooled.copiedBuffer("at last", UTF_8)));
     }
 
     private static void answer(ChannelHandlerContext context, int status, String text) {
