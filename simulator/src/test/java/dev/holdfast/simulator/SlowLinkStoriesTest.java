@@ -12,6 +12,8 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that lose nothing, and carry less than the shard would like. */
 class SlowLinkStoriesTest extends Stories {
@@ -158,6 +160,29 @@ class SlowLinkStoriesTest extends Stories {
     pass(seconds(8));
 
     assertThat(world.cluster.service(0)).isPresent();
+    assertThat(holder(b, 39)).isEqualTo(holds.getLast());
+    itEndsWell();
+  }
+
+  /** Near a multiple of the time between fences, each tail comes just as nobody awaits it. */
+  @ParameterizedTest
+  @ValueSource(ints = {196, 198, 300, 398, 400})
+  void aClaimantCatchesUpFromAVoterThatIsFarAway(int roundTripMillis) {
+    givenReplicas(3);
+    b.kill();
+    List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
+    pass(seconds(1));
+    loseCoordinator(c);
+    world.cluster.network().lengthen(b.id(), c.id(), millis(roundTripMillis / 2));
+    world.cluster.network().lengthen(c.id(), b.id(), millis(roundTripMillis / 2));
+    a.kill();
+    restart(b);
+    var run = b.node().orElseThrow().replicator().self();
+
+    world.cluster.coordinator().overrule(record().claimedBy(run));
+
+    await(() -> world.cluster.service(0).isPresent());
+    assertThat(record().epoch()).as("the epoch of its first claim").isEqualTo(2);
     assertThat(holder(b, 39)).isEqualTo(holds.getLast());
     itEndsWell();
   }

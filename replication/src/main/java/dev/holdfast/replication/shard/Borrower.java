@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
@@ -101,7 +102,10 @@ final class Borrower {
    */
   boolean isOverdue() {
     if (snapshot == null) {
-      return host.hasPassed(host.settings.retryNanos(), heardAt);
+      // A lender that is far away would miss the same short wait every time.
+      boolean patient = claimant.hasGivenUpATail() && host.liveness.isUp(lender);
+      Settings settings = host.settings;
+      return host.hasPassed(patient ? settings.silenceNanos() : settings.retryNanos(), heardAt);
     }
     return host.liveness.isUp(lender)
         ? hasGap(extraPatienceNanos, Math.max(heardAt, strandedAt))

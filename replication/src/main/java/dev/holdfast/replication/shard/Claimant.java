@@ -32,6 +32,7 @@ final class Claimant implements Role {
   private boolean synced;
   private long copyingNanos;
   private int copiesGivenUp;
+  private boolean hasGivenUpATail;
 
   private @Nullable Borrower borrower;
   private @Nullable NodeId lastLender;
@@ -101,6 +102,7 @@ final class Claimant implements Role {
       // The lender may have died since it answered. If not, it will answer the next fence.
       answers.remove(borrower.lender());
       copiesGivenUp += borrower.hasBegunToCopy() ? 1 : 0;
+      hasGivenUpATail |= !borrower.hasBegunToCopy();
       stopBorrowing();
       choose();
     } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
@@ -126,6 +128,10 @@ final class Claimant implements Role {
 
   int copiesGivenUp() {
     return copiesGivenUp;
+  }
+
+  boolean hasGivenUpATail() {
+    return hasGivenUpATail;
   }
 
   /**

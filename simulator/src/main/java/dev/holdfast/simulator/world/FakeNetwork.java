@@ -57,6 +57,7 @@ public final class FakeNetwork {
     @Nullable Cut cut;
     long lastRefusal;
     long bytesPerSecond;
+    long extraNanos;
 
     Link(Host to) {
       this.to = to;
@@ -99,10 +100,16 @@ public final class FakeNetwork {
     link(from, to).bytesPerSecond = bytesPerSecond;
   }
 
+  /** Makes each frame in one direction so much later, though the link carries as much as before. */
+  public void lengthen(NodeId from, NodeId to, long extraNanos) {
+    link(from, to).extraNanos = extraNanos;
+  }
+
   public void heal(NodeId from, NodeId to) {
     Link link = link(from, to);
     link.cut = null;
     link.bytesPerSecond = 0;
+    link.extraNanos = 0;
     link.held.forEach(frame -> travel(link, frame));
     link.held.clear();
   }
@@ -187,6 +194,7 @@ public final class FakeNetwork {
         dice.chance(weather.congestion())
             ? dice.scaled(millis(2), millis(400))
             : dice.around(latencyNanos);
+    delay += link.extraNanos;
     int lane = frame.lane().ordinal();
     if (link.bytesPerSecond > 0) {
       long passingNanos = seconds(1) * frame.bytes().length / link.bytesPerSecond;
