@@ -62,6 +62,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final boolean encrypted;
   private ChannelFuture lastWrite;
   private long lastWriteNanos;
+  private long lastMessageNanos; // Pongs do not count, since a script sees none.
   private long takenBytes; // of the last frame, if it is large
   private long progressNanos;
   private long allReadByNanos;
@@ -76,6 +77,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.watch = watch;
     this.wantsHeartbeats = wantsHeartbeats;
     lastWrite = accepted;
+    lastMessageNanos = nowNanos;
     lastWriteNanos = nowNanos;
     progressNanos = nowNanos;
     allReadByNanos = nowNanos;
@@ -119,6 +121,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     // Only this thread closes the channel, so while it is open, the descriptor is no one else's.
     int sent = isOpen() && !isBlocked() ? spool.send(frame, socket) : 0;
     lastWriteNanos = nowNanos;
+    lastMessageNanos = nowNanos;
     if (sent < frame.readableBytes()) {
       write(frame.retainedDuplicate().skipBytes(sent), nowNanos);
     }
@@ -170,7 +173,8 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
    */
   void keepAlive(long nowNanos, long quietNanos) {
     long dueNanos = wantsHeartbeats ? Math.min(quietNanos, HEARTBEAT_NANOS) : quietNanos;
-    if (nanosSinceLastWrite(nowNanos) > dueNanos) {
+    if (nowNanos - lastMessageNanos > dueNanos) {
+      lastMessageNanos = nowNanos;
       write(Frames.frame(wantsHeartbeats ? Frames.TEXT : Frames.PING, new byte[0]), nowNanos);
     }
   }

@@ -284,6 +284,20 @@ class WatchersTest {
   }
 
   @Test
+  void andGetsThemThoughItKeepsPinging() throws Exception {
+    start();
+    var asking = new Client("/sign?token=t&heartbeat=true", UPGRADE);
+    asking.read(Frames.TEXT);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          asking.send(0x80 | Frames.PING, 0x80, 0, 0, 0, 0);
+          return asking.in.readUnsignedShort() >> 8 == (0x80 | Frames.TEXT);
+        });
+  }
+
+  @Test
   void aPingIsAnsweredAndSoIsAClose() throws Exception {
     start();
     Client client = watching();
