@@ -1,9 +1,12 @@
 package dev.holdfast.runtime.app;
 
+import java.util.Calendar;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.UUID;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -113,6 +116,10 @@ final class MapKeys {
     @Override
     public Object deserializeKey(String text, DeserializationContext context) {
       Object key = usual.deserializeKey(text, context);
+      if (key instanceof UUID || key instanceof Date || key instanceof Calendar) {
+        // Jackson guesses at these as keys, so they must pass as values too.
+        context.readTreeAsValue(context.getNodeFactory().stringNode(text), type);
+      }
       if (key == null
           || (key instanceof Number number && !BoundedNumbers.isInBounds(number))
           || (key instanceof Byte wrapped && wrapped < 0 && !text.startsWith("-"))

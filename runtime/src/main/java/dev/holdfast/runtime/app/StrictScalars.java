@@ -206,6 +206,7 @@ final class StrictScalars extends ValueDeserializerModifier {
     private boolean isGuess(@Nullable Object value, JsonParser in) {
       return switch (value) {
         case Byte wrapped -> wrapped < 0 && !in.getString().startsWith("-");
+        case Float real -> real.isInfinite();
         case null -> form != Form.CONSTANT;
         case TimeZone zone -> zone.getID().equals("GMT") && !in.getString().equals("GMT");
         case Locale locale -> !LocaleText.isWellFormed(in.getString(), locale);

@@ -18,6 +18,7 @@ import java.time.Month;
 import java.time.OffsetDateTime;
 import java.time.Year;
 import java.util.Currency;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -293,6 +294,52 @@ class JsonCoercionTest {
     for (Object key : List.of(new Label("x"), "x", 1, true, Status.PAID, Instant.EPOCH)) {
       assertThat(Json.writeForCall(Map.of(key, 1))).asString(UTF_8).doesNotContain("[");
     }
+  }
+
+  record Keyed(Map<UUID, Integer> ids, Map<Date, Integer> days) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'ids':{'123456789-1-1-1-1':1}",
+        "'days':{'2021-02-30':1}",
+        "'days':{'1700000000':1}"
+      })
+  void anIdOrADateIsReadAsStrictlyWhenItIsAKey(String fields) {
+    assertThatThrownBy(() -> Json.read(json(fields), Keyed.class))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void andSuchKeysAreReadAsTheyWereWritten() {
+    var keyed = new Keyed(Map.of(new UUID(1, 2), 1), Map.of(Date.from(Instant.EPOCH), 2));
+
+    assertThat(Json.read(Json.write(keyed), Keyed.class)).isEqualTo(keyed);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Crate.class, name = "crate"))
+  interface Cargo {}
+
+  record Crate(float weight) implements Cargo {}
+
+  @Test
+  void aNumberThatOverflowsAFloatIsRefusedEvenBeforeItsTypeIsNamed() {
+    assertThat(Json.read(json("'weight':1.5,'kind':'crate'"), Cargo.class))
+        .isEqualTo(new Crate(1.5f));
+    assertThatThrownBy(() -> Json.read(json("'weight':1e39,'kind':'crate'"), Cargo.class))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  static final class PlainBid {
+    public long cents;
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aPrimitiveFieldOfAPlainClassIsRequiredToo() {
+    assertThat(Json.read(json(""), PlainBid.class).cents).isZero();
+    Assumptions.abort("known bug: journal/bugs/keys-and-fields-were-guessed.md");
   }
 
   record Loose(Map<Integer, Long> byNumber, StringBuilder note) {}
