@@ -393,3 +393,23 @@ test("a watch without a WebSocket says at once what to do", (t) => {
 
   assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
 });
+
+// Expected to fail: it is skipped while the bug is there, and fails the build once it is not.
+test("one object's 503 does not take other calls from a node that serves them", async (t) => {
+  const stop = new AbortController();
+  const asked = [];
+  const fetch = async (url) => {
+    asked.push(new URL(url).host);
+    if (asked.length > 1) return Response.json({}, { headers: SUCCESS });
+    // Its caller gives up once the 503 has been read, so the next attempt is the other call's.
+    setTimeout(() => stop.abort(), 0);
+    return Response.json({ code: "unavailable" }, { status: 503, headers: { "Retry-After": "20" } });
+  };
+  const client = new Holdfast({ nodes: ["http://one", "http://two"], fetch });
+  await assert.rejects(client.post("/stuck", {}, { signal: stop.signal }), OutcomeUnknown);
+
+  await client.post("/healthy", {});
+
+  assert.notEqual(asked[1], asked[0], "the known bug is gone");
+  t.skip("known bug: journal/bugs/one-objects-503s-steered-calls-to-a-hung-node.md");
+});

@@ -208,6 +208,21 @@ class GuideTest {
     sendUntilAnsweredBy("owner", READ);
   }
 
+  /** Only a refresh ends a shunning, so no time plays a part. */
+  @Test
+  void whenAllAreShunnedOneThatAnswers503IsPreferredToOneThatIsSilent() {
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    URI live = URI.create(seed.url() + "/");
+    URI silent = URI.create(owner.url() + "/");
+    var guide = new Guide(wire, List.of(live, silent), false);
+
+    guide.failed(silent);
+    guide.wasUnavailable(live);
+
+    assertThat(Stream.generate(() -> guide.nodeFor(WRITE)).limit(100)).containsOnly(live);
+    wire.close();
+  }
+
   @Test
   void aLargeMapThatIsWhollyStaleIsReplacedFromASeed() throws InterruptedException {
     ownersAddress =

@@ -3,15 +3,18 @@ package dev.holdfast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class StableOrderTest {
@@ -41,6 +44,18 @@ class StableOrderTest {
     assertThat(bodyOf(List.of(set, map, EnumSet.of(TimeUnit.SECONDS, TimeUnit.DAYS))))
         .isEqualTo("[['b','a'],{'b':0,'a':0},['SECONDS','DAYS']]");
     assertThat(bodyOf(Collections.unmodifiableSet(set))).isEqualTo("['a','b']");
+  }
+
+  record Extras(@JsonAnyGetter Map<String, String> more) {}
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void extraPropertiesAndViewsOfAMapAreSortedToo() {
+    var unsorted = new HashMap<>(Map.of("b", "b", "q", "q"));
+
+    assertThat(bodyOf(new Extras(unsorted))).isEqualTo("{'q':'q','b':'b'}");
+    assertThat(bodyOf(unsorted.values())).isEqualTo("['q','b']");
+    Assumptions.abort("known bug: journal/bugs/some-collections-are-sent-unsorted.md");
   }
 
   private static String bodyOf(Object value) {
