@@ -124,7 +124,9 @@ public final class Inspector {
 
   private CompletableFuture<Response> withObject(
       String type, String id, Function<ObjectAddress, CompletableFuture<Response>> action) {
-    if (!blueprint.hasType(type)) {
+    // A retired type may still have parked events, which only an operator can drop.
+    if (!blueprint.hasType(type)
+        && !(ObjectAddress.isName(type) && blueprint.retired().contains(type))) {
       return CompletableFuture.completedFuture(
           Problems.of(404, "not_found", "The application has no such type of object."));
     }

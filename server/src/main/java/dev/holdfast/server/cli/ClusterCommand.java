@@ -3,6 +3,7 @@ package dev.holdfast.server.cli;
 import dev.holdfast.server.cli.operate.RestoreCommand;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,9 @@ final class ClusterCommand implements Callable<Integer> {
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start(beginning);
-        InetSocketAddress admin = Ports.onLoopback(shape.portOf(1) + 1);
+        // That need not be n1, which may have been declared lost.
+        InetSocketAddress admin =
+            Ports.onLoopback(URI.create(running.nodes().getFirst().admin()).getPort());
         String invitation = "";
         if (restore != null) {
           RestoreCommand.restore(restore, admin, credentials);

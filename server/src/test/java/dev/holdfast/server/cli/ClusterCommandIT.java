@@ -3,8 +3,12 @@ package dev.holdfast.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.FreePorts;
 import dev.holdfast.server.admin.Orders;
+import dev.holdfast.server.admin.Schemas;
+import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.cli.operate.Http;
 import dev.holdfast.server.disk.Folders;
 import java.io.File;
@@ -113,6 +117,35 @@ class ClusterCommandIT {
 
     assertThat(again.nodes()).extracting(ClusterFile.Node::name).containsExactly("n2", "n3", "n4");
     eventually().until(() -> new Http(null).status("GET", show, "") == 200);
+  }
+
+  @Test
+  void soDoesOneThatWasRestored() throws Exception {
+    var backup = new BackupFolder(folder.resolve("backup"));
+    backup.create();
+    List<Manifest.Shard> empty = List.of(backup.write(0, 1, () -> null));
+    backup.finish(
+        new Manifest(
+            Manifest.FORMAT,
+            "0123456789abcdef",
+            "old",
+            "",
+            "",
+            Schemas.Encoded.of(SchemaHistory.EMPTY).base64(),
+            empty));
+    Process launcher =
+        launch("--base-port", basePort, "--nodes", "4", "--payments", "off", "--restore", "backup");
+    List<ClusterFile.Node> nodes = awaitReady(launcher).nodes();
+    ProcessHandle.of(nodes.getFirst().pid()).orElseThrow().destroy();
+    String order = nodes.getLast().admin() + "/nodes/n1/lost";
+    eventually().until(() -> new Http(null).status("PUT", order, Orders.SWITCHED_OFF) == 200);
+    launcher.destroy();
+    launcher.waitFor();
+    Files.delete(clusterFile());
+
+    ClusterFile again = awaitReady(launch("--payments", "off"));
+
+    assertThat(again.nodes()).extracting(ClusterFile.Node::name).containsExactly("n2", "n3", "n4");
   }
 
   @Test

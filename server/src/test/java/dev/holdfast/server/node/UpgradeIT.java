@@ -67,6 +67,29 @@ class UpgradeIT {
     }
   }
 
+  public static final class WithoutCarts implements Application {
+    @Override
+    public void define(Definition app) {
+      defineNotes(app, "note");
+      app.retired("cart");
+    }
+  }
+
+  @Test
+  void anOperatorMayDropTheEventsOfARetiredType() throws Exception {
+    try (var cluster = new TestCluster(folder, WithoutCarts.class, "--shards=4")) {
+      // Until the shard has an owner, the answer is 503.
+      TestCluster.await(() -> {
+        int status = cluster.admin(0, "POST", "/parked/cart/c1/drop", "timer a/b").statusCode();
+        assertThat(status).isNotEqualTo(404);
+        return status == 200;
+      });
+
+      assertThat(cluster.admin(0, "POST", "/parked/carts/c1/drop", "timer a/b").statusCode())
+          .isEqualTo(404);
+    }
+  }
+
   @Test
   void aJarIsRememberedAlthoughTheOnlyNodeThatRanItIsDown() throws Exception {
     String backup = folder.resolve("backup").toString();
