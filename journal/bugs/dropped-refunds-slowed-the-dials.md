@@ -17,6 +17,7 @@ Now, after a hang-up, the next connection goes to the oldest call of a path that
 
 **Tests.** `HttpCallsTest.evenIfItHasAnsweredNoneYet` was seen to fail without that. The charge of `butOneThatHangsUpOnSomeCallsIs` then got through even with no path ever blamed, so that test now also requires that every refund is sent, and fails again without the blame.
 `HangUpsTest` has the rule's limits. It was seen to fail with each of five parts taken out in turn: the blame itself, the need for a second hang-up, the need for an answer on another path, forgiving a path that is answered, and ignoring what varies.
+After the last change, the testers' cases of a provider without keep-alive and of one that is full paid all their holds, in one run each.
 
 **Cost.** After each hang-up that slows the dials, a pool may look through all its waiting calls once.
 

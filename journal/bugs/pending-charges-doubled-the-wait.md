@@ -11,7 +11,7 @@
 **Fix.** The doubling is gone. `Marks` keeps up to 1,024 exceptions, and when those are used up the mark moves past the call. That is always safe, since it only puts more calls in doubt. The record's format is the same.
 
 **Tests.** Both cases of `FailingKindTest.orIfManyHaveOneAfterAnother` were seen to fail without the fix, and the second also fails if the mark does not move.
-`theNextOwnerDoubtsAChargeHoweverManyWentAheadBeforeIt` takes the shard over on either side of that limit.
+`theNextOwnerDoubtsAChargeHoweverManyWentAheadBeforeIt` takes the shard over on either side of that limit. On real processes the tester's case then paid all 50 holds, in one run.
 
 **Cost.** At a service that is down, each kind that is not having its turn writes a record of up to a few kilobytes four times a second. Its calls stay within the 50 a second.
 After four minutes of that at the soonest, a new owner would doubt the backlog that was in memory, so its timers would wait for one attempt at each of those calls.
