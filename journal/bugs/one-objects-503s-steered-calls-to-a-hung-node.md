@@ -9,7 +9,7 @@ TypeScript moves the one node that all its calls share on to the next, which may
 
 **Fix.** When all are shunned, `Guide` prefers those that answered 503. So an attempt that timed out is repeated at a live node.
 
-**Test.** `GuideTest.whenAllAreShunnedOneThatAnswers503IsPreferredToOneThatIsSilent` failed without that preference.
+**Test.** `GuideTest.whenAllAreShunnedOneThatAnswers503IsPreferredToOneThatIsSilent` failed without that preference. In the tester's case Java now answers all 750, the slowest in 2.04 s.
 
 **Cost.** If the only sound node has just timed out, calls go for up to 3 s to one that answers 503.
 

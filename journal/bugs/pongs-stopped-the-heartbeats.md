@@ -6,6 +6,6 @@
 
 **Cause and fix.** `Watcher` timed the silence from its last write of any kind. It now leaves pongs out, and the pings by which a crowded node asks who is there.
 
-**Test.** `WatchersTest.andGetsThemThoughItKeepsPinging` failed without the fix.
+**Test.** `WatchersTest.andGetsThemThoughItKeepsPinging` failed without the fix, and the tester's watcher now gets seven heartbeats.
 
 **Cost.** A quiet watcher that pings, and wants no heartbeats, now gets the node's own pings too.

@@ -15,3 +15,4 @@ A slow watcher is still closed while its thread has too much memory pinned, as [
 **The judge was wrong, and is mended.** A later record showed it: a node that was cut off closed its watchers, and a slow one read that close 32 s later.
 For a slow watcher, `promise-check.py` now also looks for a fault in the five seconds after anybody first saw its last version. Dating the close at exactly that moment was tried, and
 blamed a node that was killed 50 ms afterwards. The record now passes. With the cut and some other faults taken out of it, this close is reported again, and so are those of prompt watchers.
+That rule [has since been replaced](the-recorder-misdated-a-slow-close.md).

@@ -30,4 +30,7 @@ An older record has no such dates, so `--judge` may flag its slow watchers, and 
 | a slow one, closed for no cause 25 s before its node was killed | P39 | P39 |
 | a slow one and a prompt one, left silent | P38 | P38 |
 
+Without TLS nothing was thrown away, and the new judge gave the same verdicts. Seed 91378 was then run again over TLS with the new recorder, and held, through 25 faults and 820 observations of P39.
+That shows only that the recorder works, since a seed does not fix how threads interleave.
+
 **Cost.** None to the system. On a kernel without `sock_diag`, a slow watcher's close is dated by when it is read, and can be flagged wrongly.
