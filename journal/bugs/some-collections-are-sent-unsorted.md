@@ -3,7 +3,6 @@
 **Open.** Nothing runs twice, but a repeat from another process can get `OutcomeUnknown` with `key_reused` in place of its first answer.
 
 **How it showed.** Found by a tester of the clients, who sent one value under one key from six JVMs. The body had a `Map.of` under `@JsonAnyGetter`, a `Map.of(…).values()`, or a `Set.of` in `Collections.unmodifiableCollection`.
-The tester also saw `Call.with` throw for a map with `@JsonFormat(shape = STRING)`. That was not traced.
 
 **Cause.** `StableOrder` sorts only a `Set` or a `Map`, and an any-getter's map does not pass through it.
 

@@ -1,5 +1,6 @@
 package dev.holdfast.client;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -81,6 +82,14 @@ final class StableOrder extends ValueSerializerModifier {
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> plain) {
       return new Sorting(plain);
+    }
+
+    /** Null means no change, which Jackson's own method would take for a serializer. */
+    @Override
+    public ValueSerializer<?> withFormatOverrides(
+        SerializationConfig config, JsonFormat.Value format) {
+      ValueSerializer<?> changed = _delegatee.withFormatOverrides(config, format);
+      return changed == null ? this : new Sorting(changed);
     }
 
     @Override

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -44,6 +46,16 @@ class StableOrderTest {
     assertThat(bodyOf(List.of(set, map, EnumSet.of(TimeUnit.SECONDS, TimeUnit.DAYS))))
         .isEqualTo("[['b','a'],{'b':0,'a':0},['SECONDS','DAYS']]");
     assertThat(bodyOf(Collections.unmodifiableSet(set))).isEqualTo("['a','b']");
+  }
+
+  record Days(
+      @JsonFormat(shape = JsonFormat.Shape.STRING, pattern = "dd.MM.yyyy") Set<LocalDate> days) {}
+
+  @Test
+  void aSetWhoseFormatNamesAShapeIsSentAndSorted() {
+    var days = new Days(Set.of(LocalDate.of(2020, 1, 3), LocalDate.of(2020, 1, 2)));
+
+    assertThat(bodyOf(days)).isEqualTo("{'days':['02.01.2020','03.01.2020']}");
   }
 
   record Extras(@JsonAnyGetter Map<String, String> more) {}
