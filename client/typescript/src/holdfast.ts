@@ -118,6 +118,8 @@ export class Holdfast {
   readonly #options: Options;
   readonly #nodes: string[];
   #node: string;
+  /** Those that gave no answer at all when they were last tried, however long ago. */
+  readonly #silent = new Set<string>();
 
   constructor(options: Options = {}) {
     this.#options = options;
@@ -174,16 +176,16 @@ export class Holdfast {
     let cause: unknown;
 
     for (let failures = 0; hasTime(); failures++) {
-      let node = this.#node;
+      let node = this.#nodeAfter(failures);
       const sentBefore = sent;
       let restMillis = 0;
       let refusal: Refused | undefined;
       try {
         const headers = new Headers(await unless(over, this.#options.credentials?.()));
         do {
-          node = this.#node;
+          node = this.#nodeAfter(failures);
           await Handshakes.of(node)?.turn(over);
-        } while (node !== this.#node && hasTime());
+        } while (node !== this.#nodeAfter(failures) && hasTime());
         if (!hasTime()) break;
         if (writes) {
           headers.set("Content-Type", "application/json");
@@ -195,7 +197,11 @@ export class Holdfast {
         const [response, text] = await within(timeoutMillis, over, async (signal) => {
           const head = await (this.#options.fetch ?? fetch)(new URL(path, node), { ...init, signal });
           return [head, await head.text()] as const;
+        }).catch((error) => {
+          this.#silent.add(node);
+          throw error;
         });
+        this.#silent.delete(node);
         Handshakes.of(node)?.giveBack();
         const status = response.status;
         if (response.ok) {
@@ -346,6 +352,16 @@ export class Holdfast {
         }
       };
     });
+  }
+
+  /**
+   * A node is left for any call's 503, which may speak of one object only, so a first attempt does not follow to a
+   * silent one. Repeats do, and so find out when that is back.
+   */
+  #nodeAfter(failures: number): string {
+    if (failures > 0) return this.#node;
+    const at = this.#nodes.indexOf(this.#node);
+    return [...this.#nodes.slice(at), ...this.#nodes].find((node) => !this.#silent.has(node)) ?? this.#node;
   }
 
   #leave(node: string) {

@@ -39,6 +39,25 @@ test("every attempt has the same key", async (t) => {
   assert.ok(one.seen.every((it) => it.authorization === "Bearer secret"));
 });
 
+test("one object's 503 steers no other call to a node that gave no answer", async (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const stop = new AbortController();
+  const asked = [];
+  const fetch = async (url) => {
+    asked.push(url.host + url.pathname);
+    if (url.host === "dead") throw new TypeError("no answer");
+    if (url.pathname === "/well") return new Response("1", { headers: SUCCESS });
+    stop.abort();
+    return new Response("{}", { status: 503 });
+  };
+  const client = new Holdfast({ nodes: ["http://dead", "http://live"], fetch });
+  await assert.rejects(client.get("/stuck", { signal: stop.signal }), NotRun);
+
+  assert.equal(await client.get("/well"), 1);
+
+  assert.deepEqual(asked, ["dead/stuck", "live/stuck", "live/well"]);
+});
+
 test("a refusal is final, and keeps the problem's fields", async (t) => {
   const one = await node(t, [503], [409, { code: "seat_taken", version: 7 }, FINAL]);
 
@@ -392,24 +411,4 @@ test("a watch without a WebSocket says at once what to do", (t) => {
   globalThis.WebSocket = undefined;
 
   assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
-});
-
-// Expected to fail: it is skipped while the bug is there, and fails the build once it is not.
-test("one object's 503 does not take other calls from a node that serves them", async (t) => {
-  const stop = new AbortController();
-  const asked = [];
-  const fetch = async (url) => {
-    asked.push(new URL(url).host);
-    if (asked.length > 1) return Response.json({}, { headers: SUCCESS });
-    // Its caller gives up once the 503 has been read, so the next attempt is the other call's.
-    setTimeout(() => stop.abort(), 0);
-    return Response.json({ code: "unavailable" }, { status: 503, headers: { "Retry-After": "20" } });
-  };
-  const client = new Holdfast({ nodes: ["http://one", "http://two"], fetch });
-  await assert.rejects(client.post("/stuck", {}, { signal: stop.signal }), OutcomeUnknown);
-
-  await client.post("/healthy", {});
-
-  assert.notEqual(asked[1], asked[0], "the known bug is gone");
-  t.skip("known bug: journal/bugs/one-objects-503s-steered-calls-to-a-hung-node.md");
 });

@@ -216,10 +216,10 @@ class GuideTest {
     URI silent = URI.create(owner.url() + "/");
     var guide = new Guide(wire, List.of(live, silent), false);
 
-    guide.failed(silent);
-    guide.wasUnavailable(live);
+    guide.wasSilent(silent);
+    guide.failed(live);
 
-    assertThat(Stream.generate(() -> guide.nodeFor(WRITE)).limit(100)).containsOnly(live);
+    assertThat(Stream.generate(() -> guide.nodeFor(WRITE, false)).limit(100)).containsOnly(live);
     wire.close();
   }
 
@@ -238,7 +238,8 @@ class GuideTest {
 
     ownersAddress = owner.address();
 
-    while (seed.maps.get() < 2 || !guide.nodeFor(READ).equals(URI.create(owner.url() + "/"))) {
+    while (seed.maps.get() < 2
+        || !guide.nodeFor(READ, true).equals(URI.create(owner.url() + "/"))) {
       guide.refresh(Map.of());
       Thread.sleep(100);
     }
@@ -259,6 +260,27 @@ class GuideTest {
       guide.refresh(Map.of());
       Thread.sleep(1000);
     } while (seed.maps.get() == 0 || owner.maps.get() == 0);
+    wire.close();
+  }
+
+  @Test
+  void aFirstAttemptAvoidsASilentNodeEvenOnceItsShunningHasLapsed() throws InterruptedException {
+    URI live = URI.create(seed.url() + "/");
+    URI hung = URI.create(owner.url() + "/");
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    var guide = new Guide(wire, List.of(live, hung), false);
+    guide.wasSilent(hung);
+    do {
+      Thread.sleep(100);
+      guide.refresh(Map.of());
+      guide.failed(live);
+    } while (!guide.nodeFor(READ, false).equals(hung));
+
+    assertThat(Stream.generate(() -> guide.nodeFor(READ, true)).limit(100)).containsOnly(live);
+
+    guide.answered(hung);
+
+    assertThat(guide.nodeFor(READ, true)).isEqualTo(hung);
     wire.close();
   }
 

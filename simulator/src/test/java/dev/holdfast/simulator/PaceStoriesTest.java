@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Deadlines under load, which random seeds cannot check because their bounds are so tiny. These
@@ -98,14 +100,7 @@ class PaceStoriesTest extends Stories {
   @Test
   void aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway() {
     givenReplicas(3);
-    // After so many brief tenures, hundreds of turns are accused before they run.
-    for (int i = 0; i < 8; i++) {
-      Machine from = owner();
-      Machine to = from == a ? b : a;
-      from.node().orElseThrow().post(node -> node.replicator().handOver(0, to.id()));
-      awaitOwnerOtherThan(from);
-      pass(millis(200));
-    }
+    handOverAgainAndAgain();
     // Steadily, since one far slower sync would bring a new owner, who admits a burst of its own.
     machines().forEach(machine -> machine.drive().slowSyncs(millis(130)));
 
@@ -119,6 +114,80 @@ class PaceStoriesTest extends Stories {
     assertThat(reads.stream().filter(read -> read.latest().orElseThrow().status() == 503).count())
         .as("requests that were left to run out of time")
         .isLessThan(100);
+  }
+
+  /** The first holds fall due while the last tenure is young, and the second once it has lasted. */
+  @ParameterizedTest
+  @ValueSource(longs = {8_000, 30_000})
+  void holdsExpireOnTimeAfterManyBriefTenures(long holdMillis) {
+    limits = Limits.DEFAULTS;
+    givenReplicas(3);
+    int seats = 300;
+    BoxOffice rush = world.addShow("rush", seats, 0, holdMillis);
+    answer(rush.create(() -> {}).persist());
+    IntStream.range(0, seats)
+        .mapToObj(seat -> rush.hold(Provider.UNDECIDED + seat, List.of(seat), null, true).sendTo(a))
+        .toList()
+        .forEach(hold -> assertThat(answer(hold).status()).isEqualTo(201));
+    long lastDue = world.scheduler.now() + millis(holdMillis);
+    handOverAgainAndAgain();
+    assertThat(heldIn(rush)).isEqualTo(seats);
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(15)));
+
+    pass(lastDue + seconds(1) - world.scheduler.now());
+    long askedAt = world.scheduler.now();
+
+    assertThat(heldIn(rush)).isZero();
+    assertThat(world.scheduler.now() - askedAt).as("the wait for expiries").isLessThan(millis(500));
+  }
+
+  @Test
+  @KnownBug("careful-turns-made-expiries-late")
+  void overdueHoldsExpireWithinASecondAfterManyBriefTenures() {
+    limits = Limits.DEFAULTS;
+    givenReplicas(3);
+    BoxOffice rush = world.addShow("rush", 300, 0, 8_000);
+    answer(rush.create(() -> {}).persist());
+    IntStream.range(0, 300)
+        .mapToObj(seat -> rush.hold(Provider.UNDECIDED + seat, List.of(seat), null, true).sendTo(a))
+        .toList()
+        .forEach(hold -> assertThat(answer(hold).status()).isEqualTo(201));
+    handOverAgainAndAgain();
+    machines().forEach(Machine::kill);
+    pass(seconds(8));
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(15)));
+    machines().forEach(Machine::start);
+    awaitOwnerOtherThan(null);
+    long askedAt = world.scheduler.now();
+
+    answer(rush.readCounts().persist());
+
+    assertThat(world.scheduler.now() - askedAt).as("the wait for expiries").isLessThan(seconds(2));
+  }
+
+  @Test
+  void turnsNoLongerWaitForTheLogOnceATenureHasLasted() {
+    givenReplicas(3);
+    handOverAgainAndAgain();
+    answer(read(a, 0));
+    pass(seconds(11));
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(15)));
+
+    var reads = Stream.generate(() -> read(a, 0)).limit(200).toList();
+    pass(seconds(1));
+
+    assertThat(reads).allMatch(read -> read.latest().isPresent());
+  }
+
+  /** After so many brief tenures, hundreds of turns are accused before they run. */
+  private void handOverAgainAndAgain() {
+    for (int i = 0; i < 8; i++) {
+      Machine from = owner();
+      Machine to = from == a ? b : a;
+      from.node().orElseThrow().post(node -> node.replicator().handOver(0, to.id()));
+      awaitOwnerOtherThan(from);
+      pass(millis(200));
+    }
   }
 
   /** Each reader asks again as soon as it is answered, so the mailbox is never empty. */

@@ -106,6 +106,14 @@ final class Timer extends Row implements Event {
     return TimerId.ofRow(key()).label(dueMillis);
   }
 
+  /**
+   * An earlier owner whose clock was ahead may have, but a later one will know it to be overdue.
+   */
+  @Override
+  public boolean mayHaveRun() {
+    return dueMillis <= timers.openedAtMillis();
+  }
+
   @Override
   public void park(Turn turn, String reason) {
     withFamily(turn, (family, name) -> family.park(name, dueMillis, reason));

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * before they run again.
  *
  * <p>The shard's head holds the last epoch that lasted. That is only a hint: a wrong one costs a
- * few entries, or one more death. For the loop only.
+ * few entries, or one more death. For the loop, unless a method says otherwise.
  */
 final class CrashLoop {
   private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -30,7 +30,7 @@ final class CrashLoop {
   private final Tenure tenure;
   private final long beganAtNanos;
   private long lastingEpoch;
-  private boolean lasting;
+  private volatile boolean lasting;
   private boolean used;
 
   CrashLoop(Tenure tenure, Head head, long beganAtNanos) {
@@ -48,6 +48,11 @@ final class CrashLoop {
     return lasting || briefTenures < 1
         ? 0
         : CAREFUL_TURNS << Math.min(briefTenures - 1, DOUBLINGS_MAX);
+  }
+
+  /** Whether this tenure has lasted, so that no turn need be careful. Any thread may ask. */
+  boolean isOver() {
+    return lasting;
   }
 
   void tick(long nowNanos) {

@@ -186,6 +186,24 @@ class FeedsTest {
   }
 
   @Test
+  void aLongTurnStoresOnlySomeChangesAndATakeoverStillBringsItsWatcherAll() {
+    String large = "a".repeat(RecentChanges.VIEW_BYTES_MIN);
+    room.write(large);
+    Reader reader = watching();
+    room.writeInOneTurn("b", 5_000);
+    room.takeOver();
+    room.write("c");
+
+    room.run(1_200);
+
+    assertThat(room.runsStored())
+        .isLessThanOrEqualTo(
+            RecentChanges.SLOTS + ObjectFeed.RECORDED_PER_TURN_MAX / RecentChanges.SLOTS);
+    assertThat(reader.read())
+        .isEqualTo("{'version':5002,'view':'" + large + "b".repeat(5_000) + "c'}");
+  }
+
+  @Test
   void aLostPushIsMadeUpForAtOnce() {
     Reader reader = watching();
     push("a");

@@ -152,6 +152,18 @@ final class Newsroom implements Clock, Network {
     endTurn();
   }
 
+  void writeInOneTurn(String word, int times) {
+    for (int i = 0; i < times; i++) {
+      words += word;
+      feed.publish(word);
+    }
+    endTurn();
+  }
+
+  int runsStored() {
+    return ((StoredRuns) stored.recent()).stored.size();
+  }
+
   /** Publishes a change that leads to the same view from any other. */
   void erase() {
     words = "";

@@ -1,0 +1,16 @@
+# A large turn failed only while somebody watched
+
+**Narrowed.** Nothing was lost, since the turn was undone and its client got 500.
+
+**How it showed.** Found by a tester of the clients. A turn that stored nothing and published 45,000 changes of 100 bytes got 200. With one watcher of a view of over 64 KiB, it got 500 for writing over 4 MiB.
+
+**Cause.** `RecentChanges` stores a watched feed's small changes among the turn's own writes, so that a new owner can spare the watchers a whole view.
+
+**Fix.** Only a turn's first 1,024 changes are stored. Any may be missing, so nothing else had to change.
+
+**Tests.** `LargeFeedsTest.aWatcherDoesNotMakeALongTurnTooLarge`, and `FeedsTest.aLongTurnStoresOnlySomeChangesAndATakeoverStillBringsItsWatcherAll`.
+
+**Cost.** A watcher that has missed such a turn gets the whole view.
+
+**What remains.** Those 1,024 can take about 160 kB, so a turn that is within that of its limit still fails only while it is watched. The kept reply is added after the changes, so the feed cannot know how much room there will be.
+`LargeFeedsTest.aTurnThatFitsAloneFitsWhileItIsWatched` is expected to fail.
