@@ -28,4 +28,8 @@ that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnec
 That can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
 `SlowTransportTest.anApprovalBehindASlowDialAfterARefusalStillComesBeforeItsTimer` shows the approval that this can lose, and is expected to fail.
 
+**What was tried for that.** We let the wait stand still for unwritten attempts whether or not the service had failed lately. The approval then came first, but `norDoesDiallingAgainAfterARefusalCount` and
+`aServiceThatRefusesConnectionsDelaysATimerByLessThanASecond` failed: an expiry was no longer within its second while a service was down. So we undid it. No rule can pass all three, because for 900 ms
+the first of those two has the very history of the expected failure, and demands the expiry that the latter forbids.
+
 **Without the fix.** `andWhileOneWaitsForAFurtherConnection` failed once only a pool with no connection reported its wait. `theWaitForAFurtherConnectionDoesNotCountEither` failed once `Doubts` ignored the report, and `OutsideTlsTest` once the warm-up was taken out.
