@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +19,10 @@ public final class RunFolder {
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
   private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
   private static final int ROOT = 0;
-  private static final int WRITABLE_BY_ALL = 0002;
+  private static final int WRITABLE_BY_OTHERS = 0022;
   private static final int STICKY = 01000;
+  private static final FileAttribute<?> PRIVATE_FILE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   private final Path folder;
   private final int user;
@@ -45,7 +49,7 @@ public final class RunFolder {
   public Path file(String name) throws IOException {
     Path file = folder.resolve(name);
     if (Files.notExists(file, NOFOLLOW_LINKS)) {
-      Files.createFile(file);
+      Files.createFile(file, PRIVATE_FILE);
     }
     if (!Files.isRegularFile(file, NOFOLLOW_LINKS) || ownerOf(file) != user) {
       throw new IOException(file + " is a link, or another user's: delete it");
@@ -77,10 +81,10 @@ public final class RunFolder {
     for (Path path = innermost; path != null; path = path.getParent()) {
       int owner = ownerOf(path);
       int mode = (int) Files.getAttribute(path, "unix:mode");
-      boolean open = (mode & WRITABLE_BY_ALL) != 0 && (mode & STICKY) == 0;
+      boolean open = (mode & WRITABLE_BY_OTHERS) != 0 && (mode & STICKY) == 0;
       if ((owner != user && owner != ROOT) || open) {
         throw new IOException(
-            "the run folder %s is not safe, because another user can change %s: name another with --run-dir"
+            "the run folder %s is not safe, because another user can change %s: forbid that, as with chmod go-w, or name another with --run-dir"
                 .formatted(folder, path));
       }
     }

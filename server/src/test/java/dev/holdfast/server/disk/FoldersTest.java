@@ -48,6 +48,25 @@ class FoldersTest {
   }
 
   @Test
+  void soIsOneThatItsGroupCanChangeOrSwap() throws IOException {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwx---"));
+
+    for (Path run : List.of(folder, folder.resolve("run"))) {
+      assertThatThrownBy(() -> MappedMarkFile.open(run, Run.CLUSTER, Run.DISK))
+          .hasMessageContaining("another user can change " + folder);
+    }
+  }
+
+  @Test
+  void aNewRunFolderItsParentsAndItsFilesArePrivateWhateverTheUmask() throws IOException {
+    Path mark = RunFolder.open(folder.resolve("cluster/n1")).file("mark");
+
+    assertThat(modeOf(mark)).isEqualTo("rw-------");
+    assertThat(modeOf(folder.resolve("cluster/n1"))).isEqualTo("rwx------");
+    assertThat(modeOf(folder.resolve("cluster"))).isEqualTo("rwx------");
+  }
+
+  @Test
   void anotherUsersRunFolderIsRefused() throws IOException {
     assumeTrue(Files.getAttribute(folder, "unix:uid").equals(0), "only root can give a file away");
     Files.setAttribute(folder, "unix:uid", NOBODY);
