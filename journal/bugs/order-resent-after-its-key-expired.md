@@ -1,6 +1,6 @@
 # Larkfield's page could resend an order whose key had expired
 
-**Fixed.** The page gives the client a `deadline` by the wall clock, in place of a timer.
+**Fixed,** unless the clock is set back to just after the order. The page gives the client a `deadline` by the wall clock, in place of a timer.
 
 **How it showed.** It was found by reading. A tab that is reloaded 50 minutes after an unanswered order, and whose laptop then sleeps for half an
 hour, would repeat the order under a key that had been forgotten. Its buyer could be told "taken" by their own hold.
@@ -14,3 +14,8 @@ hour, would repeat the order under a key that had been forgotten. Its buyer coul
 **Review.** By reading, the deadline is checked after the credentials and the wait for a connection, just before each attempt. A wall clock that is set back still defeats it.
 
 A second review took the fix out, and saw its test fail.
+
+**A clock that is set back.** The page no longer repeats an order if its clock reads over a minute before the order's time. It shows "No answer came" instead, even if the key is still kept. In `orders.test.js`, that case failed without the fix.
+
+**What is open** is a clock that is set back to within 55 minutes after the order, followed by a reload. Seventy minutes with the clock set back by sixty look just like ten minutes, since a page has no monotonic clock that outlasts a reload.
+Never repeating after a reload would leave every such buyer without an answer. The last case of `orders.test.js` shows this, and is expected to fail. Asking a node for the time before each order and each repeat was not tried.

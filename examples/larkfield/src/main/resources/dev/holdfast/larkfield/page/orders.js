@@ -8,6 +8,9 @@ const OPEN = new Set(["holding", "unknown", "held", "paid", "releasing"]);
 /** Keys are kept for an hour. A later repeat could be told "taken" by the buyer's own hold. */
 const KEY_LIFE_MILLIS = 55 * 60_000;
 
+/** A clock is often corrected by so little, which the key's last five minutes allow for. */
+const CLOCK_STEP_MILLIS = 60_000;
+
 export class Orders {
   onChange = () => {};
 
@@ -61,7 +64,8 @@ export class Orders {
 
   async #hold(order) {
     const deadline = order.sentAt + KEY_LIFE_MILLIS;
-    if (Date.now() >= deadline) {
+    // A clock that has been set back no longer tells the key's age.
+    if (Date.now() >= deadline || Date.now() < order.sentAt - CLOCK_STEP_MILLIS) {
       order.state = "unanswered";
       return this.#changed();
     }
