@@ -1,5 +1,7 @@
 package dev.holdfast.server.call;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
@@ -18,6 +20,12 @@ final class Call {
   static final int HEADER_BYTES_MAX = 32 << 10;
 
   private static final byte[] EMPTY = {};
+
+  /** Stands for a body that may be only a beginning. It is not JSON, so only Void can be read. */
+  private static final byte[] UNPROVEN = "cut_off_without_close_notify".getBytes(US_ASCII);
+
+  /** The last bytes of an object, an array, a string, true, false and null. */
+  private static final String JSON_ENDS = "}]\"el";
 
   private final Attempt attempt;
   private final Consumer<Outcome> done;
@@ -155,6 +163,22 @@ final class Call {
       end(new Answered(status, bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes)));
     } else {
       fail("the response has no status");
+    }
+  }
+
+  /**
+   * The response may have been cut off. Many services always end so, and a part of most JSON cannot
+   * be read, so only a body that does not show its own end is distrusted: none, or a bare number.
+   */
+  void receiveUnprovenEnd() {
+    int last = bodyBytes - 1;
+    while (last >= 0 && Character.isWhitespace(body[last])) {
+      last--;
+    }
+    if (last >= 0 && JSON_ENDS.indexOf(body[last]) >= 0) {
+      receiveEnd();
+    } else {
+      end(new Answered(status, UNPROVEN));
     }
   }
 

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +37,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private boolean reusable = true;
   private boolean heard;
   private boolean retired;
+  private boolean closeNotified;
+  private boolean cutOff;
 
   Http1Connection(Channel channel, Endpoint endpoint, Consumer<Connection> onRoom) {
     this.channel = channel;
@@ -145,6 +148,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    closeNotified |= event instanceof SslCloseCompletionEvent closing && closing.isSuccess();
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (call != null) {
       call.fail("the connection closed before a whole response came");
@@ -169,7 +178,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       current.receiveBody(content.content());
     }
     if (part instanceof LastHttpContent && current.hasStatus()) {
-      current.receiveEnd();
+      if (cutOff) {
+        current.receiveUnprovenEnd();
+      } else {
+        current.receiveEnd();
+      }
     }
   }
 
@@ -200,6 +213,14 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       } else {
         super.decode(context, in, out);
       }
+    }
+
+    /** Any close ends a body that has no length. Only TLS shows whether the service meant it to. */
+    @Override
+    protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      cutOff = endpoint.scheme() == Endpoint.Scheme.HTTPS && !closeNotified;
+      super.decodeLast(context, in, out);
     }
   }
 }
