@@ -1,6 +1,6 @@
 # A destination whose time-out was shorter than its handshake was never reached
 
-**Mended.** A dial now has three seconds at least, and one that outlasts its attempts serves their repeats.
+**Open, since the fix [expired an approved hold](a-longer-dial-expired-an-approved-hold.md) and was undone.** Nothing is lost: the calls wait. Give such a destination a longer time-out.
 
 **How it showed.** In a test, a service over HTTPS answered at once, but took 500 ms to greet a connection. With a time-out of 400 ms, no attempt in 50 s reached it.
 
@@ -8,8 +8,7 @@
 
 **Cause.** `Dialer` gave each dial the destination's time-out. That is chosen for an answer, which takes one round trip, while TCP, TLS and the greeting of HTTP/2 take three.
 
-**Fix.** The least time in `Dialer`. Attempts still wait for a connection only for their own time-out. Nothing changes for a time-out of three seconds or more, such as the default.
+**What we tried.** We gave every dial three seconds at least, and one that outlasted its attempts served their repeats. But a silent address then also held a new owner's repeats for three seconds.
+Giving the extra time only to the handshake would do the same at an address that accepts connections and then hangs, as a paused process does.
 
-**Test.** `HttpCallsTest.aHandshakeThatOutlastsTheTimeOutServesALaterAttempt` failed without the fix.
-
-**Cost.** With a shorter time-out, a name's silent address is left for its next one after three seconds, where it was after the time-out. A service that needs more than three seconds to greet still needs a time-out as long.
+**Test.** `HttpCallsTest.aHandshakeThatOutlastsTheTimeOutServesALaterAttempt` is expected to fail.

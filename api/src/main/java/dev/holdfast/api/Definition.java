@@ -27,9 +27,9 @@ public interface Definition {
 
   /**
    * Says that things which an earlier jar declared are gone on purpose. Without this, a node
-   * refuses a jar that has lost a type, a destination or a handler, or that has lost a cell or a
-   * map and gained another. Nothing is deleted, and work that still arrives for a retired handler
-   * is parked.
+   * refuses a jar that has lost a type, a destination or a handler, or that has lost a cell, a map
+   * or a feed and gained another. Nothing is deleted, and work that still arrives for a retired
+   * handler is parked.
    *
    * @param names of types or destinations, or {@code "type/name"} for what a constructor declared
    * @see Retired

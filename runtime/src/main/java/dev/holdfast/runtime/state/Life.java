@@ -76,6 +76,14 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return prefixOf(Part.CELL).name("");
   }
 
+  /** Returns the names of the feeds that have published in this life. */
+  List<String> feedsIn(ObjectState state) {
+    Key prefix = feedVersions();
+    return state.scan(prefix, prefix.end(), FEEDS_MAX).list().stream()
+        .map(row -> row.getKey().after(prefix).text())
+        .toList();
+  }
+
   /** Within a turn: records the next life, whose feeds start above every version of this one. */
   public void writeNext(ObjectState state) {
     Key prefix = feedVersions();

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The cells and maps that one instance declares. The check at start sees only those that a
+ * The cells, maps and feeds that one instance declares. The check at start sees only those that a
  * constructor declares for one id. Its rule about renames is applied to the others here, to what
  * each object has stored.
  */
@@ -77,17 +77,27 @@ public final class StateNames {
             "%s is the name both of a cell or a map and of a feed's part".formatted(name.name));
       }
     }
-    List<String> lost =
+    requireNoRename(
         onlyIn(stored, declared)
-            .filter(it -> !isAFeeds(it, stored, state, life)) // A feed may be dropped freely.
+            .filter(it -> !isAFeeds(it, stored, state, life))
             .map(Name::name)
             .filter(isRetired.negate())
-            .toList();
+            .toList(),
+        onlyIn(declared, stored).filter(it -> !isOfADeclaredFeed(it)).map(Name::name),
+        isChecked);
+    List<String> published = feeds.isEmpty() ? List.of() : life.feedsIn(state);
+    requireNoRename(
+        published.stream().filter(it -> !feeds.contains(it) && !isRetired.test(it)).toList(),
+        feeds.stream().filter(it -> !published.contains(it)),
+        feed -> isChecked.test(feed + FEED_MARK));
+  }
+
+  private static void requireNoRename(
+      List<String> lost, Stream<String> unstored, Predicate<String> isChecked) {
     if (lost.isEmpty()) {
       return;
     }
-    List<String> empty =
-        onlyIn(declared, stored).filter(it -> !isOfADeclaredFeed(it)).map(Name::name).toList();
+    List<String> empty = unstored.toList();
     if (!empty.isEmpty() && !Stream.concat(lost.stream(), empty.stream()).allMatch(isChecked)) {
       throw new SchemaConflictException(
           "the object has stored %s, which this jar neither declares nor retires, and may have renamed to %s"

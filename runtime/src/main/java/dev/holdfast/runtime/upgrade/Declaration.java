@@ -3,6 +3,7 @@ package dev.holdfast.runtime.upgrade;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.codec.Schema;
+import dev.holdfast.runtime.state.StateNames;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,8 +30,8 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     ROUTE("route"),
     /** A type whose constructor threw, and so may declare more than is recorded. */
     UNFINISHED("type"),
-    /** A cell or a map that some jar has given up, so that what it holds may be out of date. */
-    DROPPED("cell or map");
+    /** State that some jar has given up, so that what it holds may be out of date. */
+    DROPPED("state");
 
     private final String noun;
     private final List<String> parts;
@@ -40,8 +41,9 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
       this.parts = List.of(parts);
     }
 
+    /** A feed's state is its version, from which an application may make its ids. */
     boolean isState() {
-      return this == CELL || this == MAP;
+      return this == CELL || this == MAP || this == FEED;
     }
   }
 
@@ -79,9 +81,14 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     return isVersionOf(earlier) && (equals(earlier) || conflictsFollowing(earlier).isEmpty());
   }
 
-  /** Returns the note that a jar has given up this cell or map. */
+  /** Returns the note that a jar has given up this state. */
   Declaration dropped() {
-    return new Declaration(Kind.DROPPED, name, List.of());
+    return new Declaration(Kind.DROPPED, stateName(), List.of());
+  }
+
+  /** Returns its name among all state. A feed may have the name of a cell or a map. */
+  String stateName() {
+    return kind == Kind.FEED ? name + StateNames.FEED_MARK : name;
   }
 
   String describe() {

@@ -81,8 +81,9 @@ public final class SchemaHistory {
   }
 
   /**
-   * Returns whether a cell or a map, {@code type/name}, has been compared between all jars. It has
-   * not if no jar declared it to the check, or if some jar's constructor of that type threw.
+   * Returns whether some state, by its {@link Declaration#stateName}, has been compared between all
+   * jars. It has not if no jar declared it to the check, or if some jar's constructor of that type
+   * threw.
    */
   public boolean hasChecked(String state) {
     return checkedState.contains(state);
@@ -111,6 +112,6 @@ public final class SchemaHistory {
   }
 
   private static Set<String> namesOf(Stream<Declaration> declarations) {
-    return declarations.map(Declaration::name).collect(Collectors.toUnmodifiableSet());
+    return declarations.map(Declaration::stateName).collect(Collectors.toUnmodifiableSet());
   }
 }

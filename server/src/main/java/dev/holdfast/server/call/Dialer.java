@@ -39,12 +39,6 @@ final class Dialer {
    */
   private static final int READS_PER_LOOK_MAX = 1024;
 
-  /**
-   * Connecting takes several round trips, and a call only one. So a dial may outlast the attempts
-   * that wait for it, and serve their repeats, or a short time-out might never let one finish.
-   */
-  private static final long TIMEOUT_NANOS_MIN = Duration.ofSeconds(3).toNanos();
-
   /** A channel that has closed may no longer know its own. */
   private static final AttributeKey<InetAddress> ADDRESS = AttributeKey.valueOf("dialed address");
 
@@ -82,7 +76,7 @@ final class Dialer {
 
   Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, OutsideTls tls) {
     this.endpoint = endpoint;
-    this.timeoutNanos = Math.max(TIMEOUT_NANOS_MIN, timeout.toNanos());
+    this.timeoutNanos = timeout.toNanos();
     this.thread = thread;
     this.resolver = resolver;
     this.tls = tls;
