@@ -52,16 +52,15 @@ public final class SchemaHistory {
 
   /**
    * Returns this history with one more jar. A jar that has run before is always admitted, so that a
-   * node can restart in the middle of an upgrade, and an upgrade can be rolled back.
+   * node can restart in the middle of an upgrade, and an upgrade can be rolled back. It too gives
+   * up the cells and maps that it lacks, since they go out of date while it runs.
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
   public SchemaHistory admit(JarSchema jar) {
     var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations());
-    if (has(jar.fingerprint())) {
-      return merge(own);
-    }
-    List<String> conflicts = jar.conflictsFollowing(declarations);
+    List<String> conflicts =
+        has(jar.fingerprint()) ? List.of() : jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
       throw new IllegalArgumentException(
           "this jar cannot safely use what earlier jars have stored:\n  "

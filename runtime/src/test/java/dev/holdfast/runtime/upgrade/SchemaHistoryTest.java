@@ -129,6 +129,48 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void norToOneThatARollbackGaveUp() {
+    Application old = shop(self -> self.counter("amount"));
+    start(old);
+    start(shop(SchemaHistoryTest::amountAndCents));
+    start(old);
+
+    Consumer<Context> moved = self -> self.counter("cents");
+    assertRefused(shop(moved), "lost the cell shop/amount and gained the cell shop/cents");
+    start(shop(moved, "shop/amount"));
+  }
+
+  @Test
+  void aCellMayMoveInThreeStepsThoughNodesRestartOnTheLatestJar() {
+    List<Application> steps =
+        List.of(
+            shop(self -> self.counter("amount")),
+            shop(SchemaHistoryTest::amountAndCents),
+            shop(self -> self.counter("cents")));
+
+    for (Application step : steps) {
+      start(step);
+      start(step);
+    }
+    steps.reversed().forEach(this::start);
+    steps.forEach(this::start);
+  }
+
+  @Test
+  void aRollbackHoldsUpNoJarThatKeepsEveryCell() {
+    Application old = shop(self -> self.counter("amount"));
+    start(old);
+    start(shop(SchemaHistoryTest::amountAndCents));
+    start(old);
+
+    start(
+        shop(self -> {
+          amountAndCents(self);
+          self.counter("more");
+        }));
+  }
+
+  @Test
   void theHistoryKeepsOnlyTheLatestVersionOfADeclaration() {
     start(shop(self -> self.cell("it", Replaced.class)));
     int alone = history.encode().length;
@@ -279,6 +321,11 @@ class SchemaHistoryTest {
 
     start(shop(self -> self.cell("it", Grown.class).get().orElseThrow()));
     assertRefused(shop(self -> self.cell("it", Retyped.class).get().orElseThrow()), "cents");
+  }
+
+  private static void amountAndCents(Context self) {
+    self.counter("amount");
+    self.counter("cents");
   }
 
   private static Application shop(Consumer<Context> constructor, String... retired) {

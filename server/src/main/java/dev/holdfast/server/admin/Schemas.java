@@ -112,7 +112,8 @@ public final class Schemas {
 
   private static SchemaHistory with(JarSchema jar, SchemaHistory earlier) {
     SchemaHistory next = earlier.admit(jar);
-    if (next.encode().length > SchemaRecord.BYTES_MAX) {
+    // A rollback adds a few notes, which must not get it refused.
+    if (!earlier.has(jar.fingerprint()) && next.encode().length > SchemaRecord.BYTES_MAX) {
       throw new IllegalArgumentException(
           "the schemas of this jar and the earlier ones exceed %d bytes"
               .formatted(SchemaRecord.BYTES_MAX));

@@ -1,7 +1,9 @@
 package dev.holdfast.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
@@ -9,6 +11,7 @@ import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.disk.SchemaFile;
 import dev.holdfast.server.link.Jars;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +47,19 @@ class SchemaRecordTest extends CoordinatorFixture {
     assertThat(jars.isRemembered().test(other.fingerprint())).isTrue();
     assertThat(file().read().jars()).containsExactly(FIRST.fingerprint(), other.fingerprint());
     assertThat(jars.saved().get().encoded()).isEqualTo(file().read().encode());
+  }
+
+  @Test
+  void aFullHistoryRefusesOnlyAJarThatHasNotRun() throws Exception {
+    SchemaRecord shared = form(1, 3).getFirst().coordinator.schemas();
+    List<String> jars = List.of(FIRST.fingerprint(), "x".repeat(SchemaRecord.BYTES_MAX));
+    var out = new Encoder();
+    out.list(jars, (jar, _) -> out.text(jar)).list(List.of(), (_, _) -> {});
+    file().write(SchemaHistory.decode(out.toBytes()));
+
+    assertThat(Schemas.check(FIRST, shared, file())).isNotNull();
+    assertThatThrownBy(() -> Schemas.check(jarWith("other"), shared, file()))
+        .hasMessageContaining("exceed");
   }
 
   private Schemas start(SchemaRecord shared) throws Exception {

@@ -1,0 +1,21 @@
+# A rollback hid a rename
+
+**Fixed.** A jar that has run before gives up the cells and maps that it lacks, as a new one does.
+
+**How it showed.** The first jar had the cell `amount`, and the second wrote both `amount` and `cents`. After a rollback to the first, a balance went from 100 to 900.
+A third jar, which had only `cents`, was admitted without `app.retired`, and answered 100.
+
+**Found by** a tester of the operator's procedures, on real processes.
+
+**Cause.** `SchemaHistory.admit` returned early for a jar that had run before, and so never noted that `cents` had been given up.
+
+**Fix.** Such a jar skips only the search for conflicts. The notes refuse only jars that have not run, so restarts and rollbacks are admitted as before.
+Since a rollback can now make the history grow, the limit on its size holds only for a new jar.
+
+**Tests.** `SchemaHistoryTest.norToOneThatARollbackGaveUp` and `SchemaRecordTest.aFullHistoryRefusesOnlyAJarThatHasNotRun`, both seen to fail without the fix.
+Two more in `SchemaHistoryTest` show that upgrades, restarts and rollbacks are still admitted.
+
+**Cost.** A node that restarts on the old jar in the middle of an upgrade counts as a rollback, and the note is never removed. Later jars that have the newer cell
+must name in `app.retired` each cell and map that their type has lost. No format changes.
+
+**Not covered.** If the third jar had run before the rollback too, it is admitted again, as every such jar is, and reads what it left. The history cannot tell that from a restart in the middle of an upgrade.
