@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * time-out passes what it was waiting for. The timers go in the order in which they were due.
  *
  * <p>As an event it finds the next batch, and follows that batch into the mailbox. Each parked
- * event gets a turn of its own, under its own label, in case it kills the node.
+ * event gets a turn of its own, under its own label, in case it kills the node. One that throws
+ * keeps its place for the usual number of tries, since a stopped object parks its events untried.
  */
 final class Replay implements Event {
   private static final int BATCH_MAX = 256;
+
+  /** Timers and requests wait meanwhile, so only the first few throws are followed by a pause. */
+  private static final int THROWS_WITH_PAUSE_MAX = 7;
 
   private final ParkedEvents shard;
   private final ObjectAddress object;
@@ -31,11 +35,26 @@ final class Replay implements Event {
   /** An event could not be run for now, so the rest of its batch must not run either. */
   private volatile boolean postponed;
 
+  /** The rest of the batch was given up after a throw, and the next may follow without a pause. */
+  private volatile boolean skipsPause;
+
+  private volatile Throws thrown = new Throws(Label.NONE, 0, 0);
+
+  /** A throw wastes the rest of its batch, so the batches after it begin small. */
+  private volatile int batchSize = BATCH_MAX;
+
   /** False once it is known that no parked timer is left to try. */
   private volatile boolean owesTimers = true;
 
   /** An event was left parked for an owner with another jar. */
   private volatile boolean needsAnotherJar;
+
+  /** The event that threw last, how often it has, and how often all have. */
+  private record Throws(Label latest, int ofLatest, long ofAll) {
+    Throws and(Label next) {
+      return new Throws(next, next.equals(latest) ? ofLatest + 1 : 1, ofAll + 1);
+    }
+  }
 
   Replay(ParkedEvents shard, ObjectAddress object) {
     this.shard = shard;
@@ -61,13 +80,16 @@ final class Replay implements Event {
     if (!shard.isCurrent(this)) {
       return;
     }
-    if (postponed) {
-      postponed = false;
+    boolean pauses = postponed && !skipsPause;
+    postponed = false;
+    skipsPause = false;
+    if (pauses) {
       turn.emit(() -> shard.pause(this));
       return;
     }
     owesTimers = owesTimers && Notice.hasTimers(turn);
     List<Retry> batch = nextBatch(turn);
+    batchSize = Math.min(2 * batchSize, BATCH_MAX);
     if (batch == null) {
       turn.emit(() -> shard.end(this));
     } else {
@@ -89,7 +111,7 @@ final class Replay implements Event {
     if (!others.isEmpty()) {
       return others;
     }
-    List<TimerOrder.Placed> next = timers.next(turn, BATCH_MAX);
+    List<TimerOrder.Placed> next = timers.next(turn, batchSize);
     return next == null
         ? null
         : next.stream().map(it -> new Retry(it.key(), it.notice().label(), it.place())).toList();
@@ -97,12 +119,12 @@ final class Replay implements Event {
 
   private List<Retry> nextAnswersAndMessages(Turn turn) {
     var batch = new ArrayList<Retry>();
-    for (var row : turn.state().scan(from, Notice.timersOf(object), BATCH_MAX).list()) {
+    for (var row : turn.state().scan(from, Notice.timersOf(object), batchSize).list()) {
       Notice notice = Notice.decode(row.getValue());
       batch.add(new Retry(row.getKey(), notice.label(), null));
       if (notice.waiting() > 1) {
         // The next batch goes on with this queue, if there is more of it.
-        for (Label label : shard.keepers().behind(turn, notice, BATCH_MAX - batch.size())) {
+        for (Label label : shard.keepers().behind(turn, notice, batchSize - batch.size())) {
           batch.add(new Retry(row.getKey(), label, null));
         }
         break;
@@ -142,7 +164,18 @@ final class Replay implements Event {
 
     @Override
     public void failed(Turn turn, ApplicationException failure) {
-      park(turn, failure.getMessage());
+      Notice notice = Notice.at(turn, key);
+      if (notice == null || !isDue(notice)) {
+        return;
+      }
+      thrown = thrown.and(label);
+      if (thrown.ofLatest() >= notice.kind().throwsUntilParked()) {
+        park(turn, failure.getMessage());
+      } else {
+        batchSize = 1;
+        skipsPause = thrown.ofAll() > THROWS_WITH_PAUSE_MAX;
+        postpone(turn);
+      }
     }
 
     /** The jar may never come, so a message is passed over. No timer may pass the others. */

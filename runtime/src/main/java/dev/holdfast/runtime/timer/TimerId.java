@@ -2,6 +2,7 @@ package dev.holdfast.runtime.timer;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -16,7 +17,7 @@ record TimerId(ObjectAddress object, String family, String name) {
   /** What the object stores. {@code failures} counts the times that the handler has thrown. */
   record Setting(long dueMillis, int failures) {
     /** A timer is parked at this many failures, which take about thirteen seconds. */
-    static final int FAILURES_MAX = 8;
+    static final int FAILURES_MAX = Notice.Kind.TIMER.throwsUntilParked();
 
     static Setting decode(byte[] stored) {
       var in = new Decoder(stored);

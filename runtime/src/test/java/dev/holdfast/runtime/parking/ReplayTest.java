@@ -13,6 +13,7 @@ import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,7 +152,7 @@ class ReplayTest {
   }
 
   @Test
-  void aTimerThatThrowsAgainIsTriedOnceAndHoldsUpNoLaterOne() {
+  void aTimerThatKeepsThrowingIsTriedEightTimesAndThenHoldsUpNoLaterOne() {
     rig.turn("x", x -> x.timers.set("second", Duration.ofSeconds(2)));
     rig.turn("x", x -> x.timers.set("throws", Duration.ofSeconds(1)));
     quarantine().suspend(X);
@@ -161,10 +162,74 @@ class ReplayTest {
     rig.onLine = tried::add;
 
     rig.retry("x");
+    rig.passMillis(2000);
 
-    assertThat(tried).containsExactly("throws", "second");
+    assertThat(tried).hasSize(9).containsOnlyOnce("second").endsWith("throws", "second");
     assertThat(rig.parked()).hasSize(1);
     assertThat(placesLeft()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a takeover", "another suspension"})
+  void noTimerPassesAParkedAnswerWhoseHandlerFailsForAMoment(String interruption) {
+    rig.service = rig.calls::add;
+    rig.turn(
+        "x",
+        x -> {
+          x.calls.post("/", "charge");
+          x.timers.set("expiry", Duration.ofSeconds(1));
+        });
+    quarantine().suspend(X);
+    rig.calls.removeFirst().answer(200, "ok");
+    rig.passMillis(2000);
+    rig.poison.add("charge=ok");
+
+    rig.retry("x");
+    if (interruption.equals("a takeover")) {
+      rig.takeOver(rig.b);
+    } else if (interruption.equals("another suspension")) {
+      quarantine().suspend(X);
+      rig.passMillis(1000);
+      quarantine().resume(X);
+    }
+    rig.passMillis(300);
+    rig.poison.clear();
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("x")).containsExactly("charge=ok", "expiry");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void eachParkedMessageHasFourTriesOfItsOwn() {
+    quarantine().suspend(X);
+    sendMany();
+    var tries = new HashMap<String, Integer>();
+    rig.onLine =
+        line -> {
+          if (tries.merge(line, 1, Integer::sum) < 4) {
+            throw new IllegalStateException("a passing failure");
+          }
+        };
+
+    rig.retry("x");
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).isEqualTo(IntStream.range(0, MANY).mapToObj(i -> "" + i).toList());
+  }
+
+  @Test
+  void manyAnswersThatKeepThrowingHoldUpATimerNoLongerThanAFew() {
+    parkAnswersAheadOfATimer();
+    rig.poison.add("charge=ok");
+    rig.onLine = _ -> count++;
+
+    rig.retry("x");
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertThat(count).isEqualTo(4 * MANY + 1);
+    assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(MANY);
   }
 
   @Test
@@ -205,6 +270,7 @@ class ReplayTest {
     rig.poison.add("300");
 
     rig.retry("x");
+    rig.passMillis(1000);
 
     assertThat(rig.diary("x")).hasSize(302).endsWith("299", "other", "timer");
     assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(MANY - 300L);
