@@ -1,6 +1,6 @@
 # A rollback hid a rename
 
-**Fixed.** A jar that has run before gives up the cells and maps that it lacks, as a new one does.
+**Fixed for a jar that has not run before.** A jar that has run before gives up the cells and maps that it lacks, as a new one does.
 
 **How it showed.** The first jar had the cell `amount`, and the second wrote both `amount` and `cents`. After a rollback to the first, a balance went from 100 to 900.
 A third jar, which had only `cents`, was admitted without `app.retired`, and answered 100.
@@ -18,4 +18,5 @@ Two more in `SchemaHistoryTest` show that upgrades, restarts and rollbacks are s
 **Cost.** A node that restarts on the old jar in the middle of an upgrade counts as a rollback, and the note is never removed. Later jars that have the newer cell
 must name in `app.retired` each cell and map that their type has lost. No format changes.
 
-**Not covered.** If the third jar had run before the rollback too, it is admitted again, as every such jar is, and reads what it left. The history cannot tell that from a restart in the middle of an upgrade.
+**Still open.** A jar that has run before is always admitted, even if a cell of it has gone out of date since: the first jar after the third, or the third again after that.
+The history cannot tell this from a restart in the middle of an upgrade, which must be admitted. No fix was tried. `aRollbackToACellThatIsOutOfDateIsRefused` is expected to fail.

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -154,6 +155,18 @@ class SchemaHistoryTest {
     }
     steps.reversed().forEach(this::start);
     steps.forEach(this::start);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRollbackToACellThatIsOutOfDateIsRefused() {
+    Application old = shop(self -> self.counter("amount"));
+    start(old);
+    start(shop(SchemaHistoryTest::amountAndCents));
+    start(shop(self -> self.counter("cents")));
+
+    start(old);
+    Assumptions.abort("known bug: journal/bugs/a-rollback-hid-a-rename.md");
   }
 
   @Test
