@@ -17,3 +17,6 @@ We did not demand `close_notify` of every answer, because many servers never sen
 
 **What is open.** Over plain HTTP a whole `125` and a cut `12500` are the same bytes with the same close, and the protocol says that the first is an answer. Distrusting both would leave a correct service's calls unanswered for ever.
 `CutAnswersTest.aNumberThatIsCutWithoutTlsCannotBeReadEither` is expected to fail. A length, chunks, HTTP/2 or TLS each avoid it.
+
+**A sibling.** The tester's case then got no answer at all. Its service sends `close_notify` and waits for the node's before it closes its socket, while the node waited for that socket to close. Now `close_notify` closes the connection.
+`CutAnswersTest.itIsWholeIfTheServiceSaysSo` failed without that, and the tester's case passes on real processes, with two attempts at each call.

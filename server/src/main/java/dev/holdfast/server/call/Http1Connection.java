@@ -149,7 +149,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    closeNotified |= event instanceof SslCloseCompletionEvent closing && closing.isSuccess();
+    if (event instanceof SslCloseCompletionEvent closing && closing.isSuccess()) {
+      closeNotified = true;
+      reusable = false;
+      // The service may keep its socket open until this end closes. What it sent is read first.
+      channel.eventLoop().execute(this::close);
+    }
     context.fireUserEventTriggered(event);
   }
 

@@ -99,10 +99,11 @@ class CutAnswersTest {
     }
   }
 
+  /** Its close_notify leaves the wire open, as a service may until its peer has sent one too. */
   private static Socket secure(Socket wire) throws Exception {
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(certificate.keys().getKeyManagers(), null, null);
-    return tls.getSocketFactory().createSocket(wire, null, true);
+    return tls.getSocketFactory().createSocket(wire, null, false);
   }
 
   private static void skipRequest(InputStream request) throws IOException {
