@@ -18,6 +18,8 @@ later jar can declare it with the earlier record and put the data where its auth
 until it is cleared or its object is deleted. Copies that do not fit into the turn's entry are [saved before it](a-large-value-with-a-retired-component.md).
 A retired component of a message is not kept once the message is handled.
 
+A jar from before the component [waits too](an-older-jar-erased-a-retirement.md).
+
 **Not taken.** Putting the component back into the new value is the guess that gave Bob Alice's card. Refusing the write would [stop writes for good](038-a-removal-stopped-writes.md).
 
 **Review.** The copies first went to `name.retired`, which is a name that an application may already have: a player who was removed from `players` turned up in its own `players.retired`.

@@ -15,7 +15,8 @@ import java.lang.annotation.Target;
  * component can. Before it is overwritten or removed, it is copied as it is to the cell or map
  * {@code name#retired}, which a later jar may declare with the earlier record.
  *
- * <p>A jar that still has the component cannot use the values that this record has stored.
+ * <p>A jar that has not retired the component, whether it still has it or never had it, cannot use
+ * the values that this record has stored.
  *
  * @see Definition#retired
  */

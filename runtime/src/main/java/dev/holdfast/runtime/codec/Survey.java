@@ -70,12 +70,14 @@ final class Survey {
         unknown("a stored %s holds the component %s, which this jar lacks".formatted(name, stored));
       }
     });
-    // Null or zero would pass for the value that the component had before it was retired.
+    // Null or zero would pass for the value that the component had before it was retired. A jar
+    // from before the component would store the value again without the mark that prevents that.
     for (String retired : record.type.retired()) {
-      if (record.type.hasRetired(retired) && reader.component(retired) != null) {
+      if (record.type.hasRetired(retired) && !reader.hasRetired(retired)) {
+        String state = reader.component(retired) == null ? "has not retired" : "still has";
         unknown(
-            "a %s was stored by a jar that has retired %s, which this jar still has"
-                .formatted(name, retired));
+            "a %s was stored by a jar that has retired %s, which this jar %s"
+                .formatted(name, retired, state));
       }
     }
   }

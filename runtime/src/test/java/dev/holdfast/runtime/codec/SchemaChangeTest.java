@@ -135,6 +135,17 @@ class SchemaChangeTest {
   }
 
   @Test
+  void evenAMapsKeyMustKeepItsNamesRetired() {
+    record PlainItem(String sku, int count) {}
+    record PlainStock(Map<PlainItem, Long> counts) {}
+
+    assertThat(conflicts(BareStock.class, PlainStock.class))
+        .singleElement()
+        .asString()
+        .contains("from its @Retired");
+  }
+
+  @Test
   void aRetiredNameNeverReturns() {
     assertThat(conflicts(BareItem.class, NotedItem.class))
         .singleElement()

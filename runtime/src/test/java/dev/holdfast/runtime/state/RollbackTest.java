@@ -637,6 +637,18 @@ class RollbackTest {
   }
 
   @Test
+  void aJarFromBeforeAComponentCannotEraseTheMarkOfItsRetirement() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    run(CashBuyer.class, shop -> shop.served.set(new CashBuyer("alice")));
+
+    assertWaits(Buyer.class, shop -> shop.served.set(new Buyer("alice")));
+    assertWaits(Buyer.class, shop -> shop.queue.put("a", shop.served.get().orElseThrow()));
+
+    assertWaits(CardBuyer.class, shop -> shop.served.get());
+    run(CashBuyer.class, shop -> assertThat(shop.served.get()).contains(new CashBuyer("alice")));
+  }
+
+  @Test
   void aValueThatIsKeptNeverTakesThePlaceOfAnother() {
     for (CardBuyer buyer : List.of(ALICE, BOB)) {
       run(CardBuyer.class, shop -> shop.served.set(buyer));
