@@ -23,4 +23,7 @@ reader of `OptionalDouble` to no modifier, so that one is replaced.
 
 **Review.** Its script passed on real processes, and its test fails without `StrictScalars`. Of over a hundred more forms, four still became another value, and are now refused
 (`JsonCoercionTest`): seconds beyond a `long` under `@JsonFormat`, where `1e100` read as 1970; the `Byte` key `"200"`, which read as -56; `"1.0"` and `"1.00"` as keys of a sorted map; and Base64 for a `double[]`.
-A lone key may still be spelt loosely, such as `"+1"`, and a `StringBuilder` still takes a number. That is open, and `JsonCoercionTest.aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused` is expected to fail.
+
+**Two more, mended later.** A lone key could be spelt loosely, such as `"+1"`, and a `StringBuilder` took a number. `MapKeys` now has a key that is one of the JDK's numbers spelt as JSON spells a number,
+and `StrictScalars` takes only text for a `StringBuilder` or a `StringBuffer`. `JsonCoercionTest.aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused` failed without that.
+The cost is that a key with leading zeros, such as `"007"`, needs a map of strings, in a service's answer too.

@@ -1,6 +1,6 @@
-# Ids and dates were guessed as a map's keys, and a plain class's missing number is 0
+# Ids and dates were guessed as a map's keys, and a plain class's missing number was 0
 
-**Mended for those keys and for a `float`. Open for the fields of a plain class.**
+**Fixed.**
 
 **How it showed.** Found by a tester of the clients. As keys, `123456789-1-1-1-1` was read as another `UUID`, and `2021-02-30` as the `Date` of 2 March. `1e39` was an infinite `float` if it came before the tag that names its subtype.
 A body without `cents` gave a plain class a `long cents` of 0. Each should have got 400.
@@ -13,5 +13,10 @@ A body without `cents` gave a plain class a `long cents` of 0. Each should have 
 
 **Cost.** Such a key is read twice. A `Date` key can no longer be a number of milliseconds.
 
-**What is open.** A primitive that is set through a field or a setter keeps its initial value if the body lacks it. A record's is refused, so use records. We did not try a fix:
-a class may give its field a default, as in `int quantity = 1`, and refusing those bodies would break an application that works. `aPrimitiveFieldOfAPlainClassIsRequiredToo` is expected to fail.
+**The plain class, mended later.** `RequiredFields` notes which primitives the JSON gave to each object through a field, a setter or a builder, and refuses the body if another is still zero or false.
+A field with another initial value, as in `int quantity = 1`, has a default that its author chose, so it may be left out. So may one that is marked `@JsonProperty(isRequired = OptBoolean.FALSE)`.
+We could not honour `required = false`, since every `@JsonProperty("name")` says that by default. A class with a delegating creator is left to that creator. Calls are not affected, since an answer cannot hold a plain class.
+All the tests of `RequiredFieldsTest` failed without the fix.
+
+**What that cost.** `boolean gift = false` cannot be told from `boolean gift`, so an application that left it out now gets 400 until it marks the field or boxes it. The same goes for a default that neither a getter
+nor a field of the setter's name shows. Each object of such a class costs a small set while it is read, which was not timed. Records that are made by their constructors are read as before.

@@ -34,6 +34,9 @@ public interface Request {
    * constant and no time, and {@code "NaN"} and {@code 1e999} are not doubles. A decimal's scale
    * must be within 1,000 of zero, and no two keys of a map may be equal. To validate further, throw
    * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
+   *
+   * <p>In a plain class, a primitive field may be left out if its initial value is not zero or
+   * false, or if it is marked {@code @JsonProperty(isRequired = OptBoolean.FALSE)}.
    */
   <B> B body(Class<B> type);
 }

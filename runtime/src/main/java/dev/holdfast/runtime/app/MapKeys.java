@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -26,9 +27,12 @@ import tools.jackson.databind.type.MapType;
 
 /** The rules for the keys of a map that are not strings, since JSON has no other kind. */
 final class MapKeys {
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?");
+
   private MapKeys() {}
 
-  /** Refuses two spellings of one key, such as "1" and "01". One would replace the other. */
+  /** Refuses two spellings of one key, such as "0" and "-0". One would replace the other. */
   static final class Distinct extends ValueDeserializerModifier {
     private static final long serialVersionUID = 1;
 
@@ -121,6 +125,7 @@ final class MapKeys {
         context.readTreeAsValue(context.getNodeFactory().stringNode(text), type);
       }
       if (key == null
+          || (isPlainNumber(key) && !JSON_NUMBER.matcher(text).matches())
           || (key instanceof Number number && !BoundedNumbers.isInBounds(number))
           || (key instanceof Byte wrapped && wrapped < 0 && !text.startsWith("-"))
           || (key instanceof Locale locale && !LocaleText.isWellFormed(text, locale))
@@ -129,6 +134,11 @@ final class MapKeys {
             type, text, "empty, ill-formed, out of bounds, or the same as an earlier key");
       }
       return key;
+    }
+
+    /** An author's own kind of number may have a spelling of its own. */
+    private static boolean isPlainNumber(Object key) {
+      return key instanceof Number && key.getClass().getName().startsWith("java.");
     }
   }
 }

@@ -124,6 +124,8 @@ final class StrictScalars extends ValueDeserializerModifier {
       return Form.REAL;
     } else if (type == byte.class || type == Byte.class) {
       return Form.BYTE;
+    } else if (type == StringBuilder.class || type == StringBuffer.class) {
+      return Form.ANY_TEXT;
     } else if (type == UUID.class) {
       return Form.ID;
     } else if (logical == LogicalType.DateTime) {

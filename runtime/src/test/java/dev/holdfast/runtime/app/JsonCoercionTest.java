@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -331,25 +330,49 @@ class JsonCoercionTest {
         .isInstanceOf(IllegalArgumentException.class);
   }
 
-  static final class PlainBid {
-    public long cents;
+  record Loose(
+      Map<Integer, Long> byNumber,
+      Map<Double, Long> byRate,
+      Map<BigDecimal, Long> byPrice,
+      StringBuilder note,
+      StringBuffer memo) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'byNumber':{'+1':1}",
+        "'byNumber':{'01':1}",
+        "'byRate':{'1d':1}",
+        "'byRate':{' 1':1}",
+        "'byPrice':{'.5':1}",
+        "'note':5",
+        "'note':true",
+        "'memo':5"
+      })
+  void aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused(String fields) {
+    assertThatThrownBy(() -> Json.read(json(fields), Loose.class))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aPrimitiveFieldOfAPlainClassIsRequiredToo() {
-    assertThat(Json.read(json(""), PlainBid.class).cents).isZero();
-    Assumptions.abort("known bug: journal/bugs/keys-and-fields-were-guessed.md");
+  void butTheirOwnSpellingsAreRead() {
+    String fields =
+        "'byNumber':{'-1':1,'0':2},'byRate':{'1.0E-7':1,'1e+21':2},'byPrice':{'1E+3':1},"
+            + "'note':'5','memo':''";
+
+    Loose read = Json.read(json(fields), Loose.class);
+
+    assertThat(read.byNumber()).containsOnlyKeys(-1, 0);
+    assertThat(read.byRate()).containsOnlyKeys(1e-7, 1e21);
+    assertThat(read.byPrice()).containsOnlyKeys(new BigDecimal("1E+3"));
+    assertThat(read.note()).hasToString("5");
+    assertThat(read.memo()).isEmpty();
   }
 
-  record Loose(Map<Integer, Long> byNumber, StringBuilder note) {}
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused() {
-    assertThat(Json.read(json("'byNumber':{'+1':1}"), Loose.class).byNumber()).containsKey(1);
-    assertThat(Json.read(json("'note':5"), Loose.class).note()).hasToString("5");
-    Assumptions.abort("known bug: journal/bugs/004-json-is-coerced.md");
+  void twoProperSpellingsOfOneKeyAreRefused() {
+    assertThatThrownBy(() -> Json.read(json("'byRate':{'1':1,'1.0':2}"), Loose.class))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   private static byte[] json(String fields) {
