@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -381,6 +382,52 @@ class TimeOutsTest {
     rig.passMillis(20);
 
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void anApprovalIsAwaitedInACrowdEvenIfLaterAttemptsOvertakeIt() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1000));
+    Rig.Call overtaken = letACrowdOvertakeACharge();
+
+    overtaken.answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
+  /**
+   * Expected to fail: it is skipped while the bug is there, and fails the build once it is not. The
+   * owner has seen just what it saw in the last test, but this charge will never be answered.
+   */
+  @Test
+  void aNeighboursSlowAnswersMakeNoTimerASecondLateAfterATakeover() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1000));
+    var fired = new ArrayList<String>();
+    rig.onLine = fired::add;
+
+    var _ = letACrowdOvertakeACharge();
+
+    assertThat(fired).as("the known bug is gone").isNotEmpty().doesNotContain("expiry");
+    rig.passMillis(1000);
+    assertThat(fired).as("the wait ends with the answers").contains("expiry");
+    Assumptions.abort("known bug: journal/bugs/slow-answers-pass-for-a-moving-crowd.md");
+  }
+
+  /** For three seconds after a takeover, the service answers the latest attempts first. */
+  private Rig.Call letACrowdOvertakeACharge() {
+    charge();
+    backlog(600);
+    rig.passMillis(700);
+    takeOverAfterAnOutage();
+    rig.passMillis(700);
+    Rig.Call charge =
+        rig.calls.stream().filter(it -> it.request().equals("charge")).findAny().orElseThrow();
+    assertThat(rig.calls.indexOf(charge)).isLessThan(300);
+    for (int i = 0; i < 300; i++) {
+      rig.calls.removeLast().answer(200, "approved");
+      rig.passMillis(10);
+    }
+    return charge;
   }
 
   private void charge() {
