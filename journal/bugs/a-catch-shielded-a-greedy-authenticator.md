@@ -7,7 +7,7 @@ This was a regression of [the fix for half-changed state](stopped-half-way.md). 
 
 **The cause.** A stop passes every `catch` by, so code that counts on its `catch` or its `finally` is spared it. Nothing else stood between that code and the end of the heap, and a node exits at the JVM's own `OutOfMemoryError`.
 
-**The fix.** Where a checkpoint would have stopped such code for its memory, it asks whether what survives a collection, and what the code needs next, exceed seven eighths of the heap. A buffer that keeps doubling is taken to need twice its last step.
+**The fix.** Where a checkpoint would have stopped such code for its memory, it asks whether what survives a collection, and what the code needs next, exceed seven eighths of the heap.
 If so, it throws an ordinary `OutOfMemoryError`, which the JVM does not exit for (`StoppableThread.saveHeap`). The thread is not used again, and a feed's copy is dropped and barred even if it caught the error.
 Code that is only late still gets nothing, so a refresh that stalls still ends and clears its flag.
 
@@ -21,6 +21,7 @@ Code that is only late still gets nothing, so a refresh that stalls still ends a
 
 **What is left.**
 
+- A builder that doubles without end still ends the node, since [guessing its next step harmed correct code](a-refresh-that-fitted-got-an-error.md).
 - Code that is spared a stop, and that the guess takes to hold a lock, still ends the node. So can several calls at once that each find room, or one whose array fits and is then copied by the JDK.
 - A lock that the guess misses, such as a count, or a flag that only other methods set, is released by its `finally` or after its `catch`. If the code was changing shared state in place when it ran out of heap, others then see that half changed, where the node used to die.
   The same code does that in any JVM, and here at any exception. No guess can see every lock, and the only other choice is to let a stranger end nodes through every `finally`. `anErrorReleasesNoLockOverWhatIsHalfChanged` is expected to fail.

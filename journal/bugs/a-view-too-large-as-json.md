@@ -9,4 +9,4 @@
 **Why it is open.** We tried no fix. That limit is all of the memory that one of a node's threads may have for messages, and JSON can be any number of times as large as what is stored, so no limit would cover every view.
 Split such a view, or encode it yourself.
 
-**Test.** `LargeFeedsTest.aViewWithinItsLimitIsSentHoweverLargeItsJson` is expected to fail.
+**Test.** `FeedsTest.aViewWithinItsLimitIsSentHoweverLargeItsJson` is expected to fail.

@@ -16,3 +16,6 @@
 **A tester's attack on the latest fix.** After four quick kills of an object's owners, 80 writers got only 200s, also across a 1.5 s pause of both followers, and the count was exact. That did not overload it, and the tester did not confirm that its turns were waiting for the log.
 
 **A tester's attack, at fd075b4.** After five quick kills of its owners, 300 keyed writers overloaded an object whose turns take 30 ms, once with both followers paused for 1.5 s. Each run gave 434 200s, about 5,000 429s and no 503; the longest wait was 9.6 s. No request that got 429 had run, and every 200 was in the diary at its place. Nothing broke, but the tester did not confirm that the turns were waiting for the log.
+
+**The story's times were scaled by 0.4** once [careful turns ended after ten seconds](careful-turns-made-expiries-late.md), since it then passed without this fix. A tester found that, and wrote the replacement, which keeps the 1,000 reads and the bound of 100.
+It fails without the fix, with 553 requests out of time. A developer who had not written it read it, and found every time scaled alike.

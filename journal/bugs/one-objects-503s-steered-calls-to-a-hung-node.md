@@ -8,7 +8,7 @@
 TypeScript moves the one node that all its calls share on to the next, which may be the paused one.
 
 **Fix.** Each client remembers which nodes gave no answer at all when they were last tried, and a call's first attempt avoids them. Repeats still try them, and so find out when they are back.
-When all are shunned, the Java client's repeats prefer one that answers too.
+The Java client avoids them [only while some node is shunned](a-restarted-node-got-no-more-calls.md). When all are shunned, the Java client's repeats prefer one that answers too.
 
 **Tests.** `GuideTest.aFirstAttemptAvoidsASilentNodeEvenOnceItsShunningHasLapsed` and `whenAllAreShunnedOneThatAnswers503IsPreferredToOneThatIsSilent`, and in TypeScript "one object's 503 steers no other call to a node that gave no answer".
 

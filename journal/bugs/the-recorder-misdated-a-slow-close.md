@@ -34,3 +34,5 @@ Without TLS nothing was thrown away, and the new judge gave the same verdicts. S
 That shows only that the recorder works, since a seed does not fix how threads interleave.
 
 **Cost.** None to the system. On a kernel without `sock_diag`, a slow watcher's close is dated by when it is read, and can be flagged wrongly.
+
+**The check of the replacement.** A tester who had not written it repeated the experiment, and both judges flagged all five wronged watchers. The new one is more lenient in one way: it excuses a slow watcher's close for up to 20 s after its node's fault has healed, as it always did a prompt watcher's. It is stricter about later faults. The tester accepted it.

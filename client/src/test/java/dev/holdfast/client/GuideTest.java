@@ -284,6 +284,20 @@ class GuideTest {
     wire.close();
   }
 
+  @Test
+  void butWhileNoNodeIsShunnedItGetsItsShareAgain() throws InterruptedException {
+    URI restarted = URI.create(owner.url() + "/");
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    var guide = new Guide(wire, List.of(URI.create(seed.url()), restarted), false);
+    guide.wasSilent(restarted);
+
+    while (!guide.nodeFor(READ, true).equals(restarted)) {
+      Thread.sleep(100);
+      guide.refresh(Map.of());
+    }
+    wire.close();
+  }
+
   private void sendUntilAnsweredBy(String name, Call<Void, String> call) {
     String answer;
     do {

@@ -99,15 +99,18 @@ class PaceStoriesTest extends Stories {
 
   @Test
   void aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway() {
+    // Turns are careful for ten seconds only, and requests must run out of time well within those.
+    limits = Tuning.with(limits, "deadlineNanos", seconds(4));
+    limits = Tuning.with(limits, "burstNanos", millis(400));
     givenReplicas(3);
     handOverAgainAndAgain();
     // Steadily, since one far slower sync would bring a new owner, who admits a burst of its own.
-    machines().forEach(machine -> machine.drive().slowSyncs(millis(130)));
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(52)));
 
     var reads = new ArrayList<Errand>();
     for (int i = 0; i < 1000; i++) {
       reads.add(read(a, 0));
-      pass(millis(15));
+      pass(millis(6));
     }
     pass(limits.deadlineNanos());
 

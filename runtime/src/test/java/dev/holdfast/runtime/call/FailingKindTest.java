@@ -257,6 +257,33 @@ class FailingKindTest {
     assertThat(lines).containsExactly("charge=approved", "expiry");
   }
 
+  @Test
+  void aChargeGoesAheadThoughNewerOnesComeFasterThanTheLogSyncs() {
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("other", 3000);
+    rig.passMillis(1000);
+
+    sellFor(500);
+
+    assertThat(charges).isNotEmpty();
+  }
+
+  /** A new charge is queued in every round trip of the log. */
+  private void sellFor(int millis) {
+    rig.log.syncs = false;
+    for (int passed = 0; passed < millis; passed += 20) {
+      rig.owner().submit(rig.post("show", thing -> {
+        thing.calls.post("/", "charge");
+        return "held";
+      }));
+      rig.passMillis(10);
+      rig.log.syncThrough(rig.log.length());
+      rig.settle();
+      rig.passMillis(10);
+    }
+  }
+
   private void takeOver() {
     serve();
     rig.takeOver(rig.b);

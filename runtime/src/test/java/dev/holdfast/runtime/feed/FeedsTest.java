@@ -10,6 +10,7 @@ import dev.holdfast.runtime.feed.Newsroom.Reader;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,6 +202,29 @@ class FeedsTest {
             RecentChanges.SLOTS + ObjectFeed.RECORDED_PER_TURN_MAX / RecentChanges.SLOTS);
     assertThat(reader.read())
         .isEqualTo("{'version':5002,'view':'" + large + "b".repeat(5_000) + "c'}");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aViewWithinItsLimitIsSentHoweverLargeItsJson() {
+    assertThat(firstMessageOf("x".repeat(6 << 20))).isNotNull();
+
+    // JSON takes six bytes for each of these.
+    assertThat(firstMessageOf("\1".repeat(6 << 20))).as("the known bug").isNull();
+    Assumptions.abort("known bug: journal/bugs/a-view-too-large-as-json.md");
+  }
+
+  private static Watch.Message firstMessageOf(String view) {
+    var room = new Newsroom();
+    room.write(view, "");
+    Feeds relay = room.node("roomy", room, 256 << 20);
+    Reader reader = room.new Reader();
+    relay.watch(Newsroom.OBJECT, Newsroom.WORDS, reader);
+    relay.tick();
+    room.runProbes();
+    room.openGate();
+    relay.tick();
+    return reader.watch.next(0);
   }
 
   @Test

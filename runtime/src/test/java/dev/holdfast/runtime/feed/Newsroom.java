@@ -244,6 +244,10 @@ final class Newsroom implements Clock, Network {
   }
 
   Feeds node(String name, Network network) {
+    return node(name, network, VIEW_BYTES_MAX);
+  }
+
+  Feeds node(String name, Network network, int viewBytesMax) {
     return new Feeds(
         new NodeId(name),
         FIRST_BUILD,
@@ -251,7 +255,7 @@ final class Newsroom implements Clock, Network {
         network,
         this,
         (probe, reply) -> probes.add(new Asked(probe, reply)),
-        VIEW_BYTES_MAX,
+        viewBytesMax,
         FAN_OUT,
         TimeLimit.NONE);
   }

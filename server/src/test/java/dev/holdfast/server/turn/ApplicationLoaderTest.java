@@ -160,25 +160,40 @@ class ApplicationLoaderTest {
   @ParameterizedTest
   @CsvSource({
     "hoard, It is filling the heap.",
-    "append, It keeps growing a buffer",
     "halves, It asks for",
-    "garbage, finished"
+    "garbage, finished",
+    "fits, finished"
   })
   void aCatchOfEverythingGetsAnErrorOnlyWhereTheHeapWouldRunOut(String work, String outcome)
       throws Exception {
-    Process process =
-        java(
-                Greedy.class,
-                "-Xmx256m",
-                "-XX:+UseZGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Dwork=" + work)
-            .start();
+    Process process = greedy(work);
 
     try (var output = process.inputReader()) {
       assertThat(output.readAllAsString()).contains("outcome: " + outcome);
     }
     assertThat(process.waitFor()).isZero();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aCatchOfEverythingGetsAnErrorForABufferThatDoublesWithoutEnd() throws Exception {
+    Process process = greedy("append");
+
+    try (var output = process.inputReader()) {
+      assertThat(output.readAllAsString()).as("the known bug").doesNotContain("outcome: It");
+    }
+    assertThat(process.waitFor()).isNotZero();
+    Assumptions.abort("known bug: journal/bugs/a-catch-shielded-a-greedy-authenticator.md");
+  }
+
+  private static Process greedy(String work) throws IOException {
+    return java(
+            Greedy.class,
+            "-Xmx256m",
+            "-XX:+UseZGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Dwork=" + work)
+        .start();
   }
 
   @Test
@@ -759,6 +774,11 @@ class ApplicationLoaderTest {
         }
         case "halves" -> {
           while (kept.add(new byte[half])) {}
+        }
+        case "fits" -> {
+          // Its last doubling is to a third of the heap, and leaves no room for another.
+          var bounded = new StringBuilder(20);
+          while (bounded.append(work).length() < half / 2) {}
         }
         default -> {
           for (int i = 0; i < 5; i++) {

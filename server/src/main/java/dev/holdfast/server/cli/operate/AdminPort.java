@@ -15,12 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -102,18 +101,29 @@ final class AdminPort {
     // Asking a dead machine costs a time-out. Of two that are up, one has not been asked yet.
     List<Roll.Entry> witnesses =
         2 * up.size() > all.nodes().size() ? up.stream().limit(2).toList() : all.nodes();
-    var views = new ConcurrentLinkedQueue<>(List.of(up));
+    List<Roll.Entry> widest =
+        viewsOf(witnesses, all).values().stream()
+            .reduce(up, (best, view) -> view.size() > best.size() ? view : best);
+    // A witness may see a node that this command cannot reach.
+    Set<Roll.Entry> answering =
+        viewsOf(widest.stream().filter(it -> !up.contains(it)).toList(), all).keySet();
+    return widest.stream().filter(it -> up.contains(it) || answering.contains(it)).toList();
+  }
+
+  private Map<Roll.Entry, List<Roll.Entry>> viewsOf(List<Roll.Entry> nodes, Roll all)
+      throws IOException, InterruptedException {
+    var views = new ConcurrentHashMap<Roll.Entry, List<Roll.Entry>>();
     Together.each(
-        witnesses,
+        nodes,
         AT_ONCE,
         node -> {
           try {
-            views.add(upIn(Json.read(askAt(node, "GET", "/cluster"), ClusterHealth.class), all));
+            views.put(node, upIn(Json.read(askAt(node, "GET", "/cluster"), ClusterHealth.class), all));
           } catch (IOException | IllegalArgumentException _) {
             // It may well be down.
           }
         });
-    return Collections.max(views, Comparator.comparingInt(List::size));
+    return views;
   }
 
   private static List<Roll.Entry> upIn(ClusterHealth health, Roll all) {

@@ -48,6 +48,11 @@ class AdminPortTest {
   }
 
   @Test
+  void norOnAnothersIfTheCommandCannotReachIt() throws Exception {
+    assertThat(nodesUpIfEachSees("n1 n3", "", "n1 n2 n3")).containsExactly("n1", "n3");
+  }
+
+  @Test
   void andTheNamedNodeIsBelievedIfNoOtherAnswers() throws Exception {
     assertThat(nodesUpIfEachSees("n1", "", "")).containsExactly("n1");
   }

@@ -1,0 +1,13 @@
+# A Java client gave a restarted node no more calls
+
+**Fixed.** It was caused by [avoiding silent nodes](one-objects-503s-steered-calls-to-a-hung-node.md), and no release had it. No call failed.
+
+**How it showed.** Found by a tester of that fix. After a node's restart, a client with `onlyTheseNodes()` sent it none of 2,748 calls.
+
+**Cause.** Only a repeat or a fetch of the map tried a silent node again, and such a client has neither while all goes well.
+
+**Fix.** Silent nodes are avoided only while some node is shunned.
+
+**Test.** `GuideTest.butWhileNoNodeIsShunnedItGetsItsShareAgain` times out without the fix.
+
+**Cost.** Such a client tries a hung node again every three seconds, as it always did.

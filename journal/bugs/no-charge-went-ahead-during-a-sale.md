@@ -1,0 +1,13 @@
+# During a sale no charge went ahead of failing refunds
+
+**Fixed.** No approval was lost, since the charges were never sent.
+
+**How it showed.** Found by a tester of [the fix for pending charges](pending-charges-doubled-the-wait.md), and 50b9371 has it too. 5,000 refunds got 503, and a sync took 5 ms. In a sale of 1,000 holds a second, no charge reached the provider for 15 s, and 13,800 of 15,000 holds expired.
+
+**Cause.** A call may go ahead only once its exception to the mark is durable. By then a newer call of its kind had taken its place, and needed an exception of its own.
+
+**Fix.** `UntriedKinds` keeps to the call that it has chosen. It chooses again after a second, so that a shard whose log stands still holds up no other.
+
+**Test.** `FailingKindTest.aChargeGoesAheadThoughNewerOnesComeFasterThanTheLogSyncs` failed without the fix.
+
+**Cost.** None that we know of.
