@@ -40,3 +40,5 @@ The turn of a large request takes a few more locks and hashes its body, which we
 **Review.** For what is left, `UncontainedTest.aStreamOfRequestsThatBlockLeavesRoomForOthers` is expected to fail.
 
 **A tester's attack, at d6ab838.** The first case of B89 held, all 144 requests of 30 kB to another route got 200 beside 432 blocking ones of 200 kB, and 360 messages of 200 kB to slow receivers were handled once and in order across two kills, so one run found nothing.
+
+**A tester's attack, at ea777e01.** With overdue turns left their room in a scratch copy, the changed test failed at the innocent request's 429, which the old one had let through before it failed at a later assertion, so it was judged stricter; the tests that the other reviewed commits changed were read, and none was weaker.

@@ -31,3 +31,5 @@ Each failed with the error taken out. `aCatchOfEverythingAroundALockLetsNoErrorL
 `CheckpointsIT.oneThatCatchesEverythingGetsTheErrorAndGivesItsOwnAnswer` shows it on real nodes. The tester's case now gets 401 from all three nodes, and the cases of the skipped `catch` and of `flatMap` still pass.
 
 **The cost,** which we did not measure. Each class is searched once more as it loads. Such code waits for a collection when it asks for a large array that the garbage leaves no room for, and it cannot use the last eighth of the heap.
+
+**A tester's attack, at ea777e01.** The original case got 401 from all three nodes and a stalled refresh still recovered, but a correct refresh that fitted the heap (streaming seven growing logs, or buffering 70 MB of a 384 MB heap) got the error every time and admitted a revoked token, in 2 of 2 runs each, where 50b9371e refused it; feeds were not tried.

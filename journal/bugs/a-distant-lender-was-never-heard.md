@@ -15,3 +15,5 @@ Near a multiple of the time between fences it had not.
 **Test.** `SlowLinkStoriesTest.aClaimantCatchesUpFromAVoterThatIsFarAway` has those four round trips, at which the story stalled without the fix. It was not staged on real links.
 
 **Cost.** If a claimant's question or its answer is lost a second time, or the voter then hangs, the shard opens up to 400 ms later.
+
+**A tester's attack, at e0f3fb00.** On real processes, proxies gave all peer links round trips of 196, 198, 300 and 398 ms, and the owner was killed as a voter that had missed writes came back. All shows answered within 4.6 s, that node's start included, and all 144 holds were there. The best voter could reach the coordinator and 50b9371e was not run, so this showed no harm but did not show the stall or its cure.

@@ -11,3 +11,5 @@
 **Test.** `StableOrderTest.aSetWhoseFormatNamesAShapeIsSentAndSorted` failed without the fix.
 
 **Cost.** None.
+
+**A tester's attack, at e0f3fb00.** The first case was rerun and passed. In one process, 264 combinations of shape, feature and collection were compared with plain Jackson: 238 gave the same JSON and ten threw in both. Sixteen with the shape POJO, of which those looked at had thrown at 50b9371e, went out as plain arrays or maps, where Jackson writes the collection's getters; they were not sent to a node.

@@ -11,3 +11,5 @@
 **The tests.** Seven cases of `JsonFormatsTest.thatFormIsReadAndWrittenAgain` fail without the fix. `anyOtherIsRefused` checks the bounds.
 
 **The cost.** A parser for each such value. Fields with no such format are read as before.
+
+**A tester's attack, at ea777e01.** About 1,600 bodies went to real nodes of both builds; quoted numbers and booleans were read back within their bounds and no number that 50b9371e had read rightly changed, but a `@JsonValue` wrapper with the shape STRING and a boolean with the shape NUMBER still refused their own form, as at 50b9371e.

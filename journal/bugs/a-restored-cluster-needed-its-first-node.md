@@ -7,3 +7,5 @@
 **The cause.** The launcher left n1 out, and then asked n1's port whether the restore had finished.
 
 **The test.** `ClusterCommandIT.soDoesOneThatWasRestored` was seen to fail without the fix. **The cost:** none.
+
+**A tester's attack, at ea777e01.** The original case was run again on real processes and passed; nothing else was tried.

@@ -12,3 +12,5 @@
 Giving the extra time only to the handshake would do the same at an address that accepts connections and then hangs, as a paused process does.
 
 **Test.** `HttpCallsTest.aHandshakeThatOutlastsTheTimeOutServesALaterAttempt` is expected to fail.
+
+**A tester's attack, at e7fbcd98.** The tester broke it. With a time-out of 400 ms and a silent first address, an approved hold expired after a takeover in 3 of 3 runs, and was paid in 3 of 3 at 50b9371e. A slow handshake was not staged.

@@ -14,3 +14,5 @@
 
 **What remains.** Those 1,024 can take about 160 kB, so a turn that is within that of its limit still fails only while it is watched. The kept reply is added after the changes, so the feed cannot know how much room there will be.
 `LargeFeedsTest.aTurnThatFitsAloneFitsWhileItIsWatched` is expected to fail.
+
+**A tester's attack, at e0f3fb00.** The first case was rerun and got 200. Three writers then made 2,775 turns of 1 to 3,000 changes, many at the edges of 64 and 1,024, beside turns that threw, through ten kills, stops and pauses of the owner. Every message to six watchers of a 70 kB view matched the history of 1.7 million changes, and each reached the last version.

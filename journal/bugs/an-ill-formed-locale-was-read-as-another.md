@@ -11,3 +11,5 @@
 **The tests,** in `JsonFormatsTest`. `anIllFormedLocaleIsRefusedAsAKeyOrInPart` and two cases of `anyOtherIsRefused` fail without that. `everyLocaleThatIsWrittenIsReadAgain` covers all of the JDK's locales, and caught a first attempt that refused the root.
 
 **The cost.** A key which an application has itself made ill-formed, such as `Locale.of("en", "USA")`, is written and then refused. As before, a value is written as its tag, so the JDK's old `no_NO_NY` comes back as `nn-NO`.
+
+**A tester's attack, at ea777e01.** 34 spellings of locales, as values and as keys, and six links went to real nodes of both builds; only those that 50b9371e had misread, such as `zh_TW_#Hant`, and a blank link were newly refused.

@@ -17,3 +17,5 @@ If the named node sees some node down, the command now asks others, and believes
 `AdminPortTest.alsoIfItIsCutOffFromThemAndTakesThemForDown` and `orFromOnlyOneOfThem` fail without that. It costs two more censuses while a node is down, and a time-out of 15 s when most machines are really dead.
 
 **A tester's attack, at 32e6737.** The original script passes, and so do a backup whose named node is killed and restarted or paused and a restore whose named node is paused, but a restore whose named node is cut off from its peers still gives up after two minutes, in 2 of 2 runs.
+
+**A tester's attack, at ea777e01.** A restore whose named node was cut off ended in 5 s with equal data, but a backup gave up in 2 of 2 runs when a node that owned nothing was cut off from the command's machine and still seen by a third node, where 50b9371e took the backup in 3 s.

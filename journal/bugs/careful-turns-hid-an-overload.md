@@ -19,3 +19,5 @@
 
 **The story's times were scaled by 0.4** once [careful turns ended after ten seconds](careful-turns-made-expiries-late.md), since it then passed without this fix. A tester found that, and wrote the replacement, which keeps the 1,000 reads and the bound of 100.
 It fails without the fix, with 553 requests out of time. A developer who had not written it read it, and found every time scaled alike.
+
+**A tester's attack, at e0f3fb00.** With its fix taken out, the story failed at 50b9371e (574 of 1,000) but passed once careful turns ended after ten seconds. With its times scaled by 0.4 and its bound unchanged, it passed with the fix under four salts and failed without it under two (553 and 535).

@@ -15,3 +15,5 @@ It also counted timers that no earlier owner could have fired.
 
 **What remains.** In the first ten seconds after such takeovers, timers that were already overdue, answers and messages are still careful, and a timer can be late behind them. They cannot be told from the event that killed the earlier owners.
 `PaceStoriesTest.overdueHoldsExpireWithinASecondAfterManyBriefTenures` is expected to fail.
+
+**A tester's attack, at e0f3fb00.** The first case was rerun on real processes: after eight takeovers none of 300 expiries was late (the worst 0.02 s). Seven events that exhaust the heap were then staged (a timer, one set by another timer with no delay in two variants, one behind 30 innocent timers, a message, and an answer after 0.3 s and after 11 s). Each object was quarantined after two deaths and its neighbour kept its writes; the three that were also run at 50b9371e did the same there. None needed a third owner, so careful turns were probably not what caught them. Skewed clocks were not tried. The fix made the test of careful-turns-hid-an-overload.md pass without its own fix.

@@ -14,3 +14,5 @@ A service that always did so would have had its approvals thrown away, as in [th
 **Test.** `HttpCallsTest.norDoEmptyPartsOfAnAnswer` failed without the fix. Its first form passed, because Netty's own server leaves empty frames out, so it now writes them past the codec.
 
 **Cost.** A service can keep a thread for calls busy with empty frames, as it already could with pings.
+
+**A tester's attack, at e7fbcd98.** The tester made 2,000 holds against an h2c provider that put 16 empty frames in each answer. All were paid over one connection, and all expired at 50b9371e, in one run each.

@@ -16,3 +16,5 @@ An object that is waiting for a worker keeps its requests, and is still counted.
 Only a turn that ends within the very tick that refuses them can leave its object in the workers' queue, once.
 
 **A tester's attack, at 8d07ee8.** The tester ran the heap case once with 32 objects and heaps of 256 MB, and all 32 requests succeeded and no node died. The tester read `leaveIfEmpty` for a lost wake-up and found none. The tester did not try the case of overdue requests above.
+
+**A tester's attack, at e7fbcd98.** The tester only read the two added tests, which changed no earlier one.

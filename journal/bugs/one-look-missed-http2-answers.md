@@ -17,3 +17,5 @@
 **It had [a sibling over HTTP/1.1](one-look-missed-sockets.md),** which is mended too.
 
 **A tester's attack, at 8f615c05.** The tester reran the case of 6,000 sockets once, and no timer passed its answer in its three rounds; nothing new was staged.
+
+**A tester's attack, at e7fbcd98.** The tester reran the HTTP/2 case once, and it held. Its HTTP/1.1 neighbour held twice, after two runs beside another cluster in which too few calls had gone out to stage it.

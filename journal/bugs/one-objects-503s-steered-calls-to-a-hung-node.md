@@ -16,3 +16,5 @@ The Java client avoids them [only while some node is shunned](a-restarted-node-g
 
 **What we tried.** Our first fix had only the Java client's preference among shunned nodes. The paused node was then the first choice whenever its shunning lapsed.
 Not counting a 503 against its node at all would keep calls at one that is cut off.
+
+**A tester's attack, at e0f3fb00.** The first case was rerun with both clients: all 750 calls were answered, the slowest in 44 and 27 ms. With turns of 2.5 s in place of the 503s, both answered all within 2.2 s, where Java at 50b9371e failed five. A TypeScript client with a second of patience left a cut-off node after restarts in turn. A Java client with onlyTheseNodes() sent no more calls to a node that had been restarted, which 50b9371e did not do; no call failed.

@@ -18,3 +18,5 @@ After four minutes of that at the soonest, a new owner would doubt the backlog t
 
 **What remains.** Only the newest call of a kind goes ahead. If that one fails, and an older one would have been answered, the older waits for its turn or for a later call's answer.
 Sending them all ahead would need a second queue, which we did not risk. `FailingKindTest.norIfOneThatFailsIsMadeJustAfterIt` is expected to fail.
+
+**A tester's attack, at e7fbcd98.** The tester reran the first case and the two before it once each at e7fbcd98, and they held. Two new cases broke the fix. With syncs of 5 ms and 1,000 holds a second, no charge went ahead of failing refunds for 6 and 15 s (50b9371e failed too). With syncs of 3 ms, a 20 s sale in an outage put the untried backlog in doubt, and the next owner kept the show shut until 17 s past a hold's time, in 2 of 2 runs (50b9371e: 0 of 2).

@@ -9,3 +9,5 @@
 **Test.** `WatchersTest.andGetsThemThoughItKeepsPinging` failed without the fix, and the tester's watcher now gets seven heartbeats.
 
 **Cost.** A quiet watcher that pings, and wants no heartbeats, now gets the node's own pings too.
+
+**A tester's attack, at e0f3fb00.** The first case was rerun and gave seven heartbeats in 20 s. Watchers that pinged twenty times a second through ten takeovers under load got no damaged message, and then four heartbeats in ten idle seconds, like those that did not ping. TLS was not tried.

@@ -11,3 +11,5 @@
 **The test.** `SlowRestoreTest.afterFourRoundsOfTimeOutsTheShardsGoOneAtATime` was seen to fail without the fix.
 
 **The cost.** The command never widens again, so a paused node that owns most of the remaining shards can slow the rest of a restore. The link must still carry one chunk in 15 s: about 0.3 Mbit/s, or more if single values are larger than a chunk.
+
+**A tester's attack, at ea777e01.** A restore of 16 shards and 9 MiB over a link shaped to 2 Mbit/s narrowed to 8 at once and ended in 62 s with equal checksums, in one run.

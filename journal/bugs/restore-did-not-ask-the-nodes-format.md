@@ -10,3 +10,5 @@ Nodes of fd075b4 were spared only because their answer to `GET /cluster` lacks a
 **The test.** `RestoreTest.aNodeThatMayNotReadTheBackupsFormatIsSentNoneOfIt` was seen to fail without the fix.
 
 **The cost.** This build's `restore` refuses the nodes of every earlier build, even those of format 5. Their own command still works. A node that is down during the restore is not asked.
+
+**A tester's attack, at ea777e01.** This build's restore refused nodes of 50b9371e, whose own command then restored them, and backups of such nodes taken by either build's command were restored into this build's nodes with equal checksums.

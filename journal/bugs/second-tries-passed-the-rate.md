@@ -11,3 +11,5 @@ During an outage each of a node's pools, of which there are up to four, sent one
 
 **Cost.** The try itself does not wait for its permit, so a single second can still have one request more for each pool, at the other address, and a later second has one less.
 To wait would hold back the call's outcome for longer, and with it the repeat that a timer may need.
+
+**A tester's attack, at e7fbcd98.** The tester read the change and found no fault. The rate was not measured on real processes.

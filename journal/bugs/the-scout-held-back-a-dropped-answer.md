@@ -13,3 +13,5 @@ Until the runtime hears that [an answer was let go](a-missed-answer-found-no-slo
 **Test.** `ScoutTest.anAnswerThatFindsNoRoomIsNotHeldBackForATrial` was seen to fail without the fix.
 
 **Cost.** None is known.
+
+**A tester's attack, at e7fbcd98.** The tester read the change, found no fault, and staged no answer that lacked room. The earlier cases of a moved name and of large error pages held, once each. The changes to ScoutTest removed no assertion.

@@ -17,3 +17,5 @@ To hold back an urgent attempt is safe, because its timers wait for it without b
 **Cost.** Urgent attempts of one kind have a thirty-second fewer of the slots, so a backlog that hangs can take one more round of time-outs.
 
 **What remains.** New calls that hang, or several queues together, can still take every slot. That is [the known issue](failing-calls-expire-approved-holds.md).
+
+**A tester's attack, at e7fbcd98.** The tester killed an owner that had 9,000 hanging refunds and an unsaved approval, which the provider then refused until just before the hold's time. The hold was paid, and expired at 50b9371e, in one run each. Refunds whose answers had been let go were not tried.

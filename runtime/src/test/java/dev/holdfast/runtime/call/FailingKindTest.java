@@ -273,10 +273,14 @@ class FailingKindTest {
   private void sellFor(int millis) {
     rig.log.syncs = false;
     for (int passed = 0; passed < millis; passed += 20) {
-      rig.owner().submit(rig.post("show", thing -> {
-        thing.calls.post("/", "charge");
-        return "held";
-      }));
+      rig.owner()
+          .submit(
+              rig.post(
+                  "show",
+                  thing -> {
+                    thing.calls.post("/", "charge");
+                    return "held";
+                  }));
       rig.passMillis(10);
       rig.log.syncThrough(rig.log.length());
       rig.settle();

@@ -96,7 +96,8 @@ final class StoppableThread extends CheckedThread {
       throw abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
     }
     if (keepsGrowing(stepBytes)) {
-      // The step may be garbage, or the last. That guess is no ground for an error that is swallowed.
+      // The step may be garbage, or the last. That guess is no ground for an error that is
+      // swallowed.
       saveHeap(askedBytes, "It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
     } else if (fillsHeap(allocated, askedBytes)) {
       saveHeap(askedBytes, "It is filling the heap.");

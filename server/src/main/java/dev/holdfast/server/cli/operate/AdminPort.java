@@ -118,7 +118,8 @@ final class AdminPort {
         AT_ONCE,
         node -> {
           try {
-            views.put(node, upIn(Json.read(askAt(node, "GET", "/cluster"), ClusterHealth.class), all));
+            views.put(
+                node, upIn(Json.read(askAt(node, "GET", "/cluster"), ClusterHealth.class), all));
           } catch (IOException | IllegalArgumentException _) {
             // It may well be down.
           }
