@@ -32,6 +32,7 @@ The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,
 | The link's version is 6 | Stop every node before you start any on the new build |
 | A node checks the format of a backup | `backup` must be [of the nodes' format](bugs/a-backup-had-its-commands-format.md) |
 | Data folders have format 4, and backups format 5 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
+| `restore` checks the format of the nodes | It [refuses the nodes of every earlier build](bugs/restore-did-not-ask-the-nodes-format.md) |
 | The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
 | The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
 
@@ -47,6 +48,10 @@ The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,
 | After a resume | An object's requests wait while a parked timer [needs another jar](bugs/a-resume-let-a-later-timer-pass.md) or [an answer](bugs/a-resume-passed-a-waiting-answer.md) |
 | When an application's code spins or hoards under a `finally` | It [is no longer stopped](bugs/stopped-half-way.md), and can restart its node. A hoarder [gets an error](bugs/a-catch-shielded-a-greedy-authenticator.md) unless it may hold a lock |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
+| When a jar replaces a feed, or follows a rollback and has lost a cell | It is refused until `app.retired` names [the feed](bugs/a-renamed-feed-overwrote-paid-holds.md) or [the cell](bugs/a-rollback-hid-a-rename.md) |
+| When parked events are retried | One that still throws [gets 4 or 8 tries](bugs/a-resume-gave-an-answer-one-try.md), and its object's timers wait about 1.4 s for them |
+| When a body for a plain class lacks a primitive | It [gets 400](bugs/keys-and-fields-were-guessed.md), unless the field has a default other than zero or is marked as optional |
+| When a run folder can be changed by its group | The node does not start until that is taken away |
 | During a rolling upgrade | Watchers of a busy JSON feed [get whole views](bugs/another-builds-changes.md), and a node that is cut off from the coordinator [cannot speak to a peer on a new jar](bugs/a-jar-was-forgotten.md) |
 | While a follower cannot reach the coordinator | If it has heard of the last takeover only from a peer, and must cut its log or take a snapshot, it [does not catch up](bugs/a-paused-witness.md) |
 | When the coordinator or most disks of a shard have gone back in time | Nodes stop, or the shard stays shut, until an operator acts ([020](bugs/020-a-rolled-back-coordinator.md), [025](bugs/025-all-disks-rolled-back.md)) |
