@@ -15,7 +15,8 @@ A body without `cents` gave a plain class a `long cents` of 0. Each should have 
 
 **The plain class, mended later.** `RequiredFields` notes which primitives the JSON gave to each object through a field, a setter or a builder, and refuses the body if another is still zero or false.
 A field with another initial value, as in `int quantity = 1`, has a default that its author chose, so it may be left out. So may one that is marked `@JsonProperty(isRequired = OptBoolean.FALSE)`.
-We could not honour `required = false`, since every `@JsonProperty("name")` says that by default. A class with a delegating creator is left to that creator. Calls are not affected, since an answer cannot hold a plain class.
+We could not honour `required = false`, since every `@JsonProperty("name")` says that by default. A class with a delegating creator is left to that creator. Calls [no longer have this rule](an-answer-with-a-builder-was-refused.md).
+A body now also gets 400 if it leaves out a primitive whose default is only in a builder's code, gives only one of two setters for a value, or was written with `NON_DEFAULT`. Box such a field, or mark it as optional.
 All the tests of `RequiredFieldsTest` failed without the fix.
 
 **What that cost.** `boolean gift = false` cannot be told from `boolean gift`, so an application that left it out now gets 400 until it marks the field or boxes it. The same goes for a default that neither a getter

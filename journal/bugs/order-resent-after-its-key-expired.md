@@ -15,7 +15,9 @@ hour, would repeat the order under a key that had been forgotten. Its buyer coul
 
 A second review took the fix out, and saw its test fail.
 
-**A clock that is set back.** The page no longer repeats an order if its clock reads over a minute before the order's time. It shows "No answer came" instead, even if the key is still kept. In `orders.test.js`, that case failed without the fix.
+**A clock that is set back.** After a reload, the page no longer repeats an order if its clock reads over a minute before the order's time. It shows "No answer came" instead, even if the key is still kept. In `orders.test.js`, that case failed without the fix.
+
+A tester of that fix showed that [a tab which stays open](an-open-call-outlived-its-clock.md) still did.
 
 **What is open** is a clock that is set back to within 55 minutes after the order, followed by a reload. Seventy minutes with the clock set back by sixty look just like ten minutes, since a page has no monotonic clock that outlasts a reload.
 Never repeating after a reload would leave every such buyer without an answer. The last case of `orders.test.js` shows this, and is expected to fail. Asking a node for the time before each order and each repeat was not tried.

@@ -412,3 +412,13 @@ test("a watch without a WebSocket says at once what to do", (t) => {
 
   assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
 });
+
+test("an open call is not repeated after a sleep that sets the clock back", async (t) => {
+  const one = await node(t, HANG_UP, [201, {}]);
+  const start = Date.now();
+  t.mock.method(Date, "now", () => start - one.seen.length * 24 * 60 * 60_000);
+
+  await assert.rejects(clientOf(one).post("/a", {}, { key: "k" }), OutcomeUnknown);
+
+  assert.equal(one.seen.length, 1);
+});

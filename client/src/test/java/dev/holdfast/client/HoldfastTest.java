@@ -287,6 +287,15 @@ class HoldfastTest {
   }
 
   @Test
+  void norOnceTheClockHasGoneBack() throws IOException {
+    client = node(HANG_UP, "201 7").build();
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+
+    assertThatThrownBy(delivery(wire, () -> -seen.size())::run).isInstanceOf(OutcomeUnknown.class);
+    wire.close();
+  }
+
+  @Test
   void aKeyThatIsTakenMayHaveBeenTakenByThisVeryChange() throws IOException {
     client = node(HANG_UP, "422!{\"code\":\"key_reused\"}").build();
 

@@ -71,12 +71,25 @@ class RenamedFeedTest {
   void anObjectWaitsIfTheCheckAtStartCouldNotSeeTheRename() {
     hold("a");
 
-    cluster.upgradeTo(app ->
-        app.type("show", self -> publishers(self, self.id().equals("0") ? "seats" : "map"))
-            .post("/shows/{id}", (feeds, _) -> Reply.ok(feeds.getFirst().publish(""))));
+    cluster.upgradeTo(withUnseenFeeds("map"));
 
     assertThat(hold("b").body()).isEqualTo("1");
     assertThat(hold("a").status()).isEqualTo(503);
+  }
+
+  @Test
+  void butNotIfItHadThatFeedAlreadyThoughItNeverPublishedToIt() {
+    cluster.upgradeTo(withUnseenFeeds("ticker", "result"));
+    hold("a");
+
+    cluster.upgradeTo(withUnseenFeeds("result"));
+
+    assertThat(hold("a").body()).isEqualTo("1");
+  }
+
+  private static Application withUnseenFeeds(String... names) {
+    return app -> app.type("show", self -> self.id().equals("0") ? publishers(self, "seats") : publishers(self, names))
+        .post("/shows/{id}", (feeds, _) -> Reply.ok(feeds.getFirst().publish("")));
   }
 
   private Answer hold(String show) {

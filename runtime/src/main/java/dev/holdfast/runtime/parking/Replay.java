@@ -9,6 +9,7 @@ import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ final class Replay implements Event {
   /** Timers and requests wait meanwhile, so only the first few throws are followed by a pause. */
   private static final int THROWS_WITH_PAUSE_MAX = 7;
 
+  /**
+   * Repeats go one event at a time, and requests wait for the timers. So once this many timers in a
+   * row have used up their tries, each further one gets a single try, until one works.
+   */
+  private static final int HOPELESS_TIMERS_MAX = 16;
+
   private final ParkedEvents shard;
   private final ObjectAddress object;
   private final TimerOrder timers;
@@ -39,6 +46,8 @@ final class Replay implements Event {
   private volatile boolean skipsPause;
 
   private volatile Throws thrown = new Throws(Label.NONE, 0, 0);
+
+  private final AtomicInteger hopelessTimers = new AtomicInteger();
 
   /** A throw wastes the rest of its batch, so the batches after it begin small. */
   private volatile int batchSize = BATCH_MAX;
@@ -159,6 +168,7 @@ final class Replay implements Event {
         moveOn(turn, key);
         turn.state().write(key, null);
         shard.keepers().unpark(turn, notice).run();
+        hopelessTimers.set(0);
       }
     }
 
@@ -169,7 +179,9 @@ final class Replay implements Event {
         return;
       }
       thrown = thrown.and(label);
-      if (thrown.ofLatest() >= notice.kind().throwsUntilParked()) {
+      if (thrown.ofLatest() >= notice.kind().throwsUntilParked() || hopelessTimers.get() >= HOPELESS_TIMERS_MAX) {
+        // Timers come last, so no answer or message is cut short.
+        hopelessTimers.addAndGet(notice.kind() == Notice.Kind.TIMER ? 1 : 0);
         park(turn, failure.getMessage());
       } else {
         batchSize = 1;

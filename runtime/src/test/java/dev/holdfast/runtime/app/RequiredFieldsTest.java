@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.OptBoolean;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -37,6 +38,27 @@ class RequiredFieldsTest {
     assertLacks("{'cents':1,'under':{}}", Bid.class, "under.cents");
     assertLacks("{'all':[{'cents':1},{}]}", Bids.class, "all[1].cents");
     assertThat(read("{'all':[{'cents':0}]}", Bids.class).all()).hasSize(1);
+  }
+
+  @JsonDeserialize(builder = VerdictBuilder.class)
+  record Verdict(int parts) {}
+
+  static final class VerdictBuilder {
+    private Integer given;
+
+    public VerdictBuilder withParts(int parts) {
+      given = parts;
+      return this;
+    }
+
+    public Verdict build() {
+      return new Verdict(given == null ? 1 : given);
+    }
+  }
+
+  @Test
+  void anAnswerIsLeftToItsBuildersDefaults() {
+    assertThat(Json.readAnswer("{}".getBytes(UTF_8), Verdict.class, Set.of())).isEqualTo(new Verdict(1));
   }
 
   static final class Order {

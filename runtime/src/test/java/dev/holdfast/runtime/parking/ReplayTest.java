@@ -152,6 +152,24 @@ class ReplayTest {
   }
 
   @Test
+  void onceManyTimersInARowHaveUsedUpTheirTriesTheOthersGetOneEach() {
+    rig.turn("x", x -> IntStream.range(0, 500).forEach(i -> x.timers.set("t" + i, Duration.ofSeconds(1))));
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+    var tried = new ArrayList<String>();
+    rig.onLine = line -> {
+      tried.add(line);
+      throw new IllegalStateException("still broken");
+    };
+
+    rig.retry("x");
+    rig.passMillis(5000);
+
+    assertThat(tried).hasSize(16 * 8 + 484);
+    assertThat(tried.stream().distinct()).hasSize(500);
+  }
+
+  @Test
   void aTimerThatKeepsThrowingIsTriedEightTimesAndThenHoldsUpNoLaterOne() {
     rig.turn("x", x -> x.timers.set("second", Duration.ofSeconds(2)));
     rig.turn("x", x -> x.timers.set("throws", Duration.ofSeconds(1)));

@@ -175,7 +175,8 @@ final class Call {
     while (last >= 0 && Character.isWhitespace(body[last])) {
       last--;
     }
-    if (last >= 0 && JSON_ENDS.indexOf(body[last]) >= 0) {
+    boolean endsInSpace = last < bodyBytes - 1;
+    if (last >= 0 && (endsInSpace || JSON_ENDS.indexOf(body[last]) >= 0)) {
       receiveEnd();
     } else {
       end(new Answered(status, UNPROVEN));

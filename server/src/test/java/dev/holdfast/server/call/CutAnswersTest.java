@@ -61,7 +61,7 @@ class CutAnswersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{}", "[1]\r\n", "\"r-77\"", "true", "null"})
+  @ValueSource(strings = {"{}", "[1]\r\n", "\"r-77\"", "true", "null", "125\n"})
   void orIfItShowsItsOwnEnd(String body) throws Exception {
     assertThat(ask(HEAD + body, Ending.TLS_CUT)).isEqualTo("200 " + body);
   }
@@ -78,6 +78,13 @@ class CutAnswersTest {
   void aNumberThatIsCutWithoutTlsCannotBeReadEither() throws Exception {
     assertThat(ask(HEAD + "125", Ending.PLAIN)).as("the bug still shows").isEqualTo("200 125");
     Assumptions.abort("known bug: journal/bugs/a-cut-answer-was-taken-whole.md");
+  }
+
+  /** Expected to fail, since its bytes are those of an answer that was cut off. */
+  @Test
+  void anEmptyAnswerIsTakenFromAServiceThatNeverSendsCloseNotify() throws Exception {
+    assertThat(ask(HEAD, Ending.TLS_CUT)).as("the bug still shows").isNotEqualTo("200 ");
+    Assumptions.abort("known bug: journal/bugs/a-whole-answer-was-distrusted.md");
   }
 
   private static String ask(String response, Ending ending) throws Exception {
