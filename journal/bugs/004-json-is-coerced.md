@@ -27,3 +27,5 @@ reader of `OptionalDouble` to no modifier, so that one is replaced.
 **Two more, mended later.** A lone key could be spelt loosely, such as `"+1"`, and a `StringBuilder` took a number. `MapKeys` now has a key that is one of the JDK's numbers spelt as JSON spells a number,
 and `StrictScalars` takes only text for a `StringBuilder` or a `StringBuffer`. `JsonCoercionTest.aLoneKeyThatIsSpeltLooselyAndANumberForAStringBuilderAreRefused` failed without that.
 The cost is that a key with leading zeros, such as `"007"`, needs a map of strings, in a service's answer too.
+
+**A tester's attack, at aca0e3f2.** Proper spellings of integer, long, float, double and decimal keys were read alike by real nodes of both builds, and "01" was refused only by this one. StringBuilder was not tried. The changed tests in JsonCoercionTest were read and judged stricter than before.

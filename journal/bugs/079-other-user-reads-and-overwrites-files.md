@@ -20,3 +20,5 @@ another user than root, or can be changed by its group or by everybody and is no
 **A folder that its group could change was still accepted,** which that review found too. Now it is refused like one that everybody can change, and a new mark has mode 0600, where a umask of 002 had let the group write to it.
 The folders that a node or the launcher makes, parents included, have mode 0700 under any umask. `FoldersTest.soIsOneThatItsGroupCanChangeOrSwap` and `aNewRunFolderItsParentsAndItsFilesArePrivateWhateverTheUmask` failed without the fix.
 The cost is that a run folder or a parent which somebody else made under a umask of 002 stops a start until `chmod go-w`, as the error says, even if the group has no other member.
+
+**A tester's attack, at aca0e3f2.** A coordinator refused a run folder that its group could write to, and a link to a folder under one. Under a umask of 002 it accepted a sticky parent and a folder that 50b9371 had made, and made its own folders and mark private.

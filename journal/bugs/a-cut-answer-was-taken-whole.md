@@ -20,3 +20,5 @@ We did not demand `close_notify` of every answer, because many servers never sen
 
 **A sibling.** The tester's case then got no answer at all. Its service sends `close_notify` and waits for the node's before it closes its socket, while the node waited for that socket to close. Now `close_notify` closes the connection.
 `CutAnswersTest.itIsWholeIfTheServiceSaysSo` failed without that, and the tester's case passes on real processes, with two attempts at each call.
+
+**A tester's attack, at aca0e3f2.** 263 answers over TLS, with a length, chunks or neither, were cut at many places and ended by FIN, reset or close_notify, and none was misread. Whole answers of Python's stock HTTPS server, an empty one and a number with a newline, were never taken, where 50b9371 took them at once.

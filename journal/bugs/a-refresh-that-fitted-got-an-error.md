@@ -11,3 +11,5 @@
 **Test.** The case "fits" of `ApplicationLoaderTest.aCatchOfEverythingGetsAnErrorOnlyWhereTheHeapWouldRunOut` failed without the fix.
 
 **Cost.** A builder that doubles without end under such a `catch` ends its node again. The case "append" of that test has become the expected failure `aCatchOfEverythingGetsAnErrorForABufferThatDoublesWithoutEnd`.
+
+**A tester's attack, at aca0e3f2.** The streaming refresh was rerun on real processes and refused the revoked token, and the greedy authenticator under a counting catch still passed. The buffered refresh was not rerun. The case "append" was found honestly marked as an expected failure.

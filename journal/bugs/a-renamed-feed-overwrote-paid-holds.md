@@ -14,3 +14,5 @@ An object whose feeds the check at start could not see is checked in the same wa
 **Cost.** An author who replaces a feed must retire the old name. Loading an object that has a feed takes one more scan of the store. No format changed: a dropped feed is noted like a dropped cell, under a name that no cell can have.
 
 **What we rejected.** A feed could go on from the highest version of those that its jar does not declare. But after the rollback of a jar that had only added a feed, the old feed's version would jump, and might later go back.
+
+**A tester's attack, at aca0e3f2.** Larkfield with its feed renamed was refused on real processes. A jar that had only removed a feed under 50b9371e was kept while the nodes were upgraded: it was served if its constructor accepted the id "0", but if that threw, an object that had published only to the removed feed got 503, which was a regression.

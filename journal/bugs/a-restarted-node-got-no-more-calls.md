@@ -11,3 +11,5 @@
 **Test.** `GuideTest.butWhileNoNodeIsShunnedItGetsItsShareAgain` times out without the fix.
 
 **Cost.** Such a client tries a hung node again every three seconds, as it always did.
+
+**A tester's attack, at aca0e3f2.** The first case was rerun, and the three nodes got 710, 720 and 678 calls. The case of one object's 503s beside a hung node still passed, with 750 calls of at most 186 ms.

@@ -18,3 +18,5 @@ A test that demanded one try of a timer now demands exactly eight. The test of a
 The object's timers wait meanwhile, and so do its requests if a parked timer is left.
 
 **Not taken.** A pause after every throw would let 600 broken answers hold up their object's timers for six minutes. Telling untried events from the others would change what is stored.
+
+**A tester's attack, at aca0e3f2.** The first case passed on real processes. 820 answers, messages and timers that 50b9371e had parked, each throwing up to three times, were handled once each, messages and timers in order and timers last, though the owner was killed 2.5 s after the resume. With 10,000 timers that kept throwing, the object served nothing for over 100 s on an overloaded machine, against 2 to 6 s at 50b9371e, which was a regression. The two changed tests in ReplayTest were read and judged as strict in order and count, allowing only time for the new pauses.

@@ -20,3 +20,5 @@ must name in `app.retired` each cell and map that their type has lost. No format
 
 **Still open.** A jar that has run before is always admitted, even if a cell of it has gone out of date since: the first jar after the third, or the third again after that.
 The history cannot tell this from a restart in the middle of an upgrade, which must be admitted. No fix was tried. `aRollbackToACellThatIsOutOfDateIsRefused` is expected to fail.
+
+**A tester's attack, at aca0e3f2.** The first case was repeated on real processes, and the third jar was refused. Four nodes went from 50b9371e to this build under load, with changes of jar and kills: no jar was refused, none of 3,523 operations was lost or doubled, and a backup restored correctly. A full history was not tried.

@@ -11,3 +11,5 @@
 **What is open.** A second tester made holds through an outage of five minutes, which uses the exceptions up at their intended pace. The owner was then killed while the provider hung, and the show was shut until 32 s after a hold's time. 50b9371 expired it on time.
 We kept the fix that causes this, since the old bug was worse. There, sound charges were not sent and their holds expired, with no fault of a node.
 `MarksTest.aBacklogStaysUntriedHoweverManyCallsGoAheadOfIt` is expected to fail.
+
+**A tester's attack, at aca0e3f2.** The first case passed. With the same 20,000 holds spread over 286 s of outage, the exceptions ran out, and the next owner kept the show shut until 32 s after a hold's time, in one run; 50b9371 was on time.

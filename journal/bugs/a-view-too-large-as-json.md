@@ -10,3 +10,5 @@
 Split such a view, or encode it yourself.
 
 **Test.** `FeedsTest.aViewWithinItsLimitIsSentHoweverLargeItsJson` is expected to fail.
+
+**A tester's attack, at aca0e3f2.** The moved test was read, not run. It gained a control and stayed an expected failure, but covered the feeds alone and no longer a whole test cluster.

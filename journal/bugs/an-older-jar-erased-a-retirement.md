@@ -16,3 +16,5 @@
 every jar with the component. A record that reads `name#retired` needs the `@Retired` that the earlier record had. No format changed, and a value whose mark is already gone stays so.
 
 **Not taken.** Letting the old jar read the value and only not overwrite it would still let it copy the value to another place, without the mark.
+
+**A tester's attack, at aca0e3f2.** Nodes of 50b9371e wrote a value with a component and then with it retired. On this build the jar from before the component and the jar with it both got 503, and the retiring jar read and wrote the value again. Nothing broke. The rule for a map's key was only read.

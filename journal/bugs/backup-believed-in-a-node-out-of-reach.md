@@ -11,3 +11,5 @@
 **Test.** `AdminPortTest.norOnAnothersIfTheCommandCannotReachIt` failed without the fix.
 
 **Cost.** One more time-out of up to 15 s, during such a cut.
+
+**A tester's attack, at aca0e3f2.** The first case was rerun, and the backup ended in 14 s. The change was read, and no other cut was staged.

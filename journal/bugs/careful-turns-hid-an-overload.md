@@ -21,3 +21,5 @@
 It fails without the fix, with 553 requests out of time. A developer who had not written it read it, and found every time scaled alike.
 
 **A tester's attack, at e0f3fb00.** With its fix taken out, the story failed at 50b9371e (574 of 1,000) but passed once careful turns ended after ten seconds. With its times scaled by 0.4 and its bound unchanged, it passed with the fix under four salts and failed without it under two (553 and 535).
+
+**A tester's attack, at aca0e3f2.** The rescaled story was read, not run. Its sync, pace, deadline and burst were all scaled by 0.4, and its 1,000 reads and bound of 100 were kept, so it was judged as strict.

@@ -26,3 +26,5 @@ nor a field of the setter's name shows. Each object of such a class costs a smal
 a class may give its field a default, as in `int quantity = 1`, and refusing those bodies would break an application that works. `aPrimitiveFieldOfAPlainClassIsRequiredToo` is expected to fail.
 
 **A tester's attack, at ea777e01.** Id, date and calendar keys and floats before a type's tag went to real nodes of both builds; guessed keys and an infinite float were refused, but so was a date key before the year 1 that the node itself had written, which 50b9371e accepted.
+
+**A tester's attack, at aca0e3f2.** 58 bodies of 37 shapes went to real nodes of both builds, and every body that gave all its primitives was read alike. A call's answer that was a record with a builder's default was never read, so approved holds expired, which was a regression. Bodies that left out such a default, a second setter or a getter's field went from 200 to 400, and a merged object's missing primitive still passed for zero.

@@ -11,3 +11,5 @@
 **Test.** `FailingKindTest.aChargeGoesAheadThoughNewerOnesComeFasterThanTheLogSyncs` failed without the fix.
 
 **Cost.** None that we know of.
+
+**A tester's attack, at aca0e3f2.** The first case was rerun twice at a load of over 120. The first charge left after 0.4 and 0.2 s; one run paid all 15,000 holds, and the other let 1,173 expire for a reason that was not found. The case of pending charges paid all 50 holds. The owner was killed four times, paused once and stopped once as a charge was approved amid failing refunds. No hold was lost, but after two of the kills the approved hold expired; an overloaded provider was not ruled out, and with a faster one three of three were paid.

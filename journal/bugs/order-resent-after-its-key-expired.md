@@ -21,3 +21,5 @@ A tester of that fix showed that [a tab which stays open](an-open-call-outlived-
 
 **What is open** is a clock that is set back to within 55 minutes after the order, followed by a reload. Seventy minutes with the clock set back by sixty look just like ten minutes, since a page has no monotonic clock that outlasts a reload.
 Never repeating after a reload would leave every such buyer without an answer. The last case of `orders.test.js` shows this, and is expected to fail. Asking a node for the time before each order and each repeat was not tried.
+
+**A tester's attack, at aca0e3f2.** The page's scripts were run in Node against a real cluster. A tab that stayed open still repeated its order after its clock went back a day, as at 50b9371; the hour that expires the key was not staged.

@@ -88,8 +88,11 @@ class RenamedFeedTest {
   }
 
   private static Application withUnseenFeeds(String... names) {
-    return app -> app.type("show", self -> self.id().equals("0") ? publishers(self, "seats") : publishers(self, names))
-        .post("/shows/{id}", (feeds, _) -> Reply.ok(feeds.getFirst().publish("")));
+    return app ->
+        app.type(
+                "show",
+                self -> self.id().equals("0") ? publishers(self, "seats") : publishers(self, names))
+            .post("/shows/{id}", (feeds, _) -> Reply.ok(feeds.getFirst().publish("")));
   }
 
   private Answer hold(String show) {

@@ -179,7 +179,8 @@ final class Replay implements Event {
         return;
       }
       thrown = thrown.and(label);
-      if (thrown.ofLatest() >= notice.kind().throwsUntilParked() || hopelessTimers.get() >= HOPELESS_TIMERS_MAX) {
+      if (thrown.ofLatest() >= notice.kind().throwsUntilParked()
+          || hopelessTimers.get() >= HOPELESS_TIMERS_MAX) {
         // Timers come last, so no answer or message is cut short.
         hopelessTimers.addAndGet(notice.kind() == Notice.Kind.TIMER ? 1 : 0);
         park(turn, failure.getMessage());

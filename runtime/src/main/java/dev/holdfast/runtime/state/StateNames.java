@@ -89,7 +89,9 @@ public final class StateNames {
     requireNoRename(
         published.stream().filter(it -> !feeds.contains(it) && !isRetired.test(it)).toList(),
         // One that has never published is not new if the object has its mark.
- feeds.stream().filter(it -> !published.contains(it) && !stored.contains(new Name(Part.CELL, it + FEED_MARK))),
+        feeds.stream()
+            .filter(it ->
+                !published.contains(it) && !stored.contains(new Name(Part.CELL, it + FEED_MARK))),
         feed -> isChecked.test(feed + FEED_MARK));
   }
 

@@ -58,7 +58,8 @@ class RequiredFieldsTest {
 
   @Test
   void anAnswerIsLeftToItsBuildersDefaults() {
-    assertThat(Json.readAnswer("{}".getBytes(UTF_8), Verdict.class, Set.of())).isEqualTo(new Verdict(1));
+    assertThat(Json.readAnswer("{}".getBytes(UTF_8), Verdict.class, Set.of()))
+        .isEqualTo(new Verdict(1));
   }
 
   static final class Order {

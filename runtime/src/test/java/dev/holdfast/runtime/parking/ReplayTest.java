@@ -153,14 +153,17 @@ class ReplayTest {
 
   @Test
   void onceManyTimersInARowHaveUsedUpTheirTriesTheOthersGetOneEach() {
-    rig.turn("x", x -> IntStream.range(0, 500).forEach(i -> x.timers.set("t" + i, Duration.ofSeconds(1))));
+    rig.turn(
+        "x",
+        x -> IntStream.range(0, 500).forEach(i -> x.timers.set("t" + i, Duration.ofSeconds(1))));
     quarantine().suspend(X);
     rig.passMillis(3000);
     var tried = new ArrayList<String>();
-    rig.onLine = line -> {
-      tried.add(line);
-      throw new IllegalStateException("still broken");
-    };
+    rig.onLine =
+        line -> {
+          tried.add(line);
+          throw new IllegalStateException("still broken");
+        };
 
     rig.retry("x");
     rig.passMillis(5000);
