@@ -1,9 +1,22 @@
 # What the fixes cost
 
-**In steady service the [fixes](bugs) cost about 5% more processor time, and no latency that we could tell from noise. After a takeover they cost about 10%, and one stall in three was
-over three times as long.** We did not trace that stall. Nothing was tuned.
+**The [fixes](bugs) cost 8 to 13% more processor time in steady service, and about 20% in a sale with a takeover. The p99 of single holds rose by about a millisecond.
+The p99 of a sale at 8,000 holds a second was at least twice as high, but the host was busier in those runs, so we cannot say how much of that is ours.** We did not trace it. Nothing was tuned.
 
 Each row is three runs of each commit, in turn, on a virtual machine with 32 EPYC cores that ran nothing else. Times are in milliseconds, and every answer of every run was right.
+
+| | | fbaa771 | after | at |
+|---|---|---|---|---|
+| `bench holds --duration 15s` | p99 | 4.00; 4.38; 3.84 | 4.74; 6.34; 4.96 | e5fba43 |
+| | the servers' cores | 4.03; 4.17; 3.90 | 4.35; 4.40; 4.40 | |
+| `bench sale --rate 8000 --duration 30s` | p99 | 32.4; 33.5; 32.1 | 223; **3,686**; 62.5 | e5fba43 |
+| | the servers' cores | 15.9; 16.1; 15.7 | 17.9; 17.9; 18.0 | |
+| | seconds that the host withheld | 1; 7; 1 | 10; 54; 39 | |
+| `bench sale --rate 5000 --watchers 5000 --duration 20s --at 8s:kill-owner` | the longest stall | 221; 180; 239 | 231; 265; 174 | aca0e3f |
+| | p99 | 115; 116; 153 | 171; 231; 98.8 | |
+| | the servers' cores | 10.3; 10.2; 10.3 | 12.6; 12.6; 11.8 | |
+
+Earlier measurements, of fewer fixes, showed about half that cost.
 
 | | | fbaa771 | after | at |
 |---|---|---|---|---|
@@ -49,6 +62,7 @@ The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,
 | When an application's code spins or hoards under a `finally` | It [is no longer stopped](bugs/stopped-half-way.md), and can restart its node. A hoarder [gets an error](bugs/a-catch-shielded-a-greedy-authenticator.md) unless it may hold a lock |
 | After a rollback of the application | An object whose value the older jar does not wholly know answers 503 until a jar that does is back ([035](bugs/035-old-code-gave-away-components.md)) |
 | When a jar replaces a feed, or follows a rollback and has lost a cell | It is refused until `app.retired` names [the feed](bugs/a-renamed-feed-overwrote-paid-holds.md) or [the cell](bugs/a-rollback-hid-a-rename.md) |
+| After a takeover, at a service that refuses some calls with a status | Timers in doubt [wait for connections to it](bugs/a-repeat-queued-behind-refunds.md), for ten seconds at most |
 | When parked events are retried | One that still throws [gets 4 or 8 tries](bugs/a-resume-gave-an-answer-one-try.md), and its object's timers wait about 1.4 s for them |
 | When a body for a plain class lacks a primitive | It [gets 400](bugs/keys-and-fields-were-guessed.md), unless the field has a default other than zero or is marked as optional |
 | When a run folder can be changed by its group | The node does not start until that is taken away |

@@ -1,13 +1,12 @@
-# An object was shut because a feed that it had never used passed for a new one
+# An object is shut because a feed that it has never used passes for a new one
 
-**Fixed.** It was caused by [the check for renamed feeds](a-renamed-feed-overwrote-paid-holds.md), and no release had it. Nothing was lost.
+**Open: the fix lost data, and was undone.** The bug was caused by [the check for renamed feeds](a-renamed-feed-overwrote-paid-holds.md). Nothing is lost.
 
 **How it showed.** Found by a tester of that fix. A type's constructor threw on the id `0`, so its objects were checked as they loaded. One had published to only one of two feeds, and its jar had since removed that one. On the new build it got 503.
 
-**Cause.** A feed with no stored version counted as gained.
+**Cause.** A feed with no stored version counts as gained. The object waits until `app.retired` names the removed feed.
 
-**Fix.** It does not if the object has that feed's mark, which every write leaves.
+**What was tried.** A feed did not count as gained if the object had its mark, which every write leaves. That [let a renamed feed through](a-mark-hid-a-renamed-feed.md).
+An object stores the same in both cases: a version of the feed that is gone, and only a mark of the other. So it waits in both.
 
-**Test.** `RenamedFeedTest.butNotIfItHadThatFeedAlreadyThoughItNeverPublishedToIt` failed without the fix.
-
-**Cost.** An object that was last written by a build from before the marks can still wait so, until `app.retired` names the removed feed.
+**Test.** `RenamedFeedTest.butNotIfItHadThatFeedAlreadyThoughItNeverPublishedToIt` is expected to fail.

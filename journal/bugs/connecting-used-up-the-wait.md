@@ -24,7 +24,7 @@ that has been written. The tests are `SlowTransportTest.theWaitForAFurtherConnec
 **The lateness is open, and has no fix.** Until it ends, a dial that will hang looks the same as one that is slow. If the timer fires within the contract's second, an approved hold expires behind the slow one.
 `SlowTransportTest.aDialThatHangsMakesNoTimerASecondLate` is expected to fail. It is the first second of `aServiceHasItsWholeTimeOnceTheNodeHasConnected`, with the opposite demand.
 
-**What still counts against the service** is connecting after a failed attempt.
+**What still counts against the service** is connecting after an attempt that got no response. A refusal by status [no longer does](a-repeat-queued-behind-refunds.md).
 That can go on for as long as a service is unwell, and would then make every expiry in doubt ten seconds late.
 `SlowTransportTest.anApprovalBehindASlowDialAfterARefusalStillComesBeforeItsTimer` shows the approval that this can lose, and is expected to fail.
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -78,13 +79,27 @@ class RenamedFeedTest {
   }
 
   @Test
+  void alsoIfAJarThatWasRolledBackHasDeclaredTheNewName() {
+    cluster.upgradeTo(withUnseenFeeds("seats", "map"));
+    hold("a");
+    cluster.upgradeTo(withUnseenFeeds("seats"));
+    hold("a");
+
+    cluster.upgradeTo(withUnseenFeeds("map"));
+
+    assertThat(hold("a").status()).isEqualTo(503);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
   void butNotIfItHadThatFeedAlreadyThoughItNeverPublishedToIt() {
     cluster.upgradeTo(withUnseenFeeds("ticker", "result"));
     hold("a");
 
     cluster.upgradeTo(withUnseenFeeds("result"));
 
-    assertThat(hold("a").body()).isEqualTo("1");
+    assertThat(hold("a").status()).as("the bug still shows").isEqualTo(503);
+    Assumptions.abort("known bug: journal/bugs/an-unused-feed-passed-for-a-new-one.md");
   }
 
   private static Application withUnseenFeeds(String... names) {

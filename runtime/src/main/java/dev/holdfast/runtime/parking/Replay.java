@@ -27,8 +27,8 @@ final class Replay implements Event {
   private static final int THROWS_WITH_PAUSE_MAX = 7;
 
   /**
-   * Repeats go one event at a time, and requests wait for the timers. So once this many timers in a
-   * row have used up their tries, each further one gets a single try, until one works.
+   * Repeats go one event at a time, and requests wait for the timers. So once this many timers have
+   * used up their tries, each further one gets a single try.
    */
   private static final int HOPELESS_TIMERS_MAX = 16;
 
@@ -168,7 +168,6 @@ final class Replay implements Event {
         moveOn(turn, key);
         turn.state().write(key, null);
         shard.keepers().unpark(turn, notice).run();
-        hopelessTimers.set(0);
       }
     }
 

@@ -88,10 +88,8 @@ public final class StateNames {
     List<String> published = feeds.isEmpty() ? List.of() : life.feedsIn(state);
     requireNoRename(
         published.stream().filter(it -> !feeds.contains(it) && !isRetired.test(it)).toList(),
-        // One that has never published is not new if the object has its mark.
-        feeds.stream()
-            .filter(it ->
-                !published.contains(it) && !stored.contains(new Name(Part.CELL, it + FEED_MARK))),
+        // Its mark would not show that a feed is old: a jar that was rolled back leaves one too.
+        feeds.stream().filter(it -> !published.contains(it)),
         feed -> isChecked.test(feed + FEED_MARK));
   }
 

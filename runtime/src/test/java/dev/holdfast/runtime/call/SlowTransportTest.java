@@ -90,10 +90,41 @@ class SlowTransportTest {
   }
 
   @Test
+  void aStatusThatRefusesAnotherCallDoesNotMakeConnectingCount() {
+    rig.turn("other", thing -> thing.calls.post("/refunds", "refund"));
+    rig.service =
+        call -> {
+          if (call.attempt().path().equals("/refunds")) {
+            call.answer(503, "busy");
+          } else {
+            rig.calls.add(call);
+          }
+        };
+    takeOverWithoutAConnection();
+    rig.passMillis(1500);
+    rig.connecting = false;
+
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aServiceThatRefusesByStatusDelaysATimerByLessThanASecondOnceConnected() {
+    rig.service = call -> call.answer(503, "busy");
+    takeOverWithoutAConnection();
+    rig.connecting = false;
+    rig.passMillis(900);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
   void aFailureOfLongAgoDoesNotMakeConnectingCount() {
     rig.takeOver(rig.b);
     rig.turn("other", thing -> thing.calls.post("/", "first"));
-    rig.calls.removeFirst().answer(503, "busy");
+    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
     rig.takeOver(rig.a);
     rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(60_000);

@@ -152,7 +152,7 @@ class ReplayTest {
   }
 
   @Test
-  void onceManyTimersInARowHaveUsedUpTheirTriesTheOthersGetOneEach() {
+  void onceManyTimersHaveUsedUpTheirTriesTheOthersGetOneEach() {
     rig.turn(
         "x",
         x -> IntStream.range(0, 500).forEach(i -> x.timers.set("t" + i, Duration.ofSeconds(1))));
@@ -169,6 +169,31 @@ class ReplayTest {
     rig.passMillis(5000);
 
     assertThat(tried).hasSize(16 * 8 + 484);
+    assertThat(tried.stream().distinct()).hasSize(500);
+  }
+
+  @Test
+  void alsoIfSomeAmongThemWork() {
+    for (int i = 0; i < 500; i++) {
+      String name = (i % 10 == 0 ? "sound" : "broken") + i;
+      Duration delay = Duration.ofMillis(1000 + i);
+      rig.turn("x", x -> x.timers.set(name, delay));
+    }
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+    var tried = new ArrayList<String>();
+    rig.onLine =
+        line -> {
+          tried.add(line);
+          if (line.startsWith("broken")) {
+            throw new IllegalStateException("still broken");
+          }
+        };
+
+    rig.retry("x");
+    rig.passMillis(5000);
+
+    assertThat(tried.size()).isEqualTo(16 * 8 + 484);
     assertThat(tried.stream().distinct()).hasSize(500);
   }
 
