@@ -22,8 +22,9 @@ All the tests of `RequiredFieldsTest` failed without the fix.
 **What that cost.** `boolean gift = false` cannot be told from `boolean gift`, so an application that left it out now gets 400 until it marks the field or boxes it. The same goes for a default that neither a getter
 nor a field of the setter's name shows. Each object of such a class costs a small set while it is read, which was not timed. Records that are made by their constructors are read as before.
 
-**What is open.** A primitive that is set through a field or a setter keeps its initial value if the body lacks it. A record's is refused, so use records. We did not try a fix:
-a class may give its field a default, as in `int quantity = 1`, and refusing those bodies would break an application that works. `aPrimitiveFieldOfAPlainClassIsRequiredToo` is expected to fail.
+**Merged fields.** Under `@JsonMerge`, a primitive that the body leaves out keeps what the author's object holds, even zero. That is what merging means, and a body without the whole field gives the same. If the field holds no object, the usual rule applies.
+Two faults beside it are fixed. A merged object's primitive counted as given for a holder of the same class. A merged map had no list of keys of its own, so it took `0` and `-0` for two keys, and was refused for sharing a key with a map around it.
+Three tests of `MergedFieldsTest` failed without the fix, and the fourth pins what merging keeps.
 
 **A tester's attack, at ea777e01.** Id, date and calendar keys and floats before a type's tag went to real nodes of both builds; guessed keys and an infinite float were refused, but so was a date key before the year 1 that the node itself had written, which 50b9371e accepted.
 
