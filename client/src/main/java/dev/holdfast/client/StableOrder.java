@@ -15,11 +15,19 @@ import java.util.Set;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.PropertyMetadata;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.AnyGetterWriter;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.BeanSerializerBuilder;
 import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jdk.MapSerializer;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
@@ -47,6 +55,25 @@ final class StableOrder extends ValueSerializerModifier {
     return new Sorting(serializer);
   }
 
+  /**
+   * Jackson shows the serializer of an any-getter's map to no modifier, so its writer is replaced.
+   */
+  @Override
+  public BeanSerializerBuilder updateBuilder(
+      SerializationConfig config,
+      BeanDescription.Supplier description,
+      BeanSerializerBuilder parts) {
+    AnnotatedMember getter = description.get().findAnyGetter();
+    if (getter != null
+        && getter.getType().isTypeOrSubTypeOf(Map.class)
+        && config.getAnnotationIntrospector().findSerializer(config, getter) == null) {
+      parts
+          .getProperties()
+          .replaceAll(it -> it instanceof AnyGetterWriter ? new Extras(it, getter) : it);
+    }
+    return parts;
+  }
+
   private static Object sorted(Object value) {
     return switch (value) {
       case SequencedSet<?> _, SequencedMap<?, ?> _, EnumSet<?> _, EnumMap<?, ?> _ -> value;
@@ -72,6 +99,37 @@ final class StableOrder extends ValueSerializerModifier {
         .sorted((one, other) -> one.json().compareTo(other.json()))
         .map(Encoded::element)
         .toList();
+  }
+
+  /** Is set up as Jackson sets up its own writer. */
+  private static final class Extras extends AnyGetterWriter {
+    Extras(BeanPropertyWriter plain, AnnotatedMember getter) {
+      super(plain, propertyOf(getter), getter, null);
+    }
+
+    private static BeanProperty propertyOf(AnnotatedMember getter) {
+      return new BeanProperty.Std(
+          PropertyName.construct(getter.getName()),
+          getter.getType().getContentType(),
+          null,
+          getter,
+          PropertyMetadata.STD_OPTIONAL);
+    }
+
+    @Override
+    public void resolve(SerializationContext context) {
+      TypeSerializer types = context.findTypeSerializer(_property.getType());
+      var plain =
+          MapSerializer.construct(_anyGetter.getType(), false, types, null, null, null, null, null);
+      _mapSerializer = (MapSerializer) plain.createContextual(context, _property);
+    }
+
+    @Override
+    public void getAndSerialize(Object bean, JsonGenerator out, SerializationContext context) {
+      if (_anyGetter.getValue(bean) instanceof Map<?, ?> map) {
+        _mapSerializer.serializeWithoutTypeInfo((Map<?, ?>) sorted(map), out, context);
+      }
+    }
   }
 
   private static final class Sorting extends DelegatingSerializer {

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +22,12 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class StableOrderTest {
   record Group(Set<String> seats) {}
@@ -60,12 +70,66 @@ class StableOrderTest {
 
   record Extras(@JsonAnyGetter Map<String, String> more) {}
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void extraPropertiesAndViewsOfAMapAreSortedToo() {
+  void extraPropertiesAreSortedUnlessTheirOrderWasChosen() {
     var unsorted = new HashMap<>(Map.of("b", "b", "q", "q"));
 
-    assertThat(bodyOf(new Extras(unsorted))).isEqualTo("{'q':'q','b':'b'}");
+    assertThat(bodyOf(new Extras(unsorted))).isEqualTo("{'b':'b','q':'q'}");
+    assertThat(bodyOf(new Extras(new LinkedHashMap<>(unsorted)))).isEqualTo("{'q':'q','b':'b'}");
+    assertThat(bodyOf(new Extras(null))).isEqualTo("{}");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  interface Ware {}
+
+  record Ticket(int row) implements Ware {}
+
+  record Wares(int first, @JsonAnyGetter Map<Integer, Ware> more, int last) {}
+
+  record Filtered(
+      @JsonAnyGetter
+          @JsonInclude(content = JsonInclude.Include.NON_EMPTY)
+          @JsonIgnoreProperties("secret")
+          Map<String, Object> more) {}
+
+  record Unwrapped(@JsonUnwrapped Wares wares) {}
+
+  record Tree(@JsonAnyGetter ObjectNode more) {}
+
+  record Custom(@JsonAnyGetter @JsonSerialize(using = Counting.class) Map<String, String> more) {}
+
+  static final class Counting extends ValueSerializer<Map<?, ?>> {
+    @Override
+    public void serialize(Map<?, ?> map, JsonGenerator out, SerializationContext context) {
+      out.writeNumberProperty("size", map.size());
+    }
+  }
+
+  static final class Hidden {
+    @JsonAnyGetter private final Map<String, String> more = Map.of("a", "b");
+  }
+
+  @Test
+  void extraPropertiesAreOtherwiseWrittenAsJacksonWritesThem() {
+    var wares = new Wares(1, Map.of(2, new Ticket(3)), 4);
+    for (Object value :
+        List.of(
+            wares,
+            new Unwrapped(wares),
+            new Filtered(Map.of("secret", 1, "empty", "", "kept", 2)),
+            new Tree(JsonMapper.shared().createObjectNode().put("q", 1).put("b", 2)),
+            new Custom(Map.of("a", "b")),
+            new Hidden())) {
+      assertThat(bodyOf(value))
+          .isEqualTo(JsonMapper.shared().writeValueAsString(value).replace('"', '\''));
+    }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aViewOfAMapIsSortedToo() {
+    var unsorted = new HashMap<>(Map.of("b", "b", "q", "q"));
+
     assertThat(bodyOf(unsorted.values())).isEqualTo("['q','b']");
     Assumptions.abort("known bug: journal/bugs/some-collections-are-sent-unsorted.md");
   }
