@@ -1,12 +1,15 @@
-# A node refuses three rare forms of JSON that it writes itself
+# A node refused three rare forms of JSON that it writes itself
 
-**Open.** The request gets 400, and nothing is lost or misread.
+**Two are fixed, and one is open.** A `@JsonValue` wrapper of a number with the shape `STRING` still gets 400. Nothing is lost or misread.
 
-**How it showed.** Found by a tester of the fixes to JSON. The forms are a `Date` or `Calendar` key before the year 1, a `@JsonValue` wrapper of a number with the shape `STRING`, and a `Boolean` with the shape `NUMBER`.
+**How it showed.** Found by a tester of the fixes to JSON. The other forms were a `Date` or `Calendar` before the year 1, as a key or a value, and a boolean with the shape `NUMBER`.
 
-**Cause.** The first is a cost of [reading keys as strictly as values](keys-and-fields-were-guessed.md), and 50b9371 accepted it. That fix stays, since the old bug read a key as another date.
-In the other two the strict reader does not know that the shape allows another kind of token.
+**Cause.** Jackson reads so early a date only if it may also guess, and [keys are read as strictly as values](keys-and-fields-were-guessed.md).
+In the other two the strict reader did not know that the shape allows another kind of token.
 
-**Why it is open.** We tried no fix. Every narrow exception to the strict readers has let some other guess through, and there was no time to have one attacked.
+**Fix.** `EarlyDates` accepts such a date only if writing it gives the very same text, so nothing is guessed. It must be in UTC, and have no pattern of its author's. `QuotedScalars` accepts 0 and 1 for a boolean with a numeric shape.
 
-**Test.** `OwnJsonTest` is expected to fail.
+**What was tried for the wrapper.** We put `QuotedScalars` around the wrapper's reader. A wrapper of a `long` was then read, but one of a `BigDecimal` was not, since Jackson makes that through a delegate.
+A delegate may read text in its author's own way, which unquoting would break, so we undid the attempt. Give the wrapper a `@JsonCreator` that takes a `String`.
+
+**Tests.** `OwnJsonTest.whatANodeWritesItReads` and `soItDoesACalendarBeforeTheYearOne` failed without the fixes. `aWrappedNumberThatIsWrittenAsTextIsRead` is expected to fail.

@@ -48,6 +48,11 @@ final class QuotedScalars extends DelegatingDeserializer {
       DeserializationContext context, @Nullable BeanProperty property) {
     ValueDeserializer<?> usual = super.createContextual(context, property).getDelegatee();
     JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+    if (format != null
+        && format.shape().isNumeric()
+        && (handledType() == boolean.class || handledType() == Boolean.class)) {
+      return new Bit(usual);
+    }
     return format != null
             && format.shape() == JsonFormat.Shape.STRING
             && format.radix() == JsonFormat.DEFAULT_RADIX
@@ -66,6 +71,28 @@ final class QuotedScalars extends DelegatingDeserializer {
     try (JsonParser bare = JsonParsers.of(in.getString().getBytes(US_ASCII))) {
       bare.nextToken();
       return super.deserialize(bare, context);
+    }
+  }
+
+  /** A boolean whose author has it written as 0 or 1. */
+  private static final class Bit extends DelegatingDeserializer {
+    Bit(ValueDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+      return new Bit(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      String number = in.hasToken(JsonToken.VALUE_NUMBER_INT) ? in.getString() : "";
+      return switch (number) {
+        case "0" -> false;
+        case "1" -> true;
+        default -> super.deserialize(in, context);
+      };
     }
   }
 }

@@ -197,7 +197,9 @@ final class StrictScalars extends ValueDeserializerModifier {
       if (!form.isAt(in)) {
         return context.reportInputMismatch(this, "not in the form of its type");
       }
-      Object value = super.deserialize(in, context);
+      Object early =
+          form == Form.TIME ? EarlyDates.read(in.getString(), handledType(), context) : null;
+      Object value = early != null ? early : super.deserialize(in, context);
       return isGuess(value, in) ? context.reportInputMismatch(this, "not a known value") : value;
     }
 

@@ -1,41 +1,99 @@
 package dev.holdfast.runtime.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Calendar;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class OwnJsonTest {
-  record Dated(Map<Date, Integer> byDate) {}
+  record Dated(Map<Date, Integer> byDate, Date date) {}
+
+  record Calendars(Map<Calendar, Calendar> days) {}
 
   record Id(@JsonValue long number) {}
 
+  record Price(@JsonValue BigDecimal euros) {}
+
   record Wrapped(@JsonFormat(shape = Shape.STRING) Id id) {}
 
-  record Flagged(@JsonFormat(shape = Shape.NUMBER) Boolean flag) {}
+  record Priced(@JsonFormat(shape = Shape.STRING) Price price) {}
+
+  record Flagged(
+      @JsonFormat(shape = Shape.NUMBER) Boolean flag,
+      @JsonFormat(shape = Shape.NUMBER) List<Boolean> flags,
+      Boolean bare) {}
+
+  record Bit(@JsonFormat(shape = Shape.NUMBER) boolean bit) {}
 
   static Stream<Record> rareForms() {
+    Date ides = Date.from(Instant.parse("-0043-03-15T00:00:00Z"));
+    Date yearZero = Date.from(Instant.parse("0000-06-01T01:02:03.004Z"));
     return Stream.of(
-        new Dated(Map.of(Date.from(Instant.parse("-0043-03-15T00:00:00Z")), 1)),
-        new Wrapped(new Id(5)),
-        new Flagged(true));
+        new Dated(Map.of(ides, 1, yearZero, 2), ides),
+        new Flagged(true, List.of(false, true), true),
+        new Bit(false));
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @ParameterizedTest
   @MethodSource("rareForms")
   void whatANodeWritesItReads(Record value) {
-    byte[] written = Json.write(value);
+    assertThat(Json.read(Json.write(value), value.getClass())).isEqualTo(value);
+    assertThat(Json.readAnswer(Json.writeForCall(value), value.getClass(), Set.of()))
+        .isEqualTo(value);
+  }
 
-    assertThatThrownBy(() -> Json.read(written, value.getClass()), "the known bug is gone");
+  @Test
+  void soItDoesACalendarBeforeTheYearOne() {
+    String json = "{'days':{'-0043-03-15T00:00:00.000Z':'+0000-01-01T00:00:00.000Z'}}";
+
+    assertThat(Json.write(Json.read(bytes(json), Calendars.class))).isEqualTo(bytes(json));
+  }
+
+  @Test
+  void nothingIsGuessedBesideThoseForms() {
+    for (String day : List.of("-0043-02-30", "-0043-13-01", "-0000-01-01", "-43-03-15")) {
+      assertRefused("{'date':'" + day + "T00:00:00.000Z'}", Dated.class);
+      assertRefused("{'byDate':{'" + day + "T00:00:00.000Z':1}}", Dated.class);
+    }
+    for (String flag : List.of("2", "-1", "1.0", "'1'", "'true'")) {
+      assertRefused("{'flag':" + flag + "}", Flagged.class);
+    }
+    assertRefused("{'bare':1}", Flagged.class);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aWrappedNumberThatIsWrittenAsTextIsRead() {
+    for (Record value :
+        List.<Record>of(new Wrapped(new Id(5)), new Priced(new Price(BigDecimal.TEN)))) {
+      byte[] written = Json.write(value);
+
+      assertThatThrownBy(() -> Json.read(written, value.getClass()), "the known bug is gone");
+    }
     Assumptions.abort("known bug: journal/bugs/some-json-is-written-and-then-refused.md");
+  }
+
+  private static void assertRefused(String json, Class<?> type) {
+    assertThatIllegalArgumentException().as(json).isThrownBy(() -> Json.read(bytes(json), type));
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
   }
 }
