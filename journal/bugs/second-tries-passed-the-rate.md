@@ -9,7 +9,8 @@ During an outage each of a node's pools, of which there are up to four, sent one
 
 **Tests.** `CallsTest.aSecondTryAtAnotherAddressCountsAgainstTheRate` and `ScoutTest.theCallThatBeginsATrialIsTheOneThatIsTriedAgain` were each seen to fail without their half.
 
-**Cost.** The try itself does not wait for its permit, so a single second can still have one request more for each pool, at the other address, and a later second has one less.
-To wait would hold back the call's outcome for longer, and with it the repeat that a timer may need.
+**Still open.** The try itself does not wait for its permit, so a single second can still have one request more for each pool, at the other address, and a later second has one less.
+We tried no fix. To wait would hold back the call's outcome for longer, and with it the repeat that a timer may need, so an approved hold could expire. To try only with a spare permit would never find the new address while failing calls use up the rate.
+`ScoutTest.onePermitOfTheRateSendsOneRequest` is expected to fail.
 
 **A tester's attack, at e7fbcd98.** The tester read the change and found no fault. The rate was not measured on real processes.

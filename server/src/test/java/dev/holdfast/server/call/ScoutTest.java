@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -96,6 +97,29 @@ class ScoutTest {
     assertThat(call("charge")).startsWith("200");
     assertThat(caller.takeSecondTries(destination())).isOne();
     assertThat(caller.takeSecondTries(destination())).isZero();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void onePermitOfTheRateSendsOneRequest() throws Exception {
+    var askedAtFirst = new AtomicInteger();
+    serve(
+        FIRST,
+        _ -> {
+          askedAtFirst.incrementAndGet();
+          return 503;
+        });
+    serve(SECOND, _ -> 200);
+    Destination slow = destination().withRatePerSecond(1);
+    assertThat(caller.start(slow, "/", "charge", "{}").join()).startsWith("503");
+    waitOutPatience();
+    askedAtFirst.set(0);
+
+    // The dispatcher takes one permit for each attempt that it gives to the transport.
+    caller.start(slow, "/", "charge", "{}").join();
+
+    assertThat(askedAtFirst.get() + askedAtSecond.size()).as("the known bug is gone").isEqualTo(2);
+    Assumptions.abort("known bug: journal/bugs/second-tries-passed-the-rate.md");
   }
 
   /** Until the runtime hears that an answer was let go, a timer may pass it. */
