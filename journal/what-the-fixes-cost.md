@@ -29,12 +29,13 @@ The whole run took 1,116, 1,020 and 1,053 seconds of processor time, and then 1,
 
 | what changed | what it means |
 |---|---|
-| The link's version is 6 | Stop every node before you start any on the new build |
+| The link's version is 7 | Stop every node before you start any on the new build |
+| A shard's record [notes its last takeovers](bugs/a-revived-message-passed-for-a-repeat.md) | Each takeover or handover writes to the coordinator once more, and an earlier build cannot read such a record |
 | A node checks the format of a backup | `backup` must be [of the nodes' format](bugs/a-backup-had-its-commands-format.md) |
-| Data folders have format 4, and backups format 5 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
+| Data folders and backups have format 5 | The older ones are read. [An earlier build refuses the new ones](bugs/an-earlier-build-opened-a-later-folder.md), so going back needs a backup that it made |
 | `restore` checks the format of the nodes | It [refuses the nodes of every earlier build](bugs/restore-did-not-ask-the-nodes-format.md) |
 | The marks of nodes and of the coordinator's members are new | The first start costs what a reboot does ([021](bugs/021-old-disk-with-its-run-folder.md)) |
-| The report for a rebuild has format 2 | `rebuild-coordinator` must be of the nodes' build |
+| The report for a rebuild has format 3 | `rebuild-coordinator` must be of the nodes' build |
 
 ## Availability
 

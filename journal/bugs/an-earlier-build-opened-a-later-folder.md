@@ -1,6 +1,6 @@
 # An earlier build opened a later build's data
 
-**Fixed.** The formats of data folders and of backups were raised, and are now 4 and 5. The formats before are still read, and a folder is raised as it is opened.
+**Fixed.** The formats of data folders and of backups were raised, and are now both 5. The formats before are still read, and a folder is raised as it is opened.
 
 **How it showed.** A review found that the rows of [idempotency keys](014-another-body-gets-the-first-answer.md), the log and the history of schemas had changed with no version raised. By its code, an earlier build
 would answer a true repeat with 422. On real processes it did not get so far, and stopped with a stack trace.

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param lossEpoch the last epoch that began so, or 0. What was durable before it may be gone.
  * @param provisional a rebuild made the record, and no owner has been established under it. It may
  *     name the wrong voters, so it is no reason to forget a record or to delete a copy (R6).
+ * @param forks the latest that owners have noted, newest first (D10)
  */
 public record ShardRecord(
     int shard,
@@ -39,7 +40,11 @@ public record ShardRecord(
     List<ReplicaId> next,
     @Nullable LogPoint waiver,
     long lossEpoch,
-    boolean provisional) {
+    boolean provisional,
+    List<Fork> forks) {
+  /** Every node keeps every record, so older forks are forgotten. */
+  public static final int FORKS_MAX = 8;
+
   private static final int NO_WAIVER = 0;
 
   /** Only earlier builds wrote this. */
@@ -47,10 +52,13 @@ public record ShardRecord(
 
   private static final int WAIVER = 2;
 
+  /** Is added to the waiver's tag, so that the records of earlier builds read as they are. */
+  private static final int HAS_FORKS = 4;
+
   /** A new shard's record. The first voter gets the first chance to claim it. */
   public static ShardRecord initial(int shard, List<ReplicaId> voters) {
     return new ShardRecord(
-        shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), null, 0, false);
+        shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), null, 0, false, List.of());
   }
 
   /** T1. */
@@ -65,7 +73,25 @@ public record ShardRecord(
         next,
         waiver,
         lossEpoch,
-        provisional);
+        provisional,
+        forks);
+  }
+
+  /** D10. */
+  public ShardRecord noting(Fork fork) {
+    List<Fork> latest = Stream.concat(Stream.of(fork), forks.stream()).limit(FORKS_MAX).toList();
+    return new ShardRecord(
+        shard,
+        version + 1,
+        epoch,
+        owner,
+        voters,
+        planned,
+        next,
+        waiver,
+        lossEpoch,
+        provisional,
+        latest);
   }
 
   /** C1; an empty plan calls the change off. */
@@ -122,7 +148,8 @@ public record ShardRecord(
         List.of(),
         best,
         epoch + 1,
-        provisional);
+        provisional,
+        forks);
   }
 
   public boolean lossAccepted() {
@@ -137,7 +164,7 @@ public record ShardRecord(
   /** Ends the operator's waiver, so that it cannot excuse a later loss, and confirms a rebuild. */
   public ShardRecord recovered() {
     return new ShardRecord(
-        shard, version + 1, epoch, owner, voters, planned, next, null, lossEpoch, false);
+        shard, version + 1, epoch, owner, voters, planned, next, null, lossEpoch, false, forks);
   }
 
   /**
@@ -145,7 +172,7 @@ public record ShardRecord(
    * emptied, since that disk may hold a newer record than this one. An operator's waiver ends,
    * since the shard may have recovered, and served, without any disk's having heard of it. A plan
    * that counts on such a seat is called off, since it could give a majority to nodes that run
-   * without their volumes (R6).
+   * without their volumes (R6). The forks go, since they may be those of a second history (D7).
    */
   public ShardRecord rebuilt(Generation generation, Predicate<ReplicaId> hasReported) {
     UnaryOperator<List<ReplicaId>> checked =
@@ -163,7 +190,8 @@ public record ShardRecord(
         checked.apply(next),
         null,
         lossEpoch,
-        true);
+        true,
+        List.of());
   }
 
   /** The voters, with {@code newcomer} in the seat of {@code leaving}'s node. */
@@ -211,17 +239,26 @@ public record ShardRecord(
   }
 
   public static ShardRecord read(Decoder in) {
+    int shard = in.count();
+    long version = in.number();
+    long epoch = in.number();
+    Peer owner = in.flag() ? Peer.read(in) : null;
+    List<ReplicaId> voters = in.list(ReplicaId::read);
+    List<ReplicaId> planned = in.list(ReplicaId::read);
+    List<ReplicaId> next = in.list(ReplicaId::read);
+    int tag = in.tag();
     return new ShardRecord(
-        in.count(),
+        shard,
+        version,
+        epoch,
+        owner,
+        voters,
+        planned,
+        next,
+        readWaiver(tag & ~HAS_FORKS, in),
         in.number(),
-        in.number(),
-        in.flag() ? Peer.read(in) : null,
-        in.list(ReplicaId::read),
-        in.list(ReplicaId::read),
-        in.list(ReplicaId::read),
-        readWaiver(in),
-        in.number(),
-        in.flag());
+        in.flag(),
+        (tag & HAS_FORKS) == 0 ? List.of() : in.list(Fork::read));
   }
 
   public void write(Encoder out) {
@@ -230,15 +267,18 @@ public record ShardRecord(
       owner.write(out);
     }
     out.list(voters, ReplicaId::write).list(planned, ReplicaId::write).list(next, ReplicaId::write);
-    out.tag(waiver == null ? NO_WAIVER : WAIVER);
+    out.tag((waiver == null ? NO_WAIVER : WAIVER) | (forks.isEmpty() ? 0 : HAS_FORKS));
     if (waiver != null) {
       waiver.write(out);
     }
     out.number(lossEpoch).flag(provisional);
+    if (!forks.isEmpty()) {
+      out.list(forks, Fork::write);
+    }
   }
 
-  private static @Nullable LogPoint readWaiver(Decoder in) {
-    return switch (in.tag()) {
+  private static @Nullable LogPoint readWaiver(int tag, Decoder in) {
+    return switch (tag) {
       case NO_WAIVER -> null;
       case WAIVER_OF_ANY_LOG -> LogPoint.ORIGIN;
       case WAIVER -> LogPoint.read(in);
@@ -248,7 +288,17 @@ public record ShardRecord(
 
   private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
     return new ShardRecord(
-        shard, version + 1, epoch, owner, voters, planned, next, waiver, lossEpoch, provisional);
+        shard,
+        version + 1,
+        epoch,
+        owner,
+        voters,
+        planned,
+        next,
+        waiver,
+        lossEpoch,
+        provisional,
+        forks);
   }
 
   private static List<ReplicaId> reseat(List<ReplicaId> seats, ReplicaId successor) {

@@ -1,10 +1,12 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,12 +208,29 @@ final class Claimant implements Role {
     Report best = Takeover.best(record, reports);
     if (Takeover.allows(end, record, reports, host.roster())) {
       replica.onOwnerProven();
-      var owner = new Owner(replica);
+      if (record.lossAccepted()) {
+        record.forks().forEach(this::cutDiscardedTail);
+      }
+      boolean forks = end.position() > 0 && Takeover.proves(end, record, reports, host.roster());
+      var owner = new Owner(replica, forks ? new Fork(end, record.epoch()) : null);
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
     } else if (borrower == null && Takeover.allows(best.end(), record, reports, host.roster())) {
       borrower = new Borrower(replica, this, lenderOf(best));
       borrower.begin();
+    }
+  }
+
+  /**
+   * D10. An old disk may hold entries that a takeover has discarded since. If they came back, their
+   * messages would be numbered below some that have been accepted, and would pass for repeats.
+   */
+  private void cutDiscardedTail(Fork fork) {
+    ShardLog log = replica.copy.log();
+    if (log.endPoint().epoch() < fork.epoch()
+        && log.contains(fork.after())
+        && fork.after().position() >= replica.copy.durable()) {
+      replica.copy.truncateAfter(fork.after().position());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
@@ -18,6 +19,9 @@ final class ReplicaChange {
   private final Replica replica;
   private final Shippers shippers;
 
+  /** What this owner notes once it is established, if its takeover proved it (D10). */
+  private final @Nullable Fork fork;
+
   /** Each node's last run whose disk got no seat, because a later run had another disk. */
   private final Map<NodeId, Long> refusedRuns = new HashMap<>();
 
@@ -30,9 +34,10 @@ final class ReplicaChange {
   /** The newest version of the record that is known to be on this node's own disk. */
   private long savedVersion;
 
-  ReplicaChange(Replica replica, Shippers shippers, long barrier) {
+  ReplicaChange(Replica replica, Shippers shippers, long barrier, @Nullable Fork fork) {
     this.replica = replica;
     this.shippers = shippers;
+    this.fork = fork;
     electorates = replica.record().electorates();
     jointFrom = barrier;
     savedVersion = replica.record().version(); // The claimant has synced since it won.
@@ -87,6 +92,8 @@ final class ReplicaChange {
     ShardRecord record = replica.record();
     if (record.isRecovering()) {
       propose(record.recovered());
+    } else if (fork != null && !record.forks().contains(fork)) {
+      propose(record.noting(fork));
     } else if (!record.planned().isEmpty() && newcomersHaveCaughtUp(record)) {
       // C2. From before asking: the record may change long before this owner hears that it has.
       ShardRecord joint = record.joint();

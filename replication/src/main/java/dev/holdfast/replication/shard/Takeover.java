@@ -45,6 +45,21 @@ final class Takeover {
     return true;
   }
 
+  /**
+   * Whether a trusted majority shows that nothing after {@code end} was ever durable. Unproven
+   * disks do not: they may all have gone back in time, and the newer ones may yet be put back.
+   */
+  static boolean proves(
+      LogPoint end, ShardRecord record, Collection<Report> reports, Roster roster) {
+    return !record.isRecovering()
+        && record.electorates().stream()
+            .allMatch(voters ->
+                voters.stream()
+                        .filter(it -> wordOf(it, end, reports, roster) == Trust.TRUSTED)
+                        .count()
+                    > voters.size() / 2);
+  }
+
   /** The voter with the best log; of equals, the first in the record. */
   static Report best(ShardRecord record, Collection<Report> reports) {
     List<NodeId> electors = record.electors();

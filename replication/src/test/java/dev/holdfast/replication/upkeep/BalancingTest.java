@@ -164,7 +164,17 @@ class BalancingTest {
     ShardRecord old = map.record(0);
     var shut =
         new ShardRecord(
-            0, old.version() + 1, 9, null, old.voters(), List.of(), List.of(), null, 0, true);
+            0,
+            old.version() + 1,
+            9,
+            null,
+            old.voters(),
+            List.of(),
+            List.of(),
+            null,
+            0,
+            true,
+            List.of());
     map.learn(shut);
     List<Member> grown = withLarge(members(6).reversed(), 1);
 

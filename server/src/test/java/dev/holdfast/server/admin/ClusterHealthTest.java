@@ -197,7 +197,8 @@ class ClusterHealthTest {
   @Test
   void aMajorityIsNotLostAfterARebuildWhileAnyNodeThatMayHoldACopyIsSilent() {
     ShardRecord rebuilt =
-        new ShardRecord(0, 0, 9, null, RECORD.voters(), List.of(), List.of(), null, 0, true);
+        new ShardRecord(
+            0, 0, 9, null, RECORD.voters(), List.of(), List.of(), null, 0, true, List.of());
     var empty = new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, false);
     Stream.of("a", "b", "c").forEach(name -> reports(name, empty));
     Stream.of("d", "e").forEach(this::join);

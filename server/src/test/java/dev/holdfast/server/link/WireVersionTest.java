@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import io.netty.buffer.Unpooled;
@@ -31,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WireVersionTest {
   /** One for each version, from the second. Add to these, and change none. */
   private static final List<String> FINGERPRINTS =
-      List.of("d9666743", "4203c645", "bac3a178", "9911236c", "dc5c485b");
+      List.of("d9666743", "4203c645", "bac3a178", "9911236c", "dc5c485b", "dcb6fad7");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
@@ -104,7 +106,9 @@ class WireVersionTest {
       case Class<?> kind when kind == byte[].class -> new byte[] {(byte) number};
       case Class<?> kind when kind == String.class -> "n" + number;
       case Class<?> kind when kind == ShardRecord.class ->
-          ShardRecord.initial(number, List.of(PEER.replica())).claimedBy(PEER);
+          ShardRecord.initial(number, List.of(PEER.replica()))
+              .claimedBy(PEER)
+              .noting(new Fork(new LogPoint(1, 2), 3));
       case Class<?> kind when kind.isEnum() -> kind.getEnumConstants()[1];
       case Class<?> kind when kind.isRecord() -> recordOf(kind, number);
       default -> throw new AssertionError("no sample of " + type);

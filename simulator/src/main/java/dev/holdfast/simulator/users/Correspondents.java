@@ -8,6 +8,7 @@ import dev.holdfast.runtime.app.Json;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.mail.Mail;
+import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +33,12 @@ public final class Correspondents {
 
   public void leave() {
     writing = false;
+  }
+
+  /** Asks one node, once, to have a mailbox send a note. */
+  public Errand sendNote(Machine node, String from, String to) {
+    var request = new Internet.Request("POST", "/mailboxes/" + from + "/notes/" + to, "", null);
+    return new Errand(internet, request, _ -> true, _ -> {}).sendTo(node);
   }
 
   /** Reads every mailbox, which lets time pass. */

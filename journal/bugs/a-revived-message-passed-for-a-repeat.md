@@ -1,0 +1,35 @@
+# A revived message passed for a repeat
+
+**Fixed in part.** An accepted loss now cuts off the entries that a later takeover is known to have discarded (D10), so their messages do not come back.
+**Still open:** the coordinator has no note of that takeover, or an earlier accepted loss gave the entries up.
+
+**How it showed.** An owner in epoch 4 had an entry that was not durable, with the message (4, 443), when its shard's disks were copied. It was killed. Epoch 5 went on without the entry,
+and a receiver in another shard accepted messages up to (5, 171). Then the disks went back to the copies, and an operator accepted the loss. The entry became part of the shard's history and its message was sent,
+but the receiver acknowledged it as a repeat. So the sender's state said "sent", and the message was never handled.
+
+**Found by** the simulator's sweep with `--losses` at e5fba434. Seed 6102746 broke `MESSAGES_OUTLIVE_A_LOSS`, as the only one of 3,000 from 6100001.
+
+**The cause.** A receiver keeps only the highest number from each sender. That is enough if a loss only takes turns away, but this one also brought back a turn that nobody had seen.
+
+**The fix.** Once an owner is established, it notes in the shard's record where the log that it took ended. A claimant under a waiver cuts off what earlier epochs wrote after such a fork.
+A fork is noted only if a trusted majority proved the log complete, so what is cut off was never confirmed. That proof is as good as the marks (D2): after machines have gone back together with their memory, it can be wrong about
+writes that the shard has already lost.
+
+**What would not do.** We built two smaller fixes first.
+
+| attempt | how it failed |
+|---|---|
+| The receiver keeps the highest number of each tenure, and handles a message that it has never accepted | The story's notes were handled in the order 1, 3, 2, 4. In the seed, letter 1645 was handled after letter 2183, and its question had been answered in epoch 5 already |
+| Under a waiver, the claimant cuts off all that it does not know to be durable, if a later epoch was claimed | A disk learns late that an entry is durable, so this threw away confirmed writes. It broke eight of `RebuildStoriesTest`, and the story of a message that was confirmed just before the takeover |
+
+**Why the rest stays open.** No fork is known if eight more have been noted since, if the coordinator was rebuilt, if the takeover rested on unproven disks, or if its owner was replaced before it could write the note.
+Every node keeps every record, so the list needs a bound, and an owner that waited for its note could not serve without the coordinator. Writes that an earlier loss gave up may be in the old disk's store, where nothing can cut them off.
+Their messages can then only be dropped or be handled out of order.
+
+**The tests.** `RevivedMessageStoriesTest` depends on no seed. Its story `norIfMoreOwnersHaveFollowedThanTheRecordRemembers` shows the open part, and two others show that confirmed writes are kept. The model has no forks.
+Any further write shifts a seed's draws, so the seed passes even with the first attempt. We therefore also ran it with what the receiver or the coordinator remembers kept outside the cluster, which leaves its history as it was until the loss.
+Then it fails with the first attempt, and passes with the fix.
+
+**The cost.** Each takeover or handover writes to the coordinator once more. No request waits for that, but a move or another handover can. A record grows by up to eight forks of three numbers each.
+The link's version is 7, data folders have format 5, and a rebuild's report has format 3, so every node must stop for this upgrade. Earlier records and folders are read as they are.
+If a claimant crashes with the cut on its disk and the barrier not, and no other copy reaches the waiver, `accept-loss` must be run again. We did not measure the cost in time.
