@@ -58,7 +58,7 @@ public final class Service {
   CallTransport.Outcome receive(CallTransport.Attempt attempt) {
     attempts++;
     if (handler == null) {
-      return new CallTransport.Failed("the test's service is down");
+      return new CallTransport.Failed(CallTransport.Failure.UNSENT, "the test's service is down");
     }
     byte[] answer = answersByKey.get(attempt.idempotencyKey());
     if (answer == null) {

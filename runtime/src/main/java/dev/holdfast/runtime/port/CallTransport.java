@@ -70,12 +70,30 @@ public interface CallTransport {
   /** How an attempt ended. */
   sealed interface Outcome {}
 
-  /** The service sent a whole response, of any status. */
+  /** The service sent a whole response of any status, or at least the status of a refusal. */
   record Answered(int status, byte[] body) implements Outcome {}
 
   /** The body grew beyond {@link #ANSWER_BYTES_MAX}, and was thrown away. */
   record Oversized(int status) implements Outcome {}
 
-  /** No whole response came. The service may or may not have acted. */
-  record Failed(String reason) implements Outcome {}
+  /** No response came that can be used. The reason is for people, and the kind for the runtime. */
+  record Failed(Failure kind, String reason) implements Outcome {}
+
+  /** What the transport can show about an attempt that failed. */
+  enum Failure {
+    /** The service never got the request: no connection, a refused stream, or nothing written. */
+    UNSENT,
+
+    /**
+     * The request was written and timed out. The transport's thread ran all the while, and nothing
+     * had come when it last read the socket.
+     */
+    SILENT,
+
+    /**
+     * Anything else, so an answer may have been missed: the connection or stream broke, the answer
+     * was cut short, dropped or unusable, or the transport's thread stood still for 300 ms.
+     */
+    BROKEN
+  }
 }

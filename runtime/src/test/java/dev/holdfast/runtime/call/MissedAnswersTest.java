@@ -119,7 +119,7 @@ class MissedAnswersTest {
 
   private static void drop(Rig.Call call) {
     assertThat(call.attempt().room().tryHold(100 << 20)).isFalse();
-    call.done().accept(new CallTransport.Failed("no room"));
+    call.done().accept(new CallTransport.Failed(CallTransport.Failure.BROKEN, "no room"));
   }
 
   private void fillSlots() {

@@ -59,7 +59,9 @@ class SlowTransportTest {
 
   @Test
   void aServiceThatRefusesConnectionsDelaysATimerByLessThanASecond() {
-    rig.service = call -> call.done().accept(new CallTransport.Failed("refused"));
+    rig.service =
+        call ->
+            call.done().accept(new CallTransport.Failed(CallTransport.Failure.UNSENT, "refused"));
     takeOverWithoutAConnection();
     rig.passMillis(900);
 
@@ -69,7 +71,10 @@ class SlowTransportTest {
   @Test
   void norDoesDiallingAgainAfterARefusalCount() {
     takeOverWithoutAConnection();
-    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.UNSENT, "refused"));
     rig.passMillis(900);
 
     assertThat(lines).containsExactly("expiry");
@@ -79,7 +84,10 @@ class SlowTransportTest {
   @Test
   void anApprovalBehindASlowDialAfterARefusalStillComesBeforeItsTimer() {
     takeOverWithoutAConnection();
-    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.UNSENT, "refused"));
     rig.passMillis(1500);
     rig.connecting = false;
     rig.calls.getLast().answer(200, "approved");
@@ -124,7 +132,10 @@ class SlowTransportTest {
   void aFailureOfLongAgoDoesNotMakeConnectingCount() {
     rig.takeOver(rig.b);
     rig.turn("other", thing -> thing.calls.post("/", "first"));
-    rig.calls.removeFirst().done().accept(new CallTransport.Failed("refused"));
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.UNSENT, "refused"));
     rig.takeOver(rig.a);
     rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(60_000);
@@ -207,7 +218,10 @@ class SlowTransportTest {
     charge();
     rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
     rig.passMillis(11_000);
-    rig.calls.removeFirst().done().accept(new CallTransport.Failed("timed out"));
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.SILENT, "timed out"));
     rig.settle();
     rig.unreadSinceNanos = OptionalLong.empty();
     rig.service = call -> call.answer(200, "approved");

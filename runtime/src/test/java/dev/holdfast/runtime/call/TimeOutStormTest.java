@@ -180,7 +180,7 @@ class TimeOutStormTest {
   private void end(Rig.Call call, boolean lost) {
     if (lost) {
       assertThat(call.attempt().room().tryHold(100 << 20)).isFalse();
-      call.done().accept(new CallTransport.Failed("no room"));
+      call.done().accept(new CallTransport.Failed(CallTransport.Failure.BROKEN, "no room"));
     } else {
       call.answer(200, "ok");
     }

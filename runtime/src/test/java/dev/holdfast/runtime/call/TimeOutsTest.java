@@ -216,7 +216,10 @@ class TimeOutsTest {
   void anAttemptThatTimesOutAsTheNodeWakesIsRepeatedBeforeTimersFire() {
     charge();
     rig.standStill(Duration.ofSeconds(15));
-    rig.calls.removeFirst().done().accept(new CallTransport.Failed("timed out"));
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.SILENT, "timed out"));
     rig.settle();
 
     rig.service = call -> call.answer(200, "approved");
@@ -366,7 +369,8 @@ class TimeOutsTest {
     backlog(600);
     charge();
     rig.leap(Duration.ofSeconds(15));
-    rig.calls.forEach(call -> call.done().accept(new CallTransport.Failed("timed out")));
+    rig.calls.forEach(call ->
+        call.done().accept(new CallTransport.Failed(CallTransport.Failure.SILENT, "timed out")));
     rig.calls.clear();
     rig.passMillis(100);
     rig.calls.removeFirst().answer(200, "approved");

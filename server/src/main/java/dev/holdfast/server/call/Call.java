@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
@@ -185,7 +186,7 @@ final class Call {
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
   void fail(String reason) {
-    giveUp(new Failed(reason));
+    giveUp(new Failed(Failure.BROKEN, reason));
   }
 
   void fail(Throwable cause) {

@@ -75,7 +75,7 @@ final class Caller implements AutoCloseable {
     return switch (outcome) {
       case Answered(int status, byte[] body) -> status + " " + new String(body, UTF_8);
       case Oversized(int status) -> "oversized " + status;
-      case Failed(String reason) -> "failed: " + reason;
+      case Failed(_, String reason) -> "failed: " + reason;
     };
   }
 }

@@ -79,7 +79,8 @@ public final class Provider implements CallTransport {
           long timeout = attempt.destination().timeout().toNanos();
           scheduler.after(
               Math.min(delay, timeout),
-              () -> done.accept(delay < timeout ? outcome : new Failed("timed out")));
+              () ->
+                  done.accept(delay < timeout ? outcome : new Failed(Failure.SILENT, "timed out")));
         });
   }
 
@@ -110,7 +111,7 @@ public final class Provider implements CallTransport {
 
   private Outcome handle(Attempt attempt) {
     if (dice.chance(failureRate / 2)) {
-      return new Failed("connection refused");
+      return new Failed(Failure.UNSENT, "connection refused");
     }
     String body = new String(attempt.body(), UTF_8);
     JsonNode json = Answer.parse(body);
@@ -124,7 +125,9 @@ public final class Provider implements CallTransport {
         attempt.path().equals("/charges") ? charge(subject, json) : refund(subject, json);
     remember(attempt.idempotencyKey(), new Call(subject, body));
     if (dice.chance(failureRate)) {
-      return dice.chance(0.5) ? new Failed("connection reset") : new Answered(500, new byte[0]);
+      return dice.chance(0.5)
+          ? new Failed(Failure.BROKEN, "connection reset")
+          : new Answered(500, new byte[0]);
     }
     return new Answered(
         status.equals("undecided") ? 503 : 200,
