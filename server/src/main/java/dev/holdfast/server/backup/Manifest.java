@@ -20,7 +20,7 @@ public record Manifest(
     String pinned,
     String schemas,
     List<Shard> shards) {
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   /** The formats since this one have only added kinds of row. */
   static final int OLDEST_FORMAT = 2;

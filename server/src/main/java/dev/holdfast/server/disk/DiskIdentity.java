@@ -14,12 +14,12 @@ import java.util.zip.CRC32C;
  * so that a flipped bit is not taken for another cluster, another disk or a newer format.
  */
 record DiskIdentity(String clusterId, NodeId node, long disk) {
-  private static final String FORMAT = "holdfast data folder, format 5\n";
+  private static final String FORMAT = "holdfast data folder, format 6\n";
 
-  /** Formats 2 to 5 only added kinds of record and row, so an earlier folder is read as it is. */
+  /** Formats 2 to 6 only added kinds of record and row, so an earlier folder is read as it is. */
   private static final Pattern FIELDS =
       Pattern.compile(
-          "holdfast data folder, format [1-5]\ncluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
+          "holdfast data folder, format [1-6]\ncluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
 
   private static final int CHECKSUM_LINE_BYTES = checksumLine(new byte[0]).length();
 

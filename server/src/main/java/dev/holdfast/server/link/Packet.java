@@ -25,7 +25,7 @@ record Packet(Kind kind, List<byte[]> frames) {
   static final int MAGIC = 0x48_46_4C_4B; // "HFLK"
 
   /** Covers all that nodes say to each other, the frames too. Any change to that must raise it. */
-  static final short VERSION = 7;
+  static final short VERSION = 8;
 
   /** A packet takes no more frames once it is this large. */
   static final int FULL_BYTES = 256 << 10;

@@ -67,19 +67,19 @@ class DataFolderTest {
 
     assertSameDisk();
 
-    assertThat(Files.readString(identity)).startsWith("holdfast data folder, format 5\n");
+    assertThat(Files.readString(identity)).startsWith("holdfast data folder, format 6\n");
     assertSameDisk();
   }
 
   @Test
   void aFolderOfANewerFormatIsRefused() throws IOException {
-    String newer = "holdfast data folder, format 6\n";
+    String newer = "holdfast data folder, format 7\n";
     Files.writeString(
         data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
         .isInstanceOf(RefusedException.class)
-        .hasMessageContaining("format 6");
+        .hasMessageContaining("format 7");
   }
 
   @Test
