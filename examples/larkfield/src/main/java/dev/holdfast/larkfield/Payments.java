@@ -1,10 +1,12 @@
 package dev.holdfast.larkfield;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -19,7 +21,8 @@ sealed interface Payments {
   /** The setting for how many calls a shard may have unanswered before new holds get 429. */
   String BACKLOG = "payments.backlog";
 
-  void charge(Hold hold);
+  /** Returns the calls that it has started, for the hold's expiry to guard. */
+  List<Call> charge(Hold hold);
 
   /** Cancels an ended hold's charge, whichever of the two reaches the provider first. */
   void refund(Hold hold);
@@ -64,9 +67,9 @@ sealed interface Payments {
 
   record On(String show, Calls<Charge> charges, Calls<Refund> refunds) implements Payments {
     @Override
-    public void charge(Hold hold) {
-      charges.post(
-          "/charges", new Charge(show, hold.id(), hold.buyer(), hold.seats(), hold.heldAt()));
+    public List<Call> charge(Hold hold) {
+      var charge = new Charge(show, hold.id(), hold.buyer(), hold.seats(), hold.heldAt());
+      return List.of(charges.start("/charges", charge));
     }
 
     @Override
@@ -78,7 +81,9 @@ sealed interface Payments {
   /** Nobody is charged, so a hold lasts until it expires or is released. */
   record Off() implements Payments {
     @Override
-    public void charge(Hold hold) {}
+    public List<Call> charge(Hold hold) {
+      return List.of();
+    }
 
     @Override
     public void refund(Hold hold) {}

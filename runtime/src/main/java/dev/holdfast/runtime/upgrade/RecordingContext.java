@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.upgrade;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
@@ -96,6 +97,11 @@ final class RecordingContext implements Context {
       }
 
       @Override
+      public void set(String timer, Duration delay, List<Call> guarded) {
+        refuse();
+      }
+
+      @Override
       public void cancel(String timer) {
         refuse();
       }
@@ -113,7 +119,9 @@ final class RecordingContext implements Context {
         Kind.CALLS,
         name,
         () -> List.of(Codec.of(requestType).schema(), AnswerSchema.of(answerType).schema()));
-    return (_, _) -> refuse();
+    return (_, _) -> {
+      throw refusal();
+    };
   }
 
   @Override
@@ -174,7 +182,11 @@ final class RecordingContext implements Context {
   }
 
   private static void refuse() {
-    throw new IllegalStateException("a constructor may not change or send anything");
+    throw refusal();
+  }
+
+  private static IllegalStateException refusal() {
+    return new IllegalStateException("a constructor may not change or send anything");
   }
 
   private static final class EmptyCell<V> implements Cell<V> {
