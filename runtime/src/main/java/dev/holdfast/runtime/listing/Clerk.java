@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.listing;
 
-import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
@@ -10,17 +9,10 @@ import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link Lister} for one shard. It reads only the store, which holds nothing that can be
@@ -29,24 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class Clerk {
   private static final int WAITING_MAX = 64;
 
-  /**
-   * Deleted objects leave rows behind, so there is no telling how far the next id lies. A page ends
-   * after this many scans of the store, however few ids it has.
-   */
-  static final int SCANS_PER_PAGE_MAX = 256;
-
-  private static final int ROWS_PER_SCAN = 128;
-
-  /**
-   * The answer to a question.
-   *
-   * @param lastId the last object that was looked at, or null if the shard has no more
-   * @param scans how many that took
-   */
-  record Found(List<String> ids, @Nullable String lastId, int scans) {}
-
   private final ObjectHost host;
   private final ArrayDeque<Question> waiting = new ArrayDeque<>(0);
+
+  /** Whether a worker is reading the page of the first question that waits. */
+  private boolean reading;
 
   /** Makes the clerk of the shard that {@code host} runs. */
   public Clerk(ObjectHost host) {
@@ -58,31 +37,43 @@ public final class Clerk {
     if (waiting.size() == WAITING_MAX) {
       done.accept(Miss.REFUSED);
     } else {
-      waiting.add(new Question(request, host.tenure().durable(), done));
+      waiting.add(new Question(request, PageQuery.read(request), host.tenure().durable(), done));
       advanced();
     }
   }
 
-  /** Runs the questions that the store has caught up with. */
+  /** Reads the next question's page, once the store has caught up with it. */
   public void advanced() {
-    while (!waiting.isEmpty() && waiting.peek().position <= host.tenure().folded()) {
-      Question question = waiting.remove();
-      host.offer(question.request.object(), question);
+    Question next = waiting.peek();
+    if (!reading && next != null && next.position <= host.tenure().folded()) {
+      reading = true;
+      host.read(store -> Json.write(new PageScan(next.query).read(store)), this::onRead);
     }
   }
 
   /** G4: fails the questions that still wait. */
   public void fence() {
     while (!waiting.isEmpty()) {
-      waiting.remove().abandoned();
+      waiting.remove().done.accept(Miss.UNKNOWN);
     }
   }
 
-  private record Question(ObjectRequest request, long position, Consumer<Outcome> done)
+  private void onRead(byte[] page) {
+    reading = false;
+    Question question = waiting.remove();
+    host.offer(question.request.object(), new Answer(question.request, page, question.done));
+    advanced();
+  }
+
+  private record Question(
+      ObjectRequest request, PageQuery query, long position, Consumer<Outcome> done) {}
+
+  /** A page leaves through a turn, so that it waits at the gate like any read (G3). */
+  private record Answer(ObjectRequest request, byte[] page, Consumer<Outcome> done)
       implements ErrandEvent {
     @Override
     public void run(Turn turn) {
-      answer(turn, new Response(200, Json.write(find(turn, PageQuery.read(request)))));
+      answer(turn, new Response(200, page));
     }
 
     @Override
@@ -97,45 +88,11 @@ public final class Clerk {
 
     @Override
     public int weightBytes() {
-      return request.weightBytes();
+      return request.weightBytes() + page.length;
     }
 
     private void answer(Turn turn, Response response) {
       turn.emit(() -> done.accept(new Outcome.Answered(response)));
     }
-  }
-
-  /** Each scan leaps past the rows in which the last ended, so a large object costs only one. */
-  private static Found find(Turn turn, PageQuery query) {
-    Key type = Layout.OBJECTS.name(query.type());
-    Key from = query.afterId().isEmpty() ? type : type.name(query.afterId()).end();
-    var ids = new ArrayList<String>();
-    String decided = query.afterId(); // Every object up to this one is listed, or has no state.
-    String current = decided;
-    for (int scans = 1; scans <= SCANS_PER_PAGE_MAX; scans++) {
-      Rows rows = turn.state().scan(from, type.end(), ROWS_PER_SCAN);
-      int part = 0;
-      for (Map.Entry<Key, byte[]> row : rows.list()) {
-        Decoder key = row.getKey().after(type);
-        String id = key.text();
-        part = key.tag();
-        if (!id.equals(current)) {
-          decided = current;
-          current = id;
-        }
-        if (!id.equals(decided) && Layout.Part.isOwnState(part)) {
-          decided = id;
-          ids.add(id);
-          if (ids.size() == query.limit()) {
-            return new Found(ids, id, scans);
-          }
-        }
-      }
-      if (!rows.isFull()) {
-        return new Found(ids, null, scans);
-      }
-      from = (current.equals(decided) ? type.name(current) : type.name(current).tag(part)).end();
-    }
-    return new Found(ids, decided, SCANS_PER_PAGE_MAX);
   }
 }

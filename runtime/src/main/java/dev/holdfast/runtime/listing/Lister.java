@@ -38,7 +38,7 @@ public final class Lister {
   /** Goes on from where {@code query} says, until the page is full or there are no more. */
   public void fill(PageQuery query) {
     boolean more = query.shard() < map.shardCount();
-    boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX || scans >= Clerk.SCANS_PER_PAGE_MAX;
+    boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX || scans >= PageScan.SCANS_PER_PAGE_MAX;
     if (!more || query.limit() == 0 || isSpent) {
       done.accept(new Response(200, Json.write(new Page(ids, more ? query.cursor() : null))));
     } else {
@@ -51,7 +51,7 @@ public final class Lister {
       done.accept(answer.retryable() ? answer : Problems.HANDLER_FAILED);
       return;
     }
-    var found = Json.read(answer.body(), Clerk.Found.class);
+    var found = Json.read(answer.body(), PageScan.Found.class);
     ids.addAll(found.ids());
     scans += found.scans();
     int left = query.limit() - found.ids().size();

@@ -9,11 +9,15 @@ import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Layout.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ListerTest {
   private static final int SCANS_PER_PAGE_MAX = 512;
@@ -43,6 +47,33 @@ class ListerTest {
     }
 
     assertThat(listAll()).hasSize(all.size() + 1).containsAll(all);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127, 1", "0, 200"})
+  void anObjectWhoseStateMovesFromAMapToACellDuringAPageIsListed(int rowsBefore, int senders) {
+    store("a", Part.CELL, rowsBefore);
+    store("b", Part.INBOX, senders);
+    store("b", Part.MAP, 1);
+    Key map = Part.MAP.of(new ObjectAddress("thing", "b"));
+    rig.store.beforeScan =
+        () -> {
+          if (rig.store.scannedFrom.contains(Layout.OBJECTS.name("thing"))) {
+            rig.store.deleteRange(map.bytes(), map.end().bytes());
+            store("b", Part.CELL, 1);
+          }
+        };
+
+    assertThat(listAll()).containsOnlyOnce("b");
+  }
+
+  @Test
+  void aPageLeapsOverTheStateOfALargeObject() {
+    store("a", Part.MAP, 50_000);
+    store("b", Part.MAP, 1);
+
+    assertThat(listAll()).containsExactly("a", "b");
+    assertThat(rig.store.rowsScanned).isLessThan(200);
   }
 
   private void store(String id, Part part, int rows) {

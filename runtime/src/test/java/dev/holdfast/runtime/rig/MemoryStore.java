@@ -25,6 +25,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
 
   public boolean broken;
   public Consumer<Key> beforeGet = _ -> {};
+  public Runnable beforeScan = () -> {};
   private final TreeMap<Key, byte[]> rows = new TreeMap<>();
 
   public int count(Key prefix) {
@@ -57,6 +58,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    beforeScan.run();
     scannedFrom.add(new Key(from));
     scannedTo.merge(new Key(from), new Key(to), (a, b) -> a.isBelow(b) ? b : a);
     long bytes = 0;
