@@ -48,7 +48,7 @@ public sealed interface Feed<V, C> {
    * {@code {"from":7,"version":9,"changes":[…,…]}} for all that followed the watcher's version.
    *
    * @param apply returns the view after a change. It runs on relays, so it must depend on nothing
-   *     but its arguments.
+   *     but its arguments. It may keep and change both.
    */
   static <V, C> Feed<V, C> json(
       String name, Class<V> viewType, Class<C> changeType, BiFunction<V, C, V> apply) {
@@ -71,7 +71,7 @@ public sealed interface Feed<V, C> {
    * watchers are disconnected.
    */
   interface Copy<C> {
-    /** Brings the copy up by one version. */
+    /** Brings the copy up by one version. It may keep {@code change}, and alter it. */
     void apply(C change);
 
     /** Encodes the whole view, which is at {@code version}. */
@@ -81,7 +81,8 @@ public sealed interface Feed<V, C> {
      * Encodes what a watcher at {@code from} needs to reach {@code version}.
      *
      * @param changes all that lie between the two, in order. The copy reflects them already, either
-     *     by {@link #apply} or because it was made from a later view.
+     *     by {@link #apply} or because it was made from a later view. Other messages are made from
+     *     the same objects, so only read them.
      */
     byte[] encodeChanges(long from, long version, List<C> changes);
   }

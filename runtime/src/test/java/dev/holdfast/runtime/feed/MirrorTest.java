@@ -6,6 +6,7 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.port.TimeLimit;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,26 @@ class MirrorTest {
     offer(new Stamp(Newsroom.FIRST_LINEAGE, 1), 0, "b", 0);
 
     assertThat(watch.next(0)).isNull();
+  }
+
+  @Test
+  void aFoldThatKeepsAChangeInItsViewDoesNotAlterWhatWatchersAreSentOfThatChange() {
+    givenACopyOf(Feed.json("words", int[].class, int[].class, MirrorTest::addInPlace), new int[0]);
+    var numbers = Codec.of(int[].class);
+    var stamp = new Stamp(new Lineage(0, 0, 0, 0, numbers.schema()), 0);
+    mirror.offerView(stamp, 0, numbers.encode(new int[0]), 0, List.of(), 0);
+    var header = new ChangeHeader(numbers.schema());
+    byte[] changes =
+        new Encoder()
+            .bytes(numbers.encode(new int[] {1}, header))
+            .bytes(numbers.encode(new int[] {2}, header))
+            .toBytes();
+
+    mirror.offerChanges(new Push(TOPIC, stamp, 0, 2, changes), 0);
+
+    assertThat(watch.next(0).bytes())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("{\"from\":0,\"version\":2,\"changes\":[[1],[2]]}");
   }
 
   @Test
@@ -125,11 +146,19 @@ class MirrorTest {
     assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
   }
 
+  private static int[] addInPlace(int[] total, int[] change) {
+    if (total.length == 0) {
+      return change;
+    }
+    total[0] += change[0];
+    return total;
+  }
+
   private void givenAnEmptyCopyOf(Feed<String, String> feed) {
     givenACopyOf(feed, "");
   }
 
-  private <V> void givenACopyOf(Feed<V, String> feed, V view) {
+  private <V> void givenACopyOf(Feed<V, ?> feed, V view) {
     mirror = new Mirror(TOPIC, new Encoding(feed, TimeLimit.NONE));
     watch = new Watch(mirror, 0);
     mirror.offerView(FIRST, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
