@@ -16,11 +16,13 @@ final class ProgressNotes {
   private final Connection connection;
   private final Layout layout;
   private final RollbackGuard guard;
+  private final RewindGuard rewinds;
   private final AtomicBoolean writing = new AtomicBoolean();
   private volatile @Nullable Progress written;
   private volatile LongConsumer keepReceipt = _ -> {};
 
-  ProgressNotes(Connection connection, Layout layout, RollbackGuard guard) {
+  ProgressNotes(Connection connection, Layout layout, RollbackGuard guard, RewindGuard rewinds) {
+    this.rewinds = rewinds;
     this.guard = guard;
     this.connection = connection;
     this.layout = layout;
@@ -61,7 +63,9 @@ final class ProgressNotes {
                   notes == 0
                       ? Znodes.create(path, progress::write)
                       : Znodes.replace(path, (int) (notes - 1), progress::write);
+              rewinds.beforeSending(progress);
               if (znodes.commit(List.of(write))) {
+                rewinds.onConfirmed(progress);
                 guard.expectNotes(notes + 1);
                 keepReceipt.accept(notes + 1);
                 written = progress;

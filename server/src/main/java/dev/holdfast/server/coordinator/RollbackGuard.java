@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RollbackGuard {
   private final Layout layout;
+  private final RewindGuard rewinds;
 
   /** The newest record of each shard that this node has or had a part in. */
   private final Map<Integer, ShardRecord> seen = new ConcurrentHashMap<>();
@@ -31,7 +32,8 @@ final class RollbackGuard {
 
   private volatile @Nullable NodeId witness;
 
-  RollbackGuard(Layout layout) {
+  RollbackGuard(Layout layout, RewindGuard rewinds) {
+    this.rewinds = rewinds;
     this.layout = layout;
   }
 
@@ -52,10 +54,15 @@ final class RollbackGuard {
     }
   }
 
-  /** Returns the count of a node's notes, and throws if that leads to a rollback. */
+  /**
+   * Returns the count of a node's notes, and throws if the coordinator or this process went back.
+   */
   long vouchedNotes(Znodes znodes, NodeId self) throws KeeperException, InterruptedException {
     long owed = receipt.get();
     long notes = ProgressNotes.count(znodes, layout, self);
+    if (notes > owed) {
+      rewinds.check(znodes);
+    }
     // The member that answered may only be lagging, so it takes a fresh look to be sure.
     if (notes < owed && check(znodes, self).isPresent()) {
       throw new KeeperException.DataInconsistencyException();
@@ -89,6 +96,7 @@ final class RollbackGuard {
     List<ShardRecord> known = List.copyOf(seen.values());
     long owed = receipt.get();
     znodes.barrier(layout);
+    rewinds.check(znodes);
     Optional<Rollback> found = compare(znodes, self, known, behind, owed);
     if (found.isPresent()) {
       report(znodes, found.get());

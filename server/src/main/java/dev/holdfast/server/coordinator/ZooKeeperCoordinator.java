@@ -55,6 +55,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final Subscriber subscriber;
   private final ProgressNotes progressNotes;
   private final RollbackGuard guard;
+  private final RewindGuard rewinds;
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
 
   /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
@@ -74,10 +75,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     layout = new Layout(connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read)));
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
-    guard = new RollbackGuard(layout);
+    rewinds = new RewindGuard(layout);
+    guard = new RollbackGuard(layout, rewinds);
     petitions = new Petitions(connection, shardRecords, guard);
     subscriber = new Subscriber(layout);
-    progressNotes = new ProgressNotes(connection, layout, guard);
+    progressNotes = new ProgressNotes(connection, layout, guard, rewinds);
   }
 
   /**
@@ -221,6 +223,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     records.forEach(guard::remember);
     boolean isNew = connection.retry(znodes -> registry.isNew(znodes, self.node()));
     long markedRun = connection.retry(znodes -> registry.markedRunOf(znodes, self));
+    rewinds.onRegistered(self);
     joined = self;
     return new Registration(
         self, run - 1, markedRun, isNew, settings().shards(), directory.roster(), records);
@@ -299,6 +302,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    */
   public void onDisplaced(Runnable action) {
     displaced.thenRun(action);
+  }
+
+  /**
+   * Runs {@code stop} if this process turns out to have been resumed from a snapshot (D9). Its next
+   * run then takes its disk for lost.
+   */
+  public void onRewound(Runnable stop) {
+    rewinds.onRewound(stop);
   }
 
   /** Makes this node's view of which shards have been restored from the cluster's backup. */

@@ -231,6 +231,20 @@ public final class Machine {
     replaceFolder(image.image(), "gets an old copy of its disk");
   }
 
+  /**
+   * Takes a snapshot of the machine with its memory, and so with its mark. Returns what puts both
+   * back, and leaves the node to be started.
+   */
+  public Runnable snapshotWithMemory() {
+    DataFolder image = folder().image();
+    var mark = mark().read();
+    return () -> {
+      cutPower();
+      restoreDisk(image);
+      mark.ifPresent(mark()::write);
+    };
+  }
+
   public void damageDisk(String how, Consumer<DataFolder> damage) {
     kill();
     DataFolder damaged = folder().image();

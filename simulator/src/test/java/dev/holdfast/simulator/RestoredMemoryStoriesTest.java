@@ -1,0 +1,47 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.recovery.Trust;
+import org.junit.jupiter.api.Test;
+
+/** One machine goes back to a snapshot with its memory, so its mark fits its old disk (D2, D9). */
+class RestoredMemoryStoriesTest extends Stories {
+  @Test
+  void aRestoredMarkDoesNotVouchForADiskThatIsBehindItsNotedProgress() {
+    givenReplicas(3);
+
+    assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies();
+  }
+
+  @Test
+  @KnownBug("a-machine-restored-with-its-memory")
+  void aRestoredMarkDoesNotVouchForADiskWhoseProgressTheCoordinatorNeverHeard() {
+    omniscient = false;
+    givenReplicas(3);
+    loseCoordinator(b);
+
+    assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies();
+  }
+
+  private void assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies() {
+    pass(seconds(1));
+    c.kill();
+    Runnable restore = b.snapshotWithMemory();
+    String hold = hold(a, 14);
+    pass(seconds(6));
+    a.kill();
+
+    restore.run();
+    heal();
+    restart(b);
+    restart(c);
+    pass(seconds(10));
+
+    assertThat(world.cluster.service(0)).as("an owner without the hold").isEmpty();
+    assertThat(status(b).trust()).isEqualTo(Trust.LOST);
+    itEndsWell();
+    assertThat(holder(a, 14)).isEqualTo(hold);
+  }
+}
