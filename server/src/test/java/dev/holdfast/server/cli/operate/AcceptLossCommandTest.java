@@ -46,6 +46,11 @@ class AcceptLossCommandTest {
   }
 
   @Test
+  void theOperatorIsWarnedThatAnOldDisksMessagesMayNeverBeHandled() throws Exception {
+    assertThat(run()).contains("old disk", "may never be handled");
+  }
+
+  @Test
   void aShardsSecondLossIsNotTakenForItsFirst() throws Exception {
     earlierLosses = "{'shard':0,'epoch':2},{'shard':1,'epoch':3}";
 
