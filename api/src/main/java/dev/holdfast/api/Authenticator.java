@@ -12,8 +12,9 @@ import java.util.Optional;
  * <p>A handler learns the answer from {@link Request#caller}, and decides what that caller may do.
  * Two callers may use one idempotency key for different requests. A caller who repeats another's
  * key, path and body gets 422 {@code key_reused}: it must not read the other's reply, and must not
- * run, as it may be the same caller under a new name. A watcher is asked about once, when it
- * connects.
+ * run, as it may be the same caller under a new name. A watcher is asked about when it connects,
+ * and with the same request every 30 to 60 seconds, so a caller who is no longer known loses the
+ * watch.
  */
 @FunctionalInterface
 public interface Authenticator {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.feed;
 
+import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
@@ -10,12 +11,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All who watch feeds through this node. Any thread may use it. */
 public final class Watchers implements AutoCloseable {
@@ -36,6 +41,9 @@ public final class Watchers implements AutoCloseable {
     }
   }
 
+  /** A watch's credentials are checked again after half this time to all of it. */
+  private static final Duration RECHECK = Duration.ofMinutes(1);
+
   private final Counters counters = new Counters();
 
   /** One whose client has gone keeps its place, and its memory, until its pusher lets go of it. */
@@ -47,12 +55,28 @@ public final class Watchers implements AutoCloseable {
   private final BiConsumer<Routed.ToFeed, Joiner> relay;
   private final List<Pusher> pushers;
 
+  /** Null if the application has no authenticator. */
+  private final @Nullable Rechecker rechecker;
+
   /**
    * {@code clients} counts their sockets among others, and {@code relay} takes a joiner from any
    * thread.
    */
   public Watchers(
-      FeedLimits limits, SocketBudget clients, BiConsumer<Routed.ToFeed, Joiner> relay) {
+      FeedLimits limits,
+      SocketBudget clients,
+      Optional<Doorkeeper> doorkeeper,
+      BiConsumer<Routed.ToFeed, Joiner> relay) {
+    this(limits, clients, doorkeeper, RECHECK, relay);
+  }
+
+  Watchers(
+      FeedLimits limits,
+      SocketBudget clients,
+      Optional<Doorkeeper> doorkeeper,
+      Duration recheck,
+      BiConsumer<Routed.ToFeed, Joiner> relay) {
+    rechecker = doorkeeper.map(it -> new Rechecker(it, recheck, limits.watchersMax())).orElse(null);
     watchersMax = limits.watchersMax();
     places = new Semaphore(watchersMax);
     this.clients = clients;
@@ -65,9 +89,10 @@ public final class Watchers implements AutoCloseable {
 
   /** Answers a request to watch a feed. Call it on the exchange's thread. */
   public void accept(Exchange exchange, Routed.ToFeed feed) {
+    HttpRequest head = exchange.head();
     Handshake.of(exchange)
         .ifPresentOrElse(
-            handshake -> exchange.upgrade(channel -> take(channel, handshake, feed)),
+            handshake -> exchange.upgrade(channel -> take(channel, handshake, feed, head)),
             () -> exchange.respond(Handshake.REQUIRED));
   }
 
@@ -81,6 +106,9 @@ public final class Watchers implements AutoCloseable {
 
   @Override
   public void close() {
+    if (rechecker != null) {
+      rechecker.close();
+    }
     pushers.forEach(Pusher::close);
   }
 
@@ -95,12 +123,15 @@ public final class Watchers implements AutoCloseable {
     }
   }
 
-  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed) {
+  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed, HttpRequest head) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);
       handshake.refuse(channel, Problems.OVERLOADED);
       return;
+    }
+    if (rechecker != null) {
+      rechecker.add(channel, WatchRequest.of(feed, head));
     }
     Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));
     channel

@@ -5,12 +5,9 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
-import dev.holdfast.server.turn.HelperThread.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 
 /**
@@ -19,11 +16,6 @@ import java.util.function.BiConsumer;
  * HelperThread}, and keep their order.
  */
 final class Authentication {
-  /** A batch is cut short after this long, so that the time limit is in effect for each request. */
-  private static final long BATCH_NANOS = Duration.ofMillis(5).toNanos();
-
-  private static final int BATCH_MAX = 256;
-
   /**
    * A request that has waited this long is refused unasked. It is less than the time limit, so that
    * a burst of slow requests costs one stall and one thread, and not one for each request.
@@ -78,29 +70,18 @@ final class Authentication {
   }
 
   private void askAboutOldest() {
-    List<Caller> batch = waiting.stream().limit(BATCH_MAX).toList();
-    var verdicts = new ConcurrentLinkedQueue<Routed>();
-    Outcome outcome = HelperThread.run(() -> judge(batch, verdicts));
-    List<Routed> reached = List.copyOf(verdicts);
-    reached.forEach(verdict -> passOn(waiting.remove().exchange, verdict));
-    if (outcome == Outcome.LATE && reached.size() < batch.size()) {
-      waiting.remove().exchange.respond(Problems.NODE_FAILED);
-    }
-  }
-
-  private void passOn(Exchange exchange, Routed verdict) {
-    HttpThread.serve(it -> next.accept(it, verdict), exchange);
-  }
-
-  private void judge(List<Caller> batch, Queue<Routed> verdicts) {
-    long beganAtNanos = System.nanoTime();
-    for (Caller caller : batch) {
-      Exchange request = caller.exchange;
-      verdicts.add(
-          doorkeeper.admit(caller.routed, request.method(), request.target(), request::header));
-      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS || HelperThread.isStopped()) {
-        return;
+    for (Routed verdict : Verdicts.onFirstOf(waiting.stream(), this::ask)) {
+      Exchange exchange = waiting.remove().exchange;
+      if (verdict instanceof Routed.Refused refused) {
+        exchange.respond(refused.response());
+      } else {
+        HttpThread.serve(it -> next.accept(it, verdict), exchange);
       }
     }
+  }
+
+  private Routed ask(Caller caller) {
+    Exchange request = caller.exchange;
+    return doorkeeper.admit(caller.routed, request.method(), request.target(), request::header);
   }
 }

@@ -204,6 +204,7 @@ final class Assembly {
             new Watchers(
                 FeedLimits.within(clients.max(), heap),
                 clients,
+                blueprint.doorkeeper(),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
         thread -> {

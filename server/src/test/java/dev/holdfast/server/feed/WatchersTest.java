@@ -11,6 +11,7 @@ import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.feed.Feeds;
@@ -40,6 +41,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,7 @@ class WatchersTest {
   private String shown = "";
   private final SocketBudget allSockets = new SocketBudget(2000);
   private final SocketBudget sockets = allSockets.part(2000);
+  private Optional<Doorkeeper> doorkeeper = Optional.empty();
   private Watchers watchers;
   private HttpServer server;
 
@@ -81,6 +84,24 @@ class WatchersTest {
   void theHandshakeMatchesTheExampleInTheStandard() throws Exception {
     start();
     assertThat(new Client(UPGRADE).head).contains(" 101 ", "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
+  }
+
+  @Test
+  void aRevokedTokenLosesItsWatchAndAnotherKeepsIts() throws Exception {
+    var valid = new CopyOnWriteArraySet<>(List.of("ann", "bob"));
+    doorkeeper = Optional.of(new Doorkeeper(it -> it.header("token").filter(valid::contains)));
+    start();
+    var ann = new Client(UPGRADE + "Token: ann\r\n");
+    var bob = new Client(UPGRADE + "Token: bob\r\n");
+    ann.read(Frames.TEXT);
+    bob.read(Frames.TEXT);
+
+    valid.remove("bob");
+
+    assertThat(bob.in.readAllBytes()).containsExactly(0x80 | Frames.CLOSE, 2, 1008 >> 8, 1008);
+    write("news");
+    assertThat(ann.read(Frames.TEXT)).contains("news");
+    await().until(() -> watchers.connected() == 1);
   }
 
   @Test
@@ -361,6 +382,8 @@ class WatchersTest {
         new Watchers(
             limits,
             sockets,
+            doorkeeper,
+            Duration.ofSeconds(4),
             (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
     opened.push(watchers);
     server =

@@ -1,0 +1,107 @@
+package dev.holdfast.server.feed;
+
+import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.server.http.Verdicts;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the authenticator about each open watch again and again, so that a token which is revoked or
+ * has expired loses its watch. A watch that cannot be checked is ended too, and its client is
+ * checked when it reconnects. For one thread, which waits for the authenticator.
+ */
+final class Reauthentication {
+  private final long periodNanos;
+  private final TreeSet<Lease> leases =
+      new TreeSet<>(
+          Comparator.<Lease>comparingLong(it -> it.dueNanos).thenComparingLong(it -> it.serial));
+  private final Semaphore freeBytes;
+  private long serials;
+
+  /** One watch's right to go on until its next check. */
+  static final class Lease {
+    private final Runnable endWatch;
+
+    /** Null if there was no room for it. */
+    private final @Nullable WatchRequest request;
+
+    private long dueNanos;
+    private long serial;
+
+    private Lease(@Nullable WatchRequest request, Runnable endWatch) {
+      this.request = request;
+      this.endWatch = endWatch;
+    }
+  }
+
+  /** Keeps up to {@code bytesMax} of the watches' requests. */
+  Reauthentication(Duration period, long bytesMax) {
+    periodNanos = period.toNanos();
+    freeBytes = new Semaphore(Math.clamp(bytesMax, 0, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Returns a lease to {@link #add}. Any thread may call this, so that no request waits unweighed.
+   */
+  Lease lease(WatchRequest request, Runnable endWatch) {
+    return new Lease(freeBytes.tryAcquire(request.weightBytes()) ? request : null, endWatch);
+  }
+
+  /**
+   * Begins a term. Its length is random, so a crowd that joined together is not checked together.
+   */
+  void add(Lease lease, long nowNanos) {
+    lease.dueNanos = nowNanos + ThreadLocalRandom.current().nextLong(periodNanos / 2, periodNanos);
+    lease.serial = ++serials;
+    leases.add(lease);
+  }
+
+  /** Forgets a watch, unless that has been done. */
+  void remove(Lease lease) {
+    if (leases.remove(lease) && lease.request != null) {
+      freeBytes.release(lease.request.weightBytes());
+    }
+  }
+
+  /** Checks one batch of the watches that are due. Returns false if there was none. */
+  boolean checkSome(Doorkeeper doorkeeper, long nowNanos) {
+    if (leases.isEmpty() || leases.first().dueNanos > nowNanos) {
+      return false;
+    }
+    if (!canBeChecked(leases.first(), nowNanos)) {
+      end(leases.first());
+      return true;
+    }
+    var due =
+        leases.stream()
+            .takeWhile(it -> canBeChecked(it, nowNanos))
+            .map(it -> Objects.requireNonNull(it.request));
+    List<Routed> verdicts = Verdicts.onFirstOf(due, request -> request.showTo(doorkeeper));
+    for (Routed verdict : verdicts) {
+      if (verdict instanceof Routed.ToFeed) {
+        add(leases.removeFirst(), nowNanos);
+      } else {
+        end(leases.first());
+      }
+    }
+    return true;
+  }
+
+  /** A watch waits one period at most, or a slow authenticator would keep revoked tokens alive. */
+  private boolean canBeChecked(Lease lease, long nowNanos) {
+    long lateNanos = nowNanos - lease.dueNanos;
+    return lease.request != null && lateNanos >= 0 && lateNanos < periodNanos;
+  }
+
+  private void end(Lease lease) {
+    remove(lease);
+    lease.endWatch.run();
+  }
+}

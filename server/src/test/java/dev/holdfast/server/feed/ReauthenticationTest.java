@@ -1,0 +1,140 @@
+package dev.holdfast.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Authenticator;
+import dev.holdfast.api.Feed;
+import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.server.feed.Reauthentication.Lease;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReauthenticationTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final Routed.ToFeed SIGN =
+      new Routed.ToFeed(
+          new ObjectAddress("sign", "s"),
+          Feed.json("sign", String.class, String.class, (_, text) -> text));
+
+  private final List<String> ended = new ArrayList<>();
+  private final List<String> asked = new ArrayList<>();
+  private Reauthentication watches = new Reauthentication(MINUTE, 100 << 20);
+  private Authenticator authenticator =
+      knock -> {
+        asked.add(knock.header("Token").orElseThrow());
+        return Optional.of("somebody");
+      };
+
+  @Test
+  void aCrowdThatJoinedAtOnceIsCheckedWithinEachMinuteAndNeverAllAtOnce() {
+    for (int i = 0; i < 50_000; i++) {
+      watch("t" + i);
+    }
+
+    for (int second = 1; second <= 120; second++) {
+      int before = asked.size();
+      checkAt(second);
+      assertThat(asked.size() - before).isLessThan(2_200);
+      if (second % 60 == 0) {
+        assertThat(new HashSet<>(asked)).hasSize(50_000);
+        asked.clear();
+      }
+    }
+
+    assertThat(ended).isEmpty();
+  }
+
+  @Test
+  void theAuthenticatorIsShownTheRequestThatBeganTheWatch() {
+    var seen = new ArrayList<Object>();
+    authenticator =
+        knock -> {
+          seen.addAll(List.of(knock.method(), knock.path()));
+          List.of(
+                  knock.objectId(),
+                  knock.query("q"),
+                  knock.header("TOKEN"),
+                  knock.header("empty"),
+                  knock.header("oken"))
+              .forEach(it -> seen.add(it.orElse("none")));
+          return Optional.of("somebody");
+        };
+    watch("a: b");
+
+    checkAt(60);
+
+    assertThat(seen).containsExactly("GET", "/sign", "s", "1", "a: b", "", "none");
+  }
+
+  @Test
+  void anAuthenticatorThatThrowsOrHangsEndsOnlyTheWatchThatItWasAskedAbout() {
+    var release = new CompletableFuture<Optional<String>>();
+    authenticator =
+        knock ->
+            switch (knock.header("Token").orElseThrow()) {
+              case "throws" -> throw new IllegalStateException("no keys");
+              case "hangs" -> release.join();
+              default -> Optional.of("somebody");
+            };
+    List.of("good", "throws", "hangs", "fine").forEach(this::watch);
+
+    checkAt(60);
+
+    release.complete(Optional.empty());
+    assertThat(ended).containsExactlyInAnyOrder("throws", "hangs");
+  }
+
+  @Test
+  void aWatchWhoseCheckIsAWholePeriodLateIsEndedUnasked() {
+    watch("late");
+
+    checkAt(120);
+
+    assertThat(ended).containsExactly("late");
+    assertThat(asked).isEmpty();
+  }
+
+  @Test
+  void aWatchWhoseRequestFoundNoRoomIsEndedWhenDueAndAClosedOneGivesItsRoomBackOnce() {
+    watches = new Reauthentication(MINUTE, request("a").weightBytes());
+    Lease closed = watch("a");
+    watches.remove(closed);
+    watches.remove(closed);
+    watch("b");
+    watch("c");
+
+    checkAt(29);
+    assertThat(ended).isEmpty();
+    checkAt(60);
+
+    assertThat(asked).containsExactly("b");
+    assertThat(ended).containsExactly("c");
+  }
+
+  private Lease watch(String token) {
+    Lease lease = watches.lease(request(token), () -> ended.add(token));
+    watches.add(lease, 0);
+    return lease;
+  }
+
+  private static WatchRequest request(String token) {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/sign?q=1");
+    head.headers().add("Token", token).add("Token", "second").add("Empty", "");
+    return WatchRequest.of(SIGN, head);
+  }
+
+  private void checkAt(int second) {
+    var doorkeeper = new Doorkeeper(authenticator);
+    while (watches.checkSome(doorkeeper, Duration.ofSeconds(second).toNanos())) {}
+  }
+}
