@@ -150,6 +150,18 @@ final class NodeCommand implements Callable<Integer> {
               + " localhost, --host and --bind.")
   List<String> adminHosts = new ArrayList<>();
 
+  /**
+   * Lets an application with no authenticator serve other machines. It is off because any stranger
+   * could then call every route. Turn it on if the application is meant for everybody, or a proxy
+   * checks callers. It is not about speed. See journal/checking-callers-again.md.
+   */
+  @Option(
+      names = "--allow-anonymous",
+      description =
+          "Listen beyond loopback although the application has no authenticator, so that anybody"
+              + " may call it. --insecure implies this.")
+  boolean allowsAnonymous;
+
   @Mixin SecurityOptions guard;
 
   @Mixin LogOptions logs;
@@ -202,6 +214,7 @@ final class NodeCommand implements Callable<Integer> {
         new InetSocketAddress(local, port + 2),
         InetSocketAddress.createUnresolved(advertised, port + 2),
         security,
+        allowsAnonymous || guard.insecure,
         WebNames.of(origins, adminHosts),
         application.jar(),
         application.settingsWithSecrets(),

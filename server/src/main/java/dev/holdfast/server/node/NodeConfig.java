@@ -24,6 +24,7 @@ import java.util.Map;
  * @param peer where other nodes are served
  * @param advertisedPeer where other nodes are told to find {@code peer}; it may be unresolved
  * @param security guards all three ports, and the way to the coordinator
+ * @param allowsAnonymous whether {@code http} may be beyond loopback with no authenticator
  * @param web the names that browsers may use, besides the node's own
  * @param application the application's jar
  * @param settings for the application
@@ -43,6 +44,7 @@ public record NodeConfig(
     InetSocketAddress peer,
     InetSocketAddress advertisedPeer,
     Security security,
+    boolean allowsAnonymous,
     WebNames web,
     Path application,
     Map<String, String> settings,

@@ -123,6 +123,7 @@ final class ScratchCluster {
         anyPort,
         anyPort,
         real.security(),
+        /* allowsAnonymous= */ false,
         real.web(),
         real.application(),
         Map.of(),

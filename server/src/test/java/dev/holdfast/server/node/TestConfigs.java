@@ -42,6 +42,7 @@ record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
         new InetSocketAddress("127.0.0.1", port + 2),
         InetSocketAddress.createUnresolved("127.0.0.1", port + 2),
         Security.OFF,
+        /* allowsAnonymous= */ false,
         WebNames.NONE,
         folder.resolve(application),
         destinations,
