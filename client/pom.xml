@@ -53,5 +53,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>dev.holdfast</groupId>
+      <artifactId>holdfast-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

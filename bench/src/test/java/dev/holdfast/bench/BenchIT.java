@@ -3,15 +3,14 @@ package dev.holdfast.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.holdfast.faults.cluster.PortBlock;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +25,8 @@ class BenchIT {
   @TempDir Path folder;
 
   private final List<Process> processes = new ArrayList<>();
-  private final int basePort = freePorts();
+  @AutoClose private final PortBlock ports = PortBlock.reserve();
+  private final int basePort = ports.base();
 
   @AfterEach
   void stop() throws InterruptedException {
@@ -122,21 +122,5 @@ class BenchIT {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     processes.add(builder.redirectOutput(folder.resolve(log).toFile()).start());
     return processes.getLast();
-  }
-
-  /** Below the range from which the system picks ports for outgoing connections. */
-  private static int freePorts() {
-    while (true) {
-      int base = ThreadLocalRandom.current().nextInt(25_000, 32_000);
-      if (IntStream.range(base, base + PORTS).allMatch(BenchIT::isFree)) return base;
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port)) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }

@@ -3,9 +3,8 @@ package dev.holdfast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.faults.cluster.PortBlock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,20 +14,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
 /** The processes of {@code ./holdfast cluster --app}. */
 final class LocalCluster implements AutoCloseable {
   static final Path ROOT = Path.of(System.getProperty("holdfast.root"));
-  private static final int PORTS = 24;
 
   record Node(String name, long pid, String http, String admin, List<String> command) {}
 
   record Description(List<Node> nodes) {}
 
   final List<Node> nodes;
+  private final PortBlock ports = PortBlock.reserve();
   private final Path folder;
   private final Process launcher;
   private final Map<Node, ProcessHandle> processes = new HashMap<>();
@@ -36,7 +33,7 @@ final class LocalCluster implements AutoCloseable {
   LocalCluster(Path folder, Path jar) throws IOException {
     this.folder = folder;
     var command = new ArrayList<>(List.of(ROOT + "/holdfast", "cluster", "--app", jar.toString()));
-    command.addAll(List.of("--dir", folder.toString(), "--base-port", "" + freePorts()));
+    command.addAll(List.of("--dir", folder.toString(), "--base-port", "" + ports.base()));
     command.addAll(List.of("--heap", "512m"));
     launcher = start(command);
     Path file = folder.resolve("cluster.json");
@@ -80,6 +77,7 @@ final class LocalCluster implements AutoCloseable {
     processes.values().forEach(ProcessHandle::destroyForcibly);
     launcher.destroy();
     launcher.onExit().join();
+    ports.close();
   }
 
   private void awaitFullStrength() {
@@ -95,23 +93,6 @@ final class LocalCluster implements AutoCloseable {
   private static String read(Node node, String path) throws IOException {
     try (var in = URI.create(node.admin() + path).toURL().openStream()) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
-    }
-  }
-
-  private static int freePorts() {
-    while (true) {
-      int first = ThreadLocalRandom.current().nextInt(20_000, 32_768 - PORTS);
-      if (IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree)) {
-        return first;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 }

@@ -1,30 +1,28 @@
 package dev.holdfast.server;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import dev.holdfast.faults.cluster.PortBlock;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Finds ports below the range that the kernel hands out to outgoing connections. */
+/** Hands out each port once, from blocks that this JVM keeps from other tests until it exits. */
 public final class FreePorts {
+  private static final List<PortBlock> BLOCKS = new ArrayList<>();
+  private static int next;
+
   private FreePorts() {}
 
   /** The first of {@code count} consecutive ports that are free on loopback. */
-  public static int run(int count) {
-    while (true) {
-      int first = ThreadLocalRandom.current().nextInt(20_000, 32_768 - count);
-      if (IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
-        return first;
-      }
+  public static synchronized int run(int count) {
+    if (BLOCKS.isEmpty() || next + count > BLOCKS.getLast().spare()) {
+      BLOCKS.add(PortBlock.reserve());
+      next = BLOCKS.getLast().base();
     }
+    int first = next;
+    next += count;
+    return first;
   }
 
   public static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return PortBlock.isFree(port);
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class SimulatorTest {
-  static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+  static final int THREADS = Runtime.getRuntime().availableProcessors();
 
   private static final Options QUIET = new Options(true, null, false);
 

@@ -53,7 +53,7 @@ public final class PortBlock implements AutoCloseable {
     close(claim);
   }
 
-  private static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     Optional<ServerSocket> socket = listen(port);
     socket.ifPresent(PortBlock::close);
     return socket.isPresent();
