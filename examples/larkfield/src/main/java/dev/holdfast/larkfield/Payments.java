@@ -2,12 +2,15 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -20,6 +23,9 @@ sealed interface Payments {
 
   /** The setting for how many calls a shard may have unanswered before new holds get 429. */
   String BACKLOG = "payments.backlog";
+
+  /** The setting for how long the provider has to answer one attempt at a call. */
+  String TIMEOUT = "payments.timeoutMillis";
 
   /** Returns the calls that it has started, for the hold's expiry to guard. */
   List<Call> charge(Hold hold);
@@ -39,9 +45,8 @@ sealed interface Payments {
             .orElseThrow(
                 () -> new IllegalArgumentException("Set payments to the provider's URL, or off."));
     if (setting.equals("off")) {
-      // Calls from a time when payments were on wait in the store until they are on again.
-      app.retired(NAME, "show/charges", "show/refunds");
-      return (_, _) -> new Off();
+      // The calls are not retired, so Holdfast refuses this on a cluster that has had payments.
+      return (show, _) -> new Off(hasCharged(show));
     }
     URI url = URI.create(setting);
     // 20,000 charges a second that take 200 ms each are 4,000 at once. Over HTTP/1.1, each of
@@ -49,25 +54,38 @@ sealed interface Payments {
     int concurrency = "h2c".equals(url.getScheme()) ? 32_768 : 8_192;
     var provider =
         Destination.at(NAME, url).withConcurrency(concurrency).withAnswers(code -> code == 200);
-    app.destination(
-        app.setting(BACKLOG).map(calls -> provider.withBacklog(count(calls))).orElse(provider));
+    int backlog = number(app, BACKLOG, "calls").orElse(provider.backlog());
+    Duration timeout =
+        number(app, TIMEOUT, "milliseconds").map(Duration::ofMillis).orElse(provider.timeout());
+    app.destination(provider.withBacklog(backlog).withTimeout(timeout));
     return (show, charged) ->
         new On(
             show.id(),
+            hasCharged(show),
             show.calls("charges", NAME, Charge.class, Verdict.class, charged),
             show.calls("refunds", NAME, Refund.class, Refunded.class, (_, _) -> {}));
   }
 
-  private static int count(String text) {
-    if (!text.matches("[1-9][0-9]{0,8}")) {
-      throw new IllegalArgumentException("Set " + BACKLOG + " to a number of calls, not " + text);
-    }
-    return Integer.parseInt(text);
+  private static Cell<Boolean> hasCharged(Context show) {
+    return show.cell("hasCharged", Boolean.class);
   }
 
-  record On(String show, Calls<Charge> charges, Calls<Refund> refunds) implements Payments {
+  private static Optional<Integer> number(Definition app, String setting, String unit) {
+    Optional<String> text = app.setting(setting);
+    if (text.isPresent() && !text.get().matches("[1-9][0-9]{0,8}")) {
+      throw new IllegalArgumentException(
+          "Set %s to a number of %s, not %s".formatted(setting, unit, text.get()));
+    }
+    return text.map(Integer::valueOf);
+  }
+
+  record On(String show, Cell<Boolean> hasCharged, Calls<Charge> charges, Calls<Refund> refunds)
+      implements Payments {
     @Override
     public List<Call> charge(Hold hold) {
+      if (hasCharged.get().isEmpty()) {
+        hasCharged.set(true);
+      }
       var charge = new Charge(show, hold.id(), hold.buyer(), hold.seats(), hold.heldAt());
       return List.of(charges.start("/charges", charge));
     }
@@ -78,15 +96,31 @@ sealed interface Payments {
     }
   }
 
-  /** Nobody is charged, so a hold lasts until it expires or is released. */
-  record Off() implements Payments {
+  /**
+   * Nobody is charged, so a hold lasts until it expires or is released.
+   *
+   * <p>A cluster that began with payments off can go back to that, as in any rollback. A show that
+   * has charged anyone then refuses to make or end holds, since it could not send their refunds.
+   */
+  record Off(Cell<Boolean> hasCharged) implements Payments {
     @Override
     public List<Call> charge(Hold hold) {
+      requireNobodyCharged();
       return List.of();
     }
 
     @Override
-    public void refund(Hold hold) {}
+    public void refund(Hold hold) {
+      requireNobodyCharged();
+    }
+
+    private void requireNobodyCharged() {
+      if (hasCharged.get().isPresent()) {
+        throw new IllegalStateException(
+            "This show has charged buyers, so payments cannot be off. Set it to the provider's"
+                + " URL.");
+      }
+    }
   }
 
   record Charge(String show, String hold, String buyer, int[] seats, long version) {}

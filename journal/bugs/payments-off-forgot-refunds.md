@@ -1,0 +1,20 @@
+# With payments off, a charged buyer got no refund
+
+**Fixed.**
+
+**How it showed.** A cluster that had charged buyers was started with `payments=off`. A paid hold was released, and no refund was sent, then or later.
+
+**The cause.** With `off`, Larkfield declared its calls retired, which silenced the very check that would have refused the start. Its refund then did nothing.
+
+**The fix.** It retires nothing, so a cluster that has had payments refuses `off` as it refuses any jar that has lost a destination.
+
+That was not enough. A jar that has run before is always admitted, so that an upgrade can be rolled back. A cluster could therefore go from off to on and back,
+and while its nodes restart in turn, one with `off` can take over a show that has charged. So a show notes its first charge in a cell, and under `off` such a show
+throws where it would have charged or refunded. The turn is undone: a release gets 500, and an expiry is parked. It costs one write for each show.
+
+| other option | why not |
+|---|---|
+| refuse any jar that lacks a destination, even one that has run before | No upgrade that adds a destination could be rolled back |
+| declare the calls under `off` too, and let refunds wait | It needs a URL that leads nowhere, and a cluster that never has payments would pile up a refund for each expiry |
+
+**The tests.** `PaymentSettingsTest` has both ways to `off`. Both failed without the fix.
