@@ -1,6 +1,6 @@
 # An answer that was cut off was taken for the service's word
 
-**Fixed** over TLS. It is open over plain HTTP, where a cut cannot be seen.
+**Fixed,** first over TLS and later over plain HTTP.
 
 **How it showed.** Found by a tester of the clients and calls. An HTTPS service whose answers had neither a length nor chunks closed its socket in the middle of one.
 Its `12500` was saved as 125, its `"r-77"` as the empty string, and neither call was sent again. Larkfield's answers were not affected.
@@ -15,8 +15,9 @@ We did not demand `close_notify` of every answer, because many servers never sen
 
 **The cost.** If a service gives no length, never sends `close_notify`, and answers with nothing or a bare number, its calls are repeated for ever, unless their answer's type is `Void`.
 
-**What is open.** Over plain HTTP a whole `125` and a cut `12500` are the same bytes with the same close, and the protocol says that the first is an answer. Distrusting both would leave a correct service's calls unanswered for ever.
-`CutAnswersTest.aNumberThatIsCutWithoutTlsCannotBeReadEither` is expected to fail. A length, chunks, HTTP/2 or TLS each avoid it.
+**Plain HTTP.** There a whole `125` and a cut `12500` are the same bytes with the same close. We first took both, since the protocol says that the first is an answer.
+That chose a wrong value over a call that visibly waits. Now every close without `close_notify` is treated alike, so a plain service has the cost above too.
+`CutAnswersTest.aBodyThatMayHaveBeenCutWithoutTlsCannotBeReadEither` failed without that.
 
 **A sibling.** The tester's case then got no answer at all. Its service sends `close_notify` and waits for the node's before it closes its socket, while the node waited for that socket to close. Now `close_notify` closes the connection.
 `CutAnswersTest.itIsWholeIfTheServiceSaysSo` failed without that, and the tester's case passes on real processes, with two attempts at each call.

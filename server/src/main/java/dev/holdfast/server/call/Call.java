@@ -2,7 +2,6 @@ package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -11,7 +10,6 @@ import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,26 +18,22 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   static final int HEADER_BYTES_MAX = 32 << 10;
 
-  private static final byte[] EMPTY = {};
-
   /** Stands for a body that may be only a beginning. It is not JSON, so only Void can be read. */
-  private static final byte[] UNPROVEN = "cut_off_without_close_notify".getBytes(US_ASCII);
-
-  /** The last bytes of an object, an array, a string, true, false and null. */
-  private static final String JSON_ENDS = "}]\"el";
+  private static final byte[] UNPROVEN = "may_have_been_cut_off".getBytes(US_ASCII);
 
   private final Attempt attempt;
   private final Consumer<Outcome> done;
   private final long startedAtNanos = System.nanoTime();
   private final Consumer<Call> onEnd;
+  private final ResponseBody body;
   private @Nullable Runnable abort;
   private volatile boolean awaitsConnection = true;
   private long timedFromNanos = startedAtNanos;
   private @Nullable InetAddress address;
   private int status;
-  private byte[] body = EMPTY;
-  private int bodyBytes;
-  private int skippedBytes;
+  private @Nullable CharSequence coding;
+  private long stallsWhenSent;
+  private boolean responseBegun;
   private boolean foundNoRoom;
   private boolean triedTwice;
   private @Nullable Outcome outcome;
@@ -48,6 +42,7 @@ final class Call {
     this.attempt = attempt;
     this.done = done;
     this.onEnd = onEnd;
+    body = new ResponseBody(attempt.room());
   }
 
   /** Returns a second try at the same attempt. Only one of the two may be reported. */
@@ -56,6 +51,20 @@ final class Call {
     triedTwice = true;
     second.triedTwice = true;
     return second;
+  }
+
+  /** Returns a second try that is never reported. It has no room, which is the loop's again. */
+  Call againForItsStatus() {
+    triedTwice = true;
+    var roomless =
+        new Attempt(
+            attempt.destination(),
+            attempt.path(),
+            attempt.idempotencyKey(),
+            attempt.body(),
+            attempt.trace(),
+            _ -> false);
+    return new Call(roomless, _ -> {}, onEnd);
   }
 
   boolean wasTriedTwice() {
@@ -83,7 +92,8 @@ final class Call {
    * With only what is left after a long wait for a connection, the service would do the work and
    * its answer be cut off, and behind a queue that would befall every call.
    */
-  void restartTimeout() {
+  void restartTimeout(long stalls) {
+    stallsWhenSent = stalls;
     timedFromNanos = System.nanoTime();
   }
 
@@ -111,9 +121,14 @@ final class Call {
         && attempt.destination().answers().test(status);
   }
 
-  /** Once it has ended: whether it has a status, but not such a one. */
+  /** Once it has ended: whether it has another status, or the service never took it up. */
   boolean wasRefused() {
-    return !(outcome instanceof Failed) && !wasServed();
+    return outcome instanceof Failed failed ? failed.kind() == Failure.UNSENT : !wasServed();
+  }
+
+  /** Once it has ended: whether an answer may have been missed. */
+  boolean wasBroken() {
+    return outcome instanceof Failed failed && failed.kind() == Failure.BROKEN;
   }
 
   /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */
@@ -129,64 +144,56 @@ final class Call {
     }
   }
 
+  /** Notes bytes of a response, which may be too few to give its status. */
+  void receiveBytes() {
+    responseBegun = true;
+  }
+
+  /** A service that has sent a whole interim response, and no more, has not begun to answer. */
+  void receiveInterimEnd() {
+    responseBegun = false;
+  }
+
+  void receiveCoding(@Nullable CharSequence contentEncoding) {
+    coding = contentEncoding;
+  }
+
   void receiveBody(ByteBuf part) {
-    if (outcome != null) {
-      return; // The room is the loop's again.
+    // Once the call has ended, the room is the loop's again.
+    if (outcome == null) {
+      require(hasRefusal() ? body.addToRefusal(part) : body.add(part));
     }
-    int length = part.readableBytes();
-    if (length > CallTransport.ANSWER_BYTES_MAX - bodyBytes - skippedBytes) {
-      giveUp(new Oversized(status));
-      return;
-    }
-    // An error page that found no room would pass for a dropped answer, which timers wait for.
-    if (skippedBytes > 0
-        || (bodyBytes + length > CallTransport.UNCHARGED_BYTES / 2
-            && !attempt.destination().answers().test(status))) {
-      skippedBytes += length;
-      return;
-    }
-    if (body.length - bodyBytes < length) {
-      int capacity =
-          Math.clamp(2L * body.length, bodyBytes + length, CallTransport.ANSWER_BYTES_MAX);
-      if (capacity > CallTransport.UNCHARGED_BYTES && !attempt.room().tryHold(capacity)) {
-        foundNoRoom = true;
-        fail("there is no room for the response");
-        return;
-      }
-      body = Arrays.copyOf(body, capacity);
-    }
-    part.getBytes(part.readerIndex(), body, bodyBytes, length);
-    bodyBytes += length;
   }
 
   void receiveEnd() {
-    if (hasStatus()) {
-      end(new Answered(status, bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes)));
-    } else {
-      fail("the response has no status");
-    }
+    finish(true);
   }
 
   /**
-   * The response may have been cut off. Many services always end so, and a part of most JSON cannot
-   * be read, so only a body that does not show its own end is distrusted: none, or a bare number.
+   * The response may have been cut off. Many services always end so, and therefore only a body that
+   * does not show its own end is distrusted.
    */
   void receiveUnprovenEnd() {
-    int last = bodyBytes - 1;
-    while (last >= 0 && Character.isWhitespace(body[last])) {
-      last--;
-    }
-    boolean endsInSpace = last < bodyBytes - 1;
-    if (last >= 0 && (endsInSpace || JSON_ENDS.indexOf(body[last]) >= 0)) {
-      receiveEnd();
+    finish(false);
+  }
+
+  /** The service says that it has not taken the request up, and never will. */
+  void turnAway(String reason) {
+    fail(Failure.UNSENT, reason);
+  }
+
+  /** The socket has been read since the deadline. {@code stalls} is as {@link Stalls} counts. */
+  void timeOut(long stalls) {
+    if (stalls == stallsWhenSent) {
+      fail(Failure.SILENT, "timed out waiting for the response");
     } else {
-      end(new Answered(status, UNPROVEN));
+      fail(Failure.BROKEN, "timed out waiting for the response, and the node had stalled");
     }
   }
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
   void fail(String reason) {
-    giveUp(new Failed(Failure.BROKEN, reason));
+    fail(awaitsConnection ? Failure.UNSENT : Failure.BROKEN, reason);
   }
 
   void fail(Throwable cause) {
@@ -202,6 +209,44 @@ final class Call {
     done.accept(Objects.requireNonNull(outcome));
   }
 
+  private boolean hasRefusal() {
+    return hasStatus() && !attempt.destination().answers().test(status);
+  }
+
+  private void finish(boolean proven) {
+    if (!hasStatus()) {
+      fail("the response has no status");
+      return;
+    }
+    if (coding != null && outcome == null && !hasRefusal()) {
+      require(body.decode(coding.toString()));
+    }
+    end(new Answered(status, proven || body.showsItsEnd() ? body.toBytes() : UNPROVEN));
+  }
+
+  private void require(ResponseBody.Fit fit) {
+    switch (fit) {
+      case FITS -> {}
+      case OVERSIZED -> giveUp(new Oversized(status));
+      case NO_ROOM -> {
+        foundNoRoom = true;
+        fail("there is no room for the response");
+      }
+    }
+  }
+
+  /**
+   * Every failure passes here, where what has been heard overrules its cause. A refusal's status
+   * shows that no answer came, and any other part of a response may have been an answer.
+   */
+  private void fail(Failure ifUnheard, String reason) {
+    if (hasRefusal()) {
+      giveUp(new Answered(status, body.toBytes()));
+    } else {
+      giveUp(new Failed(responseBegun || hasStatus() ? Failure.BROKEN : ifUnheard, reason));
+    }
+  }
+
   private void giveUp(Outcome how) {
     if (end(how) && abort != null) {
       abort.run();
@@ -214,8 +259,7 @@ final class Call {
     }
     outcome = how;
     awaitsConnection = false;
-    body = EMPTY;
-    bodyBytes = 0;
+    body.clear();
     onEnd.accept(this);
     return true;
   }

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -83,6 +84,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
             + endpoint.target(attempt.path())
             + " HTTP/1.1\r\nHost: "
             + endpoint.authority()
+            + "\r\nAccept-Encoding: identity"
             + "\r\nContent-Type: application/json\r\nIdempotency-Key: "
             + Endpoint.headerValue(attempt.idempotencyKey())
             + traceHeaders(attempt.trace())
@@ -128,6 +130,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       return;
     }
     if (part.decoderResult().isFailure()) {
+      // The decoder gives a head that it could not read as far as its status the code 999.
+      if (part instanceof HttpResponse head && head.status().code() < 600) {
+        current.receiveStatus(head.status().code());
+      }
       current.fail(part.decoderResult().cause());
     } else {
       receive(current, part);
@@ -178,12 +184,15 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     if (part instanceof HttpResponse head) {
       reusable &= HttpUtil.isKeepAlive(head);
       current.receiveStatus(head.status().code());
+      current.receiveCoding(head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
     }
     if (part instanceof HttpContent content) {
       current.receiveBody(content.content());
     }
-    if (part instanceof LastHttpContent && current.hasStatus()) {
-      if (cutOff) {
+    if (part instanceof LastHttpContent) {
+      if (!current.hasStatus()) {
+        current.receiveInterimEnd();
+      } else if (cutOff) {
         current.receiveUnprovenEnd();
       } else {
         current.receiveEnd();
@@ -216,6 +225,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
         in.skipBytes(in.readableBytes());
         close();
       } else {
+        call.receiveBytes();
         super.decode(context, in, out);
       }
     }
@@ -224,7 +234,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     @Override
     protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
-      cutOff = endpoint.scheme() == Endpoint.Scheme.HTTPS && !closeNotified;
+      cutOff = !closeNotified;
       super.decodeLast(context, in, out);
     }
   }

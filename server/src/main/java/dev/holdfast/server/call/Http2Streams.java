@@ -134,6 +134,7 @@ final class Http2Streams {
             .authority(endpoint.authority())
             .path(endpoint.target(attempt.path()))
             .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+            .add(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY)
             .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
             .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
     Trace trace = attempt.trace();

@@ -41,6 +41,7 @@ final class Pool {
 
   private final EventLoop thread;
   private final Looks looks;
+  private final Stalls stalls;
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final HangUps hangUps = new HangUps();
@@ -70,6 +71,7 @@ final class Pool {
   Pool(
       EventLoop thread,
       Looks looks,
+      Duration stallLimit,
       Dialer dialer,
       SocketBudget sockets,
       int connectionsMax,
@@ -80,17 +82,23 @@ final class Pool {
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
+    stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty());
     scout = new Scout(thread, dialer, this::send, this::takeBack, this::leave);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
     thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
   }
 
-  /** For any thread. */
+  /**
+   * For any thread. What a task schedules runs after the sockets have been read. So a call is not
+   * written to an idle connection whose close had already come, which would put it in doubt.
+   */
   void submit(List<Call> calls) {
-    thread.execute(() -> {
-      unsent.addAll(calls);
-      settleSoon();
-    });
+    thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
+  }
+
+  private void take(List<Call> calls) {
+    unsent.addAll(calls);
+    settleSoon();
   }
 
   void onEnd(Call call) {
@@ -175,7 +183,7 @@ final class Pool {
   }
 
   private void send(Call call, Connection connection) {
-    call.restartTimeout();
+    call.restartTimeout(stalls.count());
     call.goesTo(Dialer.addressOf(connection));
     sent.add(call);
     connection.send(call);
@@ -280,7 +288,7 @@ final class Pool {
       unsent.remove().fail("timed out waiting for a connection");
     }
     while (nanosLeft(sent, dueNanos) <= 0) {
-      sent.removeFirst().fail("timed out waiting for the response");
+      sent.removeFirst().timeOut(stalls.count());
     }
     setTimer();
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So it connects aside, and gives one call that has just failed a second try there. Only that
  * call waits for the connection, and none is sent there instead of to the address in use.
+ *
+ * <p>A broken attempt never waits, since a timer could pass it before the runtime heard that an
+ * answer may have been missed. Its second try only shows whether the other address is better.
  */
 final class Scout {
   /** Longer than the calls of a service that is down wait to be repeated. */
@@ -58,7 +61,7 @@ final class Scout {
     this.onLeft = onLeft;
   }
 
-  /** Takes each call that has ended. Returns the call to report, or null if it comes later. */
+  /** Takes each call that has ended. Returns the call to report, or null if none is due. */
   @Nullable Call onEnd(Call call) {
     if (trial != null && trial.tries != null && trial.tries.second == call) {
       return conclude(trial, trial.tries);
@@ -76,12 +79,14 @@ final class Scout {
     if (outages.onFailure(address, System.nanoTime()) && trial == null) {
       Future<Connection> opening = dialer.dialBeside(address);
       begin(new Trial(address, opening));
-      if (canWait) {
+      if (call.wasBroken()) {
+        opening.addListener(_ -> tryAgain(call));
+      } else if (canWait) {
         holdFor(opening, call);
         return null;
       }
-    } else if (canWait && trial != null && tryAgain(trial, call)) {
-      return null;
+    } else if (canWait && tryAgain(call)) {
+      return call.wasBroken() ? call : null;
     }
     return call;
   }
@@ -119,7 +124,11 @@ final class Scout {
     }
   }
 
-  private boolean tryAgain(Trial current, Call call) {
+  private boolean tryAgain(Call call) {
+    Trial current = trial;
+    if (current == null) {
+      return false;
+    }
     Connection connection = current.opening.getNow();
     if (current.tries != null
         || !current.failing.equals(call.address())
@@ -127,19 +136,22 @@ final class Scout {
         || !connection.hasRoom()) {
       return false;
     }
-    current.tries = new Tries(call, call.again());
+    current.tries = new Tries(call, call.wasBroken() ? call.againForItsStatus() : call.again());
     send.accept(current.tries.second, connection);
     connection.flush();
     return true;
   }
 
-  private Call conclude(Trial ended, Tries tries) {
+  private @Nullable Call conclude(Trial ended, Tries tries) {
     trial = null;
     Connection connection = ended.opening.getNow();
     connection.retire();
     if (tries.second.wasServed()) {
       dialer.prefer(Dialer.addressOf(connection));
       onLeft.accept(ended.failing);
+    }
+    if (tries.first.wasBroken()) {
+      return null;
     }
     // A refusal there must not hide that the first try may have been acted on.
     return tries.second.wasRefused() ? tries.first : tries.second;

@@ -12,10 +12,12 @@ import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** The real transport on a loop of its own. Each outcome is told as "200 body" or "failed: why". */
 final class Caller implements AutoCloseable {
@@ -32,7 +34,16 @@ final class Caller implements AutoCloseable {
   }
 
   Caller(int threads, int connectionsMax, Dialer.Resolver resolver, OutsideTls tls) {
-    calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls);
+    this(threads, connectionsMax, resolver, tls, Stalls.LIMIT);
+  }
+
+  Caller(
+      int threads,
+      int connectionsMax,
+      Dialer.Resolver resolver,
+      OutsideTls tls,
+      Duration stallLimit) {
+    calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls, stallLimit);
   }
 
   String call(Destination destination, String path) {
@@ -44,9 +55,35 @@ final class Caller implements AutoCloseable {
   }
 
   CompletableFuture<String> start(Attempt attempt) {
+    return start(attempt, Caller::tell);
+  }
+
+  CompletableFuture<String> kindOf(Destination destination, String path) {
+    return start(
+        new Attempt(destination, path, "key", "{}".getBytes(UTF_8), null, _ -> true),
+        Caller::kindOf);
+  }
+
+  /** Tells only the status, or the kind of failure. */
+  static String kindOf(Outcome outcome) {
+    return switch (outcome) {
+      case Answered answer -> Integer.toString(answer.status());
+      case Oversized _ -> tell(outcome);
+      case Failed failed -> failed.kind().name();
+    };
+  }
+
+  /** Returns once the calls that have been started are with their threads. */
+  void flush() {
+    CompletableFuture.runAsync(calls::flush, loop).join();
+  }
+
+  private CompletableFuture<String> start(Attempt attempt, Function<Outcome, String> teller) {
     var told = new CompletableFuture<String>();
     loop.execute(() -> {
-      calls.send(attempt, outcome -> reportedTwice.addAndGet(told.complete(tell(outcome)) ? 0 : 1));
+      calls.send(
+          attempt,
+          outcome -> reportedTwice.addAndGet(told.complete(teller.apply(outcome)) ? 0 : 1));
       loop.execute(calls::flush);
     });
     return told.orTimeout(60, SECONDS);

@@ -47,7 +47,7 @@ class CutAnswersTest {
   void aBodyThatMayBeOnlyABeginningKeepsItsStatusButCannotBeRead(String body) throws Exception {
     String told = ask(HEAD + body, Ending.TLS_CUT);
 
-    assertThat(told).isEqualTo("200 cut_off_without_close_notify");
+    assertThat(told).isEqualTo("200 may_have_been_cut_off");
     byte[] given = told.substring("200 ".length()).getBytes(UTF_8);
     for (Class<?> type : List.of(String.class, Double.class, Map.class, Object.class)) {
       assertThatIllegalArgumentException().isThrownBy(() -> Json.readAnswer(given, type, Set.of()));
@@ -64,6 +64,7 @@ class CutAnswersTest {
   @ValueSource(strings = {"{}", "[1]\r\n", "\"r-77\"", "true", "null", "125\n"})
   void orIfItShowsItsOwnEnd(String body) throws Exception {
     assertThat(ask(HEAD + body, Ending.TLS_CUT)).isEqualTo("200 " + body);
+    assertThat(ask(HEAD + body, Ending.PLAIN)).isEqualTo("200 " + body);
   }
 
   @Test
@@ -73,11 +74,10 @@ class CutAnswersTest {
     assertThat(ask("HTTP/1.1 204 No Content\r\n\r\n", Ending.TLS_CUT)).isEqualTo("204 ");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aNumberThatIsCutWithoutTlsCannotBeReadEither() throws Exception {
-    assertThat(ask(HEAD + "125", Ending.PLAIN)).as("the bug still shows").isEqualTo("200 125");
-    Assumptions.abort("known bug: journal/bugs/a-cut-answer-was-taken-whole.md");
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "125", "-1.5"})
+  void aBodyThatMayHaveBeenCutWithoutTlsCannotBeReadEither(String body) throws Exception {
+    assertThat(ask(HEAD + body, Ending.PLAIN)).isEqualTo("200 may_have_been_cut_off");
   }
 
   /** Expected to fail, since its bytes are those of an answer that was cut off. */

@@ -133,7 +133,7 @@ class HttpCallsTest {
       long beforeItIsWritten = System.nanoTime();
       provider.held.remove().run();
 
-      assertThat(calls.getLast().join()).isEqualTo("failed: timed out waiting for the response");
+      assertThat(calls.getLast().join()).startsWith("failed: timed out waiting for the response");
       assertThat(Duration.ofNanos(System.nanoTime() - beforeItIsWritten))
           .isGreaterThanOrEqualTo(destination.timeout());
     }

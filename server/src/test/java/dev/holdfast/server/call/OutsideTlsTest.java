@@ -22,7 +22,8 @@ class OutsideTlsTest {
   void tlsIsSetUpBeforeTheFirstCallIfAnyWillNeedIt(String scheme, boolean needed) {
     var tls = new OutsideTls(new TrustManagerFactory(new Trust(), null, "none") {});
     var sockets = new SocketBudget(1);
-    try (var calls = new HttpCalls(Runnable::run, 1, sockets, 1, Caller.LOOPBACK, tls)) {
+    try (var calls =
+        new HttpCalls(Runnable::run, 1, sockets, 1, Caller.LOOPBACK, tls, Stalls.LIMIT)) {
       calls.preparedFor(List.of(Destination.at("service", URI.create(scheme + "://service"))));
     }
 

@@ -10,6 +10,7 @@ import dev.holdfast.server.loop.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -18,6 +19,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -38,19 +40,24 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBeh
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLException;
 import org.assertj.core.api.ThrowingConsumer;
 
 /**
  * A real server. It answers with what it was sent, except that it holds {@code /held} until told,
  * hangs up on {@code /drop}, refuses {@code /busy} and {@code /page}, and answers {@code /size}
- * with that many bytes. It holds {@code /empty-parts} too, and begins its body with empty parts.
+ * with that many bytes. It holds {@code /empty-parts} too, and begins its body with empty parts. It
+ * stops half way through a body for {@code /begun}, and then hangs up for {@code /cut}.
  */
 final class Provider implements AutoCloseable {
   static final String HOST = "pay.test";
@@ -184,7 +191,8 @@ final class Provider implements AutoCloseable {
 
   private final class Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
+        throws IOException {
       String body = request.content().toString(UTF_8);
       String key = request.headers().get("Idempotency-Key");
       String echo = String.join(" ", request.method().name(), request.uri(), key, body);
@@ -197,6 +205,13 @@ final class Provider implements AutoCloseable {
                 200,
                 request.headers().get("traceparent") + " " + request.headers().get("tracestate"));
         case "/v1/drop" -> context.close();
+        case "/v1/begun/200" -> begin(context, 200);
+        case "/v1/begun/503" -> begin(context, 503);
+        case "/v1/cut/200" -> begin(context, 200).addListener(_ -> context.close());
+        case "/v1/cut/503" -> begin(context, 503).addListener(_ -> context.close());
+        case "/v1/accepted" -> answer(context, 200, request.headers().get("Accept-Encoding", "*"));
+        case "/v1/gzip" -> compress(context, "gzip", Integer.parseInt(body));
+        case "/v1/deflate" -> compress(context, "deflate", Integer.parseInt(body));
         case "/v1/busy" -> answer(context, 503, "later");
         case "/v1/page" -> answer(context, 503, "x".repeat(60_000));
         case "/v1/size" -> answer(context, 200, "x".repeat(Integer.parseInt(body)));
@@ -218,6 +233,30 @@ final class Provider implements AutoCloseable {
         stream.parent().pipeline().context(Http2FrameCodec.class).writeAndFlush(frame);
       }
       context.writeAndFlush(new DefaultLastHttpContent(Unpooled.copiedBuffer("at last", UTF_8)));
+    }
+
+    private static ChannelFuture begin(ChannelHandlerContext context, int status) {
+      var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+      HttpUtil.setContentLength(head, 100);
+      context.write(head);
+      return context.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer("{", UTF_8)));
+    }
+
+    private static void compress(ChannelHandlerContext context, String coding, int bytes)
+        throws IOException {
+      var packed = new ByteArrayOutputStream();
+      try (var out =
+          coding.equals("gzip") ? new GZIPOutputStream(packed) : new DeflaterOutputStream(packed)) {
+        out.write("x".repeat(bytes).getBytes(UTF_8));
+      }
+      var response =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.OK,
+              Unpooled.wrappedBuffer(packed.toByteArray()));
+      response.headers().set("Content-Encoding", coding);
+      HttpUtil.setContentLength(response, packed.size());
+      context.writeAndFlush(response);
     }
 
     private static void answer(ChannelHandlerContext context, int status, String text) {

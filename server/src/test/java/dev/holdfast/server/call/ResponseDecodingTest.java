@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connections against exact bytes, right and wrong. {@code -Dfuzz.seeds=N} tries more. */
@@ -52,6 +53,7 @@ class ResponseDecodingTest {
       FIRST_GETS_200_OK + SECOND_GETS_103_404_AND_TRAILERS + PING_RESET_AND_GO_AWAY;
 
   private final List<String> outcomes = new ArrayList<>();
+  private final List<String> kinds = new ArrayList<>();
   private EmbeddedChannel channel;
   private Connection connection;
 
@@ -80,7 +82,7 @@ class ResponseDecodingTest {
         SIZED + "H",
         SIZED + "HTTP/1.1 200 OK\r\n",
         "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok",
-        "HTTP/1.0 200 OK\r\n\r\nok"
+        "HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok"
       })
   void aConnectionThatIsInAnyDoubtIsNotUsedAgain(String response) {
     openHttp1();
@@ -88,6 +90,65 @@ class ResponseDecodingTest {
 
     assertThat(connection.hasRoom()).isFalse();
     assertThat(hangUp()).containsExactly("200 ok");
+  }
+
+  @Test
+  void aBodyWithNoLengthKeepsItsConnectionUntilThatCloses() {
+    openHttp1();
+    receive("HTTP/1.0 200 OK\r\n\r\n{}".getBytes(ISO_8859_1));
+
+    assertThat(connection.hasRoom()).isFalse();
+    assertThat(hangUp()).containsExactly("200 {}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "deflate", "identity", "UTF-8"})
+  void aBodyThatIsNotCompressedIsPassedOnWhateverItsHeadSays(String coding) {
+    openHttp1();
+    receive(SIZED.replace("OK", "OK\r\nContent-Encoding: " + coding).getBytes(ISO_8859_1));
+
+    assertThat(hangUp()).containsExactly("200 ok");
+  }
+
+  @Test
+  void oneByteOfAFinalResponseEndsTheSilenceButAWholeInterimOneDoesNot() {
+    for (int length = 0; length < INTERIM.length(); length++) {
+      Call call = sendInFrozenTime();
+      receive(INTERIM.substring(0, length).getBytes(ISO_8859_1));
+      call.timeOut(0);
+
+      boolean silent = length == 0 || length == INTERIM.length() - SIZED.length();
+      assertThat(kinds.getLast())
+          .as("after %d bytes", length)
+          .isEqualTo(silent ? "SILENT" : "BROKEN");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, BROKEN", "103, BROKEN", "503, 503"})
+  void aHeadThatIsCutAfterItsStatusIsStillARefusalIfThatIsOne(int status, String kind) {
+    openHttp1();
+    receive(("HTTP/1.1 " + status + " So\r\nContent-Le").getBytes(ISO_8859_1));
+    hangUp();
+
+    assertThat(kinds).containsExactly(kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED_STREAM, 000004 03 00 00000003 00000007, UNSENT",
+    "CANCEL, 000004 03 00 00000003 00000008, BROKEN",
+    "GOAWAY before the stream, 000008 07 00 00000000 00000001 00000000, UNSENT",
+    "GOAWAY after the stream, 000008 07 00 00000000 00000003 00000000, BROKEN",
+    "REFUSED_STREAM after a 200, 000001 01 04 00000003 88 000004 03 00 00000003 00000007, BROKEN"
+  })
+  void aStreamIsUnsentOnlyIfTheServerSaysThatItNeverTookItUp(
+      String what, String frames, String kind) {
+    openHttp2(1);
+    receive(hex(frames));
+    hangUp();
+
+    assertThat(kinds).as(what).containsExactly(kind);
   }
 
   @Test
@@ -208,7 +269,12 @@ class ResponseDecodingTest {
 
   private Call call() {
     var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
-    return new Call(attempt, outcome -> outcomes.add(tell(outcome)), Call::report);
+    return new Call(attempt, this::note, Call::report);
+  }
+
+  private void note(Outcome outcome) {
+    outcomes.add(tell(outcome));
+    kinds.add(Caller.kindOf(outcome));
   }
 
   private void receiveInTwo(byte[] bytes, Random random) {

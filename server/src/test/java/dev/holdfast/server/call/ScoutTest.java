@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,6 +140,35 @@ class ScoutTest {
     assertThat(askedAtSecond).isEmpty();
   }
 
+  /** Until the runtime hears that an answer may have been missed, a timer may pass it. */
+  @Test
+  void aBrokenAttemptIsReportedWithoutWaitingForItsSecondTry() throws Exception {
+    var answer = new CompletableFuture<Integer>();
+    serve(FIRST, _ -> HANG_UP);
+    serve(SECOND, _ -> answer.join());
+    assertThat(kindOfCall()).isEqualTo("BROKEN");
+    waitOutPatience();
+
+    try {
+      assertThat(kindOfCall()).isEqualTo("BROKEN");
+      await().atMost(PATIENCE).until(() -> !askedAtSecond.isEmpty());
+    } finally {
+      answer.complete(200);
+    }
+
+    await().atMost(PATIENCE).until(() -> kindOfCall().equals("200"));
+  }
+
+  @Test
+  void aRefusalDoesNotHideThatItsSecondTryBroke() throws Exception {
+    serve(FIRST, _ -> 503);
+    serve(SECOND, _ -> HANG_UP);
+    assertThat(kindOfCall()).isEqualTo("503");
+    waitOutPatience();
+
+    assertThat(kindOfCall()).isEqualTo("BROKEN");
+  }
+
   @Test
   void thatCallIsReportedWithoutATrialIfNoConnectionComes() throws Exception {
     serve(FIRST, _ -> 503, false);
@@ -167,6 +197,10 @@ class ScoutTest {
 
   private Destination destination() {
     return Destination.at("pay", URI.create("http://pay.test:" + port)).withTimeout(PATIENCE);
+  }
+
+  private String kindOfCall() {
+    return caller.kindOf(destination(), "/").join();
   }
 
   private String call(String key) {

@@ -1,0 +1,183 @@
+package dev.holdfast.server.call;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Room;
+import dev.holdfast.server.call.Provider.Wire;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What the transport tells the runtime of each way in which a real service can fail it. */
+class MisbehavingServiceTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(50);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static Certificate certificate;
+
+  @BeforeAll
+  static void makeACertificate(@TempDir Path folder) throws Exception {
+    certificate = Certificate.forHost(Provider.HOST, folder);
+    // A JVM's first handshake is slow, and would use up a short time-out.
+    try (var provider = new Provider(Wire.HTTP_2_TLS, certificate);
+        var caller = caller()) {
+      assertThat(caller.kindOf(patient(provider), "/charges").join()).isEqualTo("200");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatGetsNoConnectionIsUnsent(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination destination = patient(provider);
+      provider.stopListening();
+
+      assertThat(caller.kindOf(destination, "/charges").join()).isEqualTo("UNSENT");
+    }
+  }
+
+  @Test
+  void aCallWhoseHandshakeFailsIsUnsent() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1_TLS, certificate);
+        var caller = new Caller()) {
+      assertThat(caller.kindOf(patient(provider), "/charges").join()).isEqualTo("UNSENT");
+    }
+  }
+
+  @Test
+  void aCallThatTimesOutWaitingForAConnectionIsUnsent() throws Exception {
+    var addresses = new CompletableFuture<InetAddress[]>();
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, _ -> addresses.join(), new OutsideTls(null))) {
+      Destination destination = provider.destination().withTimeout(Duration.ofMillis(50));
+
+      assertThat(caller.kindOf(destination, "/charges").join()).isEqualTo("UNSENT");
+    } finally {
+      addresses.cancel(false);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHangUpIsBrokenUnlessARefusalsStatusCameFirst(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      assertThat(caller.kindOf(patient(provider), "/drop").join()).isEqualTo("BROKEN");
+      assertThat(caller.kindOf(patient(provider), "/cut/200").join()).isEqualTo("BROKEN");
+      assertThat(caller.kindOf(patient(provider), "/cut/503").join()).isEqualTo("503");
+    }
+  }
+
+  /** No pause of a busy test machine may pass for a stall here, so the limit is out of reach. */
+  @ParameterizedTest
+  @EnumSource
+  void aTimeOutIsSilentOnlyIfNoResponseHadBegun(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var unanswered = caller.kindOf(destination, "/held");
+      var halfApproved = caller.kindOf(destination, "/begun/200");
+      var halfRefused = caller.kindOf(destination, "/begun/503");
+
+      assertThat(unanswered.join()).isEqualTo("SILENT");
+      assertThat(halfApproved.join()).isEqualTo("BROKEN");
+      assertThat(halfRefused.join()).isEqualTo("503");
+    }
+  }
+
+  @Test
+  void aTimeOutIsBrokenIfTheThreadStoodStillDuringTheAttempt() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var unanswered = caller.kindOf(destination, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      var resume = stall(caller, destination);
+      Thread.sleep(Stalls.LIMIT);
+      resume.complete(true);
+
+      assertThat(unanswered.join()).isEqualTo("BROKEN");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1", "HTTP_1_TLS"})
+  void aCallIsNotWrittenToAnIdleConnectionWhoseCloseIsUnread(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var other = new Provider(Wire.HTTP_1, certificate);
+        var caller = caller()) {
+      assertThat(caller.kindOf(patient(provider), "/charges").join()).isEqualTo("200");
+      var resume = stall(caller, other.destination("other.test"));
+      provider.hangUp();
+      await().atMost(PATIENCE).until(() -> provider.connected() == 0);
+
+      var next = caller.kindOf(patient(provider), "/charges");
+      caller.flush();
+      resume.complete(true);
+
+      assertThat(next.join()).isEqualTo("200");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallAsksForAnAnswerThatIsNotCompressed(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      assertThat(caller.call(patient(provider), "/accepted")).isEqualTo("200 identity");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAnswerThatIsCompressedAnywayIsReadWithinTheBoundsOfAnyOther(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination to = patient(provider);
+      var cramped =
+          new Attempt(to, "/gzip", "key", "900000".getBytes(ISO_8859_1), null, it -> it < 100_000);
+
+      assertThat(caller.start(to, "/gzip", "key", "3").join()).isEqualTo("200 xxx");
+      assertThat(caller.start(to, "/deflate", "key", "70000").join())
+          .isEqualTo("200 " + "x".repeat(70_000));
+      assertThat(caller.start(to, "/gzip", "key", "20000000").join()).isEqualTo("oversized 200");
+      assertThat(caller.start(cramped).join()).startsWith("failed: there is no room");
+    }
+  }
+
+  /** Stops the caller's one thread inside a read, until the result is completed. */
+  private static CompletableFuture<Boolean> stall(Caller caller, Destination destination) {
+    var stalled = new CompletableFuture<Boolean>();
+    var resume = new CompletableFuture<Boolean>();
+    Room room = _ -> !stalled.complete(true) || resume.join();
+    var _ =
+        caller.start(
+            new Attempt(destination, "/size", "key", "1000".getBytes(ISO_8859_1), null, room));
+    await().atMost(PATIENCE).until(stalled::isDone);
+    return resume;
+  }
+
+  private static Destination patient(Provider provider) {
+    return provider.destination().withTimeout(PATIENCE);
+  }
+
+  private static Caller caller() throws Exception {
+    return new Caller(1, 100, Caller.LOOPBACK, trust());
+  }
+
+  private static OutsideTls trust() throws Exception {
+    return new OutsideTls(certificate.trust());
+  }
+}
