@@ -8,9 +8,6 @@ public interface Tenant {
   /** Whether some request that was taken on is unanswered, and would be repeated after a fence. */
   boolean hasWorkInHand();
 
-  /** Whether a change of owner that can wait should, because it would make timers late. */
-  boolean isSettlingIn();
-
   /** Nothing came of a handover, and the tenure goes on. */
   void resumed();
 

@@ -7,22 +7,7 @@ import java.util.SequencedMap;
 /** Calls that wait for an attempt, in groups that take turns. For the loop only. */
 final class CallQueue {
   private final SequencedMap<Object, ArrayDeque<Place>> groups = new LinkedHashMap<>();
-  private final Reason reason;
   private int inFlight;
-
-  /** Why a queue's calls are to be sent. */
-  enum Reason {
-    NEW,
-    /**
-     * A timer waits for them without bound. One failure ends that, so they are no lasting flood.
-     */
-    URGENT,
-    /** A timer waits for a further attempt. */
-    HASTENED,
-    /** They were read back from the store, and may have failed before. */
-    READ_BACK,
-    RETRY
-  }
 
   /** A call has one place in all the queues. Taking a new one makes the old one void. */
   record Place(PendingCall call, int number) {
@@ -33,14 +18,6 @@ final class CallQueue {
     boolean isVoid() {
       return !call.isQueuedAt(number);
     }
-  }
-
-  CallQueue(Reason reason) {
-    this.reason = reason;
-  }
-
-  Reason reason() {
-    return reason;
   }
 
   /** Returns how many of the attempts that began here are under way. */

@@ -4,10 +4,13 @@ import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.parking.Notice;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Keeps a call and its answer with their object, out of the outbox whose backlog the shard shares.
@@ -21,12 +24,14 @@ public final class ParkedAnswers {
   private ParkedAnswers() {}
 
   /** Within a turn: takes a parked answer out of storage, and returns what runs its handler. */
-  public static Runnable unpark(Turn turn, String idempotencyKey) {
+  public static Runnable unpark(Turn turn, ShardCalls calls, String idempotencyKey) {
     Key key = keyOf(turn, idempotencyKey);
     var in = new Decoder(Objects.requireNonNull(turn.state().get(key)));
     turn.state().write(key, null);
     StoredCall call = StoredCall.decode(in.bytes());
     byte[] answer = in.bytes();
+    turn.emit(() -> calls.doubts().remove(call));
+    calls.onEnded(turn, call, true);
     return () -> CallOutbox.answerParked(turn, call, answer);
   }
 
@@ -41,7 +46,37 @@ public final class ParkedAnswers {
     new Notice(Notice.Kind.ANSWER, call.label(), call.idempotencyKey(), 1, reason).save(turn);
   }
 
+  /** Leaves an empty row, by which timers that name the call know that it is still in doubt. */
+  static void noteSentAgain(Turn turn, StoredCall call) {
+    turn.state().write(keyOf(turn, call.idempotencyKey()), new byte[0]);
+  }
+
+  /** Returns whether a call's answer is parked, or was parked and is being asked for again. */
+  static boolean contain(Turn turn, String idempotencyKey) {
+    return turn.state().get(keyOf(turn, idempotencyKey)) != null;
+  }
+
+  static void forget(Turn turn, StoredCall call) {
+    if (contain(turn, call.idempotencyKey())) {
+      turn.state().write(keyOf(turn, call.idempotencyKey()), null);
+    }
+  }
+
+  /** On a worker, before the shard is served: visits the call of every parked answer. */
+  static void forEach(ShardStore store, Consumer<StoredCall> visitor) {
+    Notice.forEachAnswer(
+        store,
+        (object, notice) -> {
+          byte[] both = Objects.requireNonNull(store.get(keyOf(object, notice.subject())));
+          visitor.accept(StoredCall.decode(new Decoder(both).bytes()));
+        });
+  }
+
   private static Key keyOf(Turn turn, String idempotencyKey) {
-    return Layout.Part.PARKED_ANSWER.of(turn.address()).text(idempotencyKey);
+    return keyOf(turn.address(), idempotencyKey);
+  }
+
+  private static Key keyOf(ObjectAddress object, String idempotencyKey) {
+    return Layout.Part.PARKED_ANSWER.of(object).text(idempotencyKey);
   }
 }

@@ -51,9 +51,9 @@ final class UnreadAnswers {
     return lateMillis < lagMillis && (lateMillis < millisSinceSurvey() || callers.contains(object));
   }
 
-  /** Returns whether, as of the last tick, the transport was further behind than is usual. */
-  boolean isFarBehind() {
-    return lagMillis >= SURVEY_MILLIS;
+  /** Returns how far behind the transport was at the last tick. */
+  long lagMillis() {
+    return lagMillis;
   }
 
   private long millisSinceSurvey() {

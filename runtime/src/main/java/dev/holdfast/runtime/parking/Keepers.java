@@ -12,9 +12,6 @@ public interface Keepers {
    */
   Runnable unpark(Turn turn, Notice notice);
 
-  /** Returns whether the object's timers must wait for an answer that is not parked. */
-  boolean awaitsAnAnswer(Turn turn);
-
   /** Returns when a notice's timer was due, or 0 if the timer is gone. */
   long dueMillis(Turn turn, Notice notice);
 

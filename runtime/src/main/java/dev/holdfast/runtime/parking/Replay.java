@@ -162,13 +162,9 @@ final class Replay implements Event {
       if (notice == null || !isDue(notice)) {
         return;
       }
-      if (notice.kind() == Notice.Kind.TIMER && shard.keepers().awaitsAnAnswer(turn)) {
-        postpone(turn);
-      } else {
-        moveOn(turn, key);
-        turn.state().write(key, null);
-        shard.keepers().unpark(turn, notice).run();
-      }
+      moveOn(turn, key);
+      turn.state().write(key, null);
+      shard.keepers().unpark(turn, notice).run();
     }
 
     @Override

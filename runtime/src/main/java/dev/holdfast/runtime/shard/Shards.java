@@ -21,6 +21,7 @@ import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Residents;
 import java.util.Collections;
@@ -106,7 +107,7 @@ public final class Shards implements Tenant.Factory, Reception {
    */
   public boolean isWaiting() {
     return forwarder.pendingCount() > 0
-        || dispatchers.haveQueue()
+        || dispatchers.areBusy()
         || residents.haveWork()
         || served.values().stream().anyMatch(tenant -> tenant.timers().hasDue());
   }
@@ -167,6 +168,16 @@ public final class Shards implements Tenant.Factory, Reception {
         .toList();
   }
 
+  /** Returns how many calls of this node's shards are in doubt, in memory or not. */
+  public long callsInDoubt() {
+    return served.values().stream().mapToLong(tenant -> tenant.calls().inDoubt()).sum();
+  }
+
+  /** Lists calls that are failing or in doubt: the oldest hundred of each shard and kind. */
+  public List<TroubledCall> troubledCalls() {
+    return served.values().stream().flatMap(tenant -> tenant.calls().troubled()).toList();
+  }
+
   /** Returns the tenant of an object's shard, if this node is serving it. */
   public Optional<ShardTenant> tenantOf(ObjectAddress object) {
     return Optional.ofNullable(serving(object.shard(map)));
@@ -217,7 +228,7 @@ public final class Shards implements Tenant.Factory, Reception {
         residents.cachedBytes(),
         residents.waitingBytes(),
         forwarder.pendingCount(),
-        served.values().stream().mapToLong(ShardTenant::pendingCalls).sum(),
+        served.values().stream().mapToLong(tenant -> tenant.calls().size()).sum(),
         dispatchers.inFlight());
   }
 
@@ -275,7 +286,8 @@ public final class Shards implements Tenant.Factory, Reception {
     return ports;
   }
 
-  List<Dispatcher> dispatchers() {
+  /** Returns what sends the calls to each destination. */
+  public List<Dispatcher> dispatchers() {
     return dispatchers.all();
   }
 }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,11 +46,18 @@ public final class Head {
 
   /** Returns the objects that have a record of their own, for their keys under {@code prefix}. */
   public List<ObjectAddress> objectsWithRecordOf(Key prefix) {
+    return prefixesUnder(prefix).stream()
+        .map(key -> ObjectAddress.read(key.after(prefix)))
+        .toList();
+  }
+
+  /** Returns, in order, the prefixes that start with {@code prefix} and have a record. */
+  public List<Key> prefixesUnder(Key prefix) {
     Key first = Layout.headOf(prefix);
     return records.keySet().stream()
         .filter(key -> key.isIn(first, first.end()))
         .sorted()
-        .map(key -> ObjectAddress.read(key.after(first)))
+        .map(key -> new Key(Arrays.copyOfRange(key.bytes(), Layout.HEAD.length(), key.length())))
         .toList();
   }
 

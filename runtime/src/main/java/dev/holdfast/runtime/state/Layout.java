@@ -10,13 +10,14 @@ import dev.holdfast.runtime.port.ObjectAddress;
  * 1 objects        object, part, ...                   see {@link Part}
  * 2 request keys   generation, object, key             fingerprint, reply
  * 3 timers         due, object, family, name           nothing
- * 4 calls          destination, tenure, number         the call
+ * 4 calls          outbox, tenure, number              the call
  * 5 messages       tenure, number                      the envelope
  * 6 parked         object, name of the event           what an operator sees
  * 7 restrictions   object                              why it is suspect or stopped
  * </pre>
  *
- * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
+ * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}. An outbox is named after its
+ * destination and its kind of call, or after its destination alone if kinds share it.
  */
 public final class Layout {
   public static final Key HEAD = space(0);
@@ -37,7 +38,7 @@ public final class Layout {
     CELL('c'),
     /** name, key: the value. */
     MAP('m'),
-    /** family, name: when it is due. */
+    /** family, name: when it is due, and what it guards. The family #waiting has timers' queues. */
     TIMER('t'),
     /** Nothing more: how often the object has been deleted. See {@link Life}. */
     LIFE('l'),
@@ -55,7 +56,7 @@ public final class Layout {
     PARKED_ANSWER('a'),
     /** due, name of the event: nothing. A parked timer that a replay has yet to try. */
     TIMER_ORDER('o'),
-    /** a call's key: nothing, for a call whose answer has to wait. With no key: there are some. */
+    /** Nothing reads or writes this part, but data of format 5 may have rows in it. */
     ANSWERED('w');
 
     private final char tag;

@@ -161,8 +161,7 @@ final class Lane {
 
   private boolean mustWait() {
     long nextDueMillis = due.isEmpty() ? firstDueMillis : due.element().dueMillis();
-    return blocked
-        || timers.mustWait(object, nextDueMillis, !due.isEmpty() && due.element().isBrief());
+    return blocked || timers.mustWait(object, nextDueMillis);
   }
 
   /** Those that came back from the mailbox have queued up behind later ones. */

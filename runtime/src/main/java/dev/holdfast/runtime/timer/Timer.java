@@ -17,31 +17,22 @@ final class Timer extends Row implements Event {
   private static final long SHORT_REST_MILLIS = 200;
   private static final long LONG_REST_MILLIS = 2_000;
 
-  /** A timer that waits for an answer looks less often the longer it has waited. */
-  private static final int LATENESS_PER_REST = 16;
-
   private final ShardTimers timers;
   private final long dueMillis;
-  private final boolean brief;
 
   /** Null until the timer is due. */
   private @Nullable Lane lane;
 
   private long deliveredAtNanos;
 
-  Timer(ShardTimers timers, Key key, byte[] value, boolean brief) {
+  Timer(ShardTimers timers, Key key, byte[] value) {
     super(key, value);
     this.timers = timers;
-    this.brief = brief;
     dueMillis = TimerId.dueOfRow(key);
   }
 
   long dueMillis() {
     return dueMillis;
-  }
-
-  boolean isBrief() {
-    return brief;
   }
 
   void deliveredAt(long nowNanos) {
@@ -84,13 +75,13 @@ final class Timer extends Row implements Event {
     // If the clock has been set back, or something else must go first, the row stays, and comes due
     // again.
     Lane own = Objects.requireNonNull(lane);
+    TimerId id = TimerId.ofRow(key());
     if (dueMillis > turn.wallMillis() || own.isBlocked() || timers.isHeld(turn.address())) {
       own.block();
       turn.emit(new Ending());
-    } else if (timers.awaitsAnAnswer(turn)) {
-      long lateMillis = turn.wallMillis() - dueMillis;
-      restFor(
-          turn, Math.clamp(lateMillis / LATENESS_PER_REST, SHORT_REST_MILLIS, LONG_REST_MILLIS));
+    } else if (id.isWakeUp()) {
+      timers.waiting(turn).wake(id.name(), dueMillis);
+      turn.emit(new Ending());
     } else {
       withFamily(turn, (family, name) -> family.fire(name, dueMillis));
     }

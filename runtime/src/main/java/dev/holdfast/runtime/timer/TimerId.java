@@ -2,7 +2,6 @@ package dev.holdfast.runtime.timer;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -14,33 +13,20 @@ import java.util.HexFormat;
  * set, and in its shard's index, by when it is due.
  */
 record TimerId(ObjectAddress object, String family, String name) {
-  /** What the object stores. {@code failures} counts the times that the handler has thrown. */
-  record Setting(long dueMillis, int failures) {
-    /** A timer is parked at this many failures, which take about thirteen seconds. */
-    static final int FAILURES_MAX = Notice.Kind.TIMER.throwsUntilParked();
-
-    static Setting decode(byte[] stored) {
-      var in = new Decoder(stored);
-      return new Setting(in.number(), in.count());
-    }
-
-    /** A parked timer has a notice, and no row in the index. */
-    boolean isParked() {
-      return failures >= FAILURES_MAX;
-    }
-
-    byte[] encode() {
-      return new Encoder(24).number(dueMillis).number(failures).toBytes();
-    }
-  }
-
   static TimerId ofRow(Key row) {
     Decoder in = row.after(Layout.TIMERS);
     Key.readNumber(in);
     return new TimerId(ObjectAddress.read(in), in.text(), Key.readText(in));
   }
 
+  boolean isWakeUp() {
+    return family.equals(WaitingTimers.WAKE_UPS);
+  }
+
   Label label(long dueMillis) {
+    if (isWakeUp()) {
+      return Label.NONE;
+    }
     return new Label(
         "timer " + family, "timer " + family + "/" + visibleName(), Long.hashCode(dueMillis));
   }

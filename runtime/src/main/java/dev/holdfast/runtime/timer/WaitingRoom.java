@@ -15,14 +15,14 @@ import java.util.Map;
 
 /**
  * Keeps a request from its object until the timers that were overdue when it came have fired. So no
- * answer shows a timer as late, whether it was held up by an outage, by a call in doubt or by the
- * sheer number of others. Timers that come due later never count against a request, so each gets
- * its turn in the end. For the loop only.
+ * answer shows a timer as late, whether it was held up by an outage or by the sheer number of
+ * others, unless it has joined the {@link WaitingTimers}. Timers that come due later never count
+ * against a request, so each gets its turn in the end. For the loop only.
  */
 public final class WaitingRoom {
   /**
-   * A request may pass a timer that is only this late. That is longer than a timer waits for an
-   * attempt (A2), or one call that hangs would hold up every request of a busy object.
+   * A request may pass a timer that is only this late. A busy object always has some that are just
+   * due.
    */
   private static final long SLACK_MILLIS = 900;
 

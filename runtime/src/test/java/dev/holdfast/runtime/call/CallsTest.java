@@ -215,10 +215,11 @@ class CallsTest {
       rig.passMillis(10);
     }
     rig.store.scannedFrom.clear();
+    rig.store.scannedTo.clear();
     rig.takeOver(rig.b);
     rig.passMillis(10);
 
-    var service = Layout.CALLS.name("service");
+    var service = Layout.CALLS.name("service:thing:call");
     var firstTenure = service.number(1);
     assertThat(rig.store.scannedFrom)
         .filteredOn(key -> key.isBelow(service.end()))

@@ -46,7 +46,7 @@ class DispatchersTest {
     Runnable blocked = slow.stallWorker();
     slow.passMillis(120_000);
 
-    assertThat(slow.tenant().calls("service").dispatcher().queued()).isLessThan(200);
+    assertThat(slow.a.shards.dispatchers().getFirst().queued()).isLessThan(200);
 
     blocked.run();
     slow.service = call -> call.answer(200, "ok");

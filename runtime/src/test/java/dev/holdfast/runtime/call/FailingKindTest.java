@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.api.Calls;
 import dev.holdfast.runtime.port.Limits;
@@ -26,6 +25,8 @@ class FailingKindTest {
 
   /** More than repeats may leave hanging, and fewer than there are slots. */
   private static final int NEARLY_ALL_SLOTS = 145;
+
+  private static final int LONGEST_BACKOFF_MILLIS = 4020;
 
   private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(CONCURRENCY));
   private final List<String> lines = new ArrayList<>();
@@ -69,7 +70,7 @@ class FailingKindTest {
   }
 
   @Test
-  void lastChancesThatHangLeaveSlotsForNewCalls() {
+  void retriesThatHangLeaveSlotsForNewCalls() {
     refunds("x", 300);
     rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
     onRefund = call -> call.answer(503, "down");
@@ -88,7 +89,7 @@ class FailingKindTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void urgentRepeatsThatHangLeaveASlotForALastChance(boolean missed) {
+  void repeatedRefundsThatHangLeaveASlotForAChargesRetries(boolean missed) {
     charge("x", 3000);
     if (missed) {
       takeOver();
@@ -106,7 +107,7 @@ class FailingKindTest {
     if (!missed) {
       takeOver();
     }
-    for (int millis = 0; millis < 5000; millis += 10) {
+    for (int millis = 0; millis < 2990 + LONGEST_BACKOFF_MILLIS; millis += 10) {
       int status = millis < 2990 ? 503 : 200;
       charges.forEach(call -> call.answer(status, "approved"));
       charges.clear();
@@ -118,13 +119,13 @@ class FailingKindTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLastChanceDoesNotQueueBehindItsObjectsRefusedRefunds(boolean chargeIsNewest) {
+  void aChargesRetryDoesNotQueueBehindItsObjectsRefusedRefunds(boolean chargeIsNewest) {
     refunds("x", chargeIsNewest ? 1000 : 1);
     charge("x", 5000);
     refunds("x", chargeIsNewest ? 1 : 1000);
     onRefund = call -> call.answer(503, "down");
     takeOver();
-    for (int millis = 0; millis < 7000; millis += 10) {
+    for (int millis = 0; millis < 4990 + LONGEST_BACKOFF_MILLIS; millis += 10) {
       int status = millis < 4990 ? 503 : 200;
       charges.forEach(call -> call.answer(status, "approved"));
       charges.clear();
@@ -162,7 +163,6 @@ class FailingKindTest {
     assertThat(charges).hasSize(1);
   }
 
-  /** The second case has more of them than an outbox can save as exceptions to its mark. */
   @ParameterizedTest
   @CsvSource({"18, 2000", "1100, 300"})
   void orIfManyHaveOneAfterAnother(int pending, int everyMillis) {
@@ -180,33 +180,29 @@ class FailingKindTest {
     assertThat(charges).hasSize(1);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void norIfOneThatFailsIsMadeJustAfterIt() {
+  void aNewChargeIsSentThoughOneThatFailsIsMadeJustAfterIt() {
     onRefund = call -> call.answer(500, "broken");
     serve();
     refunds("other", 3000);
     rig.passMillis(2000);
     rig.turn("x", it -> List.of("charge", "pending").forEach(call -> it.calls.post("/", call)));
-    rig.passMillis(5000);
+    rig.passMillis(200);
 
-    assertThat(charges).as("the bug still shows").isEmpty();
-    abort("known bug: journal/bugs/pending-charges-doubled-the-wait.md");
+    assertThat(charges).hasSize(1);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void norWhenItIsOnDiskBehindThem() {
+  void aNewChargeIsSentThoughRefusedRefundsOverflowMemory() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     declare();
     onRefund = call -> call.answer(500, "broken");
     serve();
     refunds("other", 3000);
     charge("x", 60_000);
-    rig.passMillis(5000);
+    rig.passMillis(200);
 
-    assertThat(charges).as("the bug still shows").isEmpty();
-    abort("known bug: journal/bugs/failing-refunds-stopped-new-charges.md");
+    assertThat(charges).hasSize(1);
   }
 
   @ParameterizedTest
@@ -235,7 +231,7 @@ class FailingKindTest {
   }
 
   @Test
-  void theNextOwnerDoubtsThatChargeAndNotTheRefundsThatItPassed() {
+  void aTimerThatNamesItsChargeDoesNotWaitForInheritedRefunds() {
     onRefund = call -> call.answer(500, "broken");
     serve();
     refunds("x", 3000);
@@ -267,6 +263,35 @@ class FailingKindTest {
     sellFor(500);
 
     assertThat(charges).isNotEmpty();
+  }
+
+  @Test
+  void newRefundsThatHangLeaveSlotsForCharges() {
+    serve();
+    charge("x", 60_000);
+    refunds("other", 1000);
+
+    charge("y", 60_000);
+
+    assertThat(charges).hasSize(2);
+  }
+
+  @Test
+  void answeredChargesDoNotEndTheBackOffOfRefusedRefunds() {
+    var attempts = new ArrayList<Rig.Call>();
+    onRefund = call -> call.answer(500, "broken");
+    serve();
+    refunds("other", 3000);
+    rig.passMillis(2000);
+    onRefund = onRefund.andThen(attempts::add);
+
+    for (int i = 0; i < 20; i++) {
+      charge("x", 60_000);
+      charges.removeFirst().answer(200, "approved");
+      rig.passMillis(100);
+    }
+
+    assertThat(attempts).as("50 a second").hasSizeBetween(90, 110);
   }
 
   /** A new charge is queued in every round trip of the log. */
@@ -308,8 +333,8 @@ class FailingKindTest {
     rig.turn(
         id,
         thing -> {
-          thing.calls.post("/", "charge");
-          thing.timers.set("expiry", Duration.ofMillis(expiryMillis));
+          var charge = thing.calls.start("/", "charge");
+          thing.timers.set("expiry", Duration.ofMillis(expiryMillis), List.of(charge));
         });
   }
 

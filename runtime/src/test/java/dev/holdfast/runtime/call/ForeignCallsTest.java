@@ -66,9 +66,8 @@ class ForeignCallsTest {
   @Test
   void alsoByATimerThatASuspensionHasParked() {
     rig.restartWithoutDestination(_ -> {});
-    rig.passMillis(5000);
     rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
-    rig.settle();
+    rig.passMillis(5000);
     rig.takeOver(rig.a);
     rig.passMillis(4000);
     assertThat(rig.parked()).hasSize(1);

@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
@@ -30,20 +29,6 @@ class InheritedCallsTest {
   }
 
   @Test
-  void anObjectsOwnBacklogMakesNoTimerASecondLate() {
-    start(Limits.DEFAULTS);
-    backlog("x", 300);
-    charge(Duration.ofSeconds(5));
-    // Each call has an attempt, whose answer is lost.
-    rig.passMillis(3100);
-    takeOverAfterAnOutage();
-    rig.passMillis(1000);
-
-    assertThat(lines).as("the bug still shows").doesNotContain("expiry");
-    abort("known bug: journal/bugs/expiry-behind-a-backlog.md");
-  }
-
-  @Test
   void aTimerWaitsWhileOnlyTheRateHoldsItsCallBack() {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1));
     backlog("x", 3);
@@ -66,17 +51,6 @@ class InheritedCallsTest {
     rig.passMillis(2000);
 
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
-  }
-
-  @Test
-  void theCallsOfAnObjectWhoseTimerIsDueGoFirst() {
-    start(Limits.DEFAULTS);
-    backlog("other", 3000);
-    charge(Duration.ofSeconds(1));
-    takeOverAfterAnOutage();
-    rig.passMillis(100);
-
-    assertThat(lines).containsSubsequence("charge=approved", "expiry");
   }
 
   @Test
@@ -104,7 +78,7 @@ class InheritedCallsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void callsThatAreAllRefusedHoldUpNoTimerForEver(boolean onDisk) {
+  void inheritedCallsStayInDoubtHoweverOftenTheyAreRefused(boolean onDisk) {
     start(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
     backlog("x", 500);
     charge(Duration.ofSeconds(1));
@@ -116,12 +90,12 @@ class InheritedCallsTest {
       rig.passMillis(100);
     }
 
-    assertThat(lines).contains("expiry");
+    assertThat(lines).contains("new=").doesNotContain("expiry");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8, 9, 20, 21, 22, 23})
-  void aCallThatIsBackingOffIsSentOnceMoreBeforeATimerFires(int outageSeconds) {
+  void aTimerWaitsOutTheLongestBackOffOfItsCall(int outageSeconds) {
     start(Limits.DEFAULTS);
     charge(Duration.ofSeconds(outageSeconds));
     rig.service = call -> call.answer(503, "down");
@@ -129,7 +103,7 @@ class InheritedCallsTest {
     rig.passMillis(outageSeconds * 1000L - 100);
     rig.service = rig.calls::add;
     rig.calls.clear();
-    rig.passMillis(500);
+    rig.passMillis(4000);
     rig.calls.forEach(call -> call.answer(200, "approved"));
     rig.passMillis(20);
 
@@ -151,7 +125,7 @@ class InheritedCallsTest {
   }
 
   @Test
-  void whichNeitherFloodsTheServiceNorMakesTimersASecondLate() {
+  void ticksNeitherWaitForAnInheritedCallNorHaveItSentMoreOften() {
     start(Limits.DEFAULTS);
     rig.turn("x", thing -> thing.calls.post("/", "refused"));
     rig.service = call -> call.answer(503, "down");
@@ -164,14 +138,14 @@ class InheritedCallsTest {
           call.answer(503, "down");
         };
     for (int i = 0; i < 200; i++) {
-      rig.turn("x", thing -> thing.timers.set("tick", Duration.ofMillis(10)));
+      rig.turn("x", thing -> thing.timers.set("tick", Duration.ofMillis(10), List.of()));
       rig.passMillis(50);
     }
     assertThat(lines).hasSize(200);
     assertThat(attempts[0]).isLessThan(20);
 
     rig.service = rig.calls::add;
-    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
+    rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1), List.of()));
     rig.passMillis(1900);
     assertThat(lines).endsWith("expiry");
   }

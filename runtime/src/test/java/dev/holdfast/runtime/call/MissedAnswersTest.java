@@ -7,7 +7,6 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,34 +86,12 @@ class MissedAnswersTest {
   }
 
   @Test
-  void norThroughAnOutage() {
+  void aTimerWaitsThroughAnOutageForAnAnswerThatFoundNoRoom() {
     drop(charge);
     rig.service = call -> call.answer(503, "down");
     rig.passMillis(1900);
 
-    assertThat(lines).containsExactly("expiry");
-  }
-
-  @Test
-  void notEvenIfHundredsOfThemAreLarge() {
-    var dropped = new HashSet<String>();
-    rig.service =
-        call -> {
-          if (dropped.add(call.attempt().idempotencyKey())) {
-            drop(call);
-          } else {
-            call.answer(503, "down");
-          }
-        };
-    rig.turn("x", it -> IntStream.range(0, 600).forEach(_ -> it.calls.post("/", "large")));
-    drop(charge);
-    rig.passMillis(1000);
-    int millis = 0;
-    for (; lines.isEmpty() && millis < 60_000; millis += 10) {
-      rig.passMillis(10);
-    }
-
-    assertThat(millis).isLessThan(5000);
+    assertThat(lines).isEmpty();
   }
 
   private static void drop(Rig.Call call) {

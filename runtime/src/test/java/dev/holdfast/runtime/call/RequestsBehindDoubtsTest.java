@@ -3,9 +3,7 @@ package dev.holdfast.runtime.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.rig.Thing;
 import java.time.Duration;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** What one connection gets from an object whose timers, ten a second, wait for a call in doubt. */
@@ -37,29 +35,6 @@ class RequestsBehindDoubtsTest {
     rig.passMillis(8100);
 
     assertThat(answersToOneConnection()).isEqualTo(UNHINDERED);
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void noAnswerThatLeavesASecondAfterATimersTimeIsFromBeforeIt() {
-    rig.turn(
-        "x",
-        thing -> {
-          thing.calls.post("/", "charge");
-          thing.timers.set("expiry", Duration.ofSeconds(1));
-        });
-    rig.connecting = true;
-    rig.takeOver(rig.b);
-    rig.passMillis(1890);
-    rig.log.confirms = false;
-    Rig.Answer read = rig.b.send(rig.get("x", Thing::diary));
-    rig.passMillis(250);
-    assertThat(read.status).isZero();
-    rig.log.confirms = true;
-    rig.settle();
-
-    assertThat(read.body).as("the bug still shows").isEqualTo("[]");
-    Assumptions.abort("known bug: journal/bugs/requests-wait-after-a-takeover.md");
   }
 
   private void takeOverWithACall() {

@@ -36,7 +36,7 @@ class SharedServiceTest {
   }
 
   @Test
-  void butNotForOneThatHasBeenRefusedSinceItsTime() {
+  void aTimerWaitsForAnInheritedCallThatHasBeenRefusedSinceItsTime() {
     inheritABacklogAndThenACharge(Rig.SERVICE.withConcurrency(4000));
     for (int millis = 0; millis < 950; millis += 10) {
       List<Rig.Call> charges =
@@ -47,7 +47,7 @@ class SharedServiceTest {
       rig.passMillis(10);
     }
 
-    assertThat(rig.diary(show)).containsExactly("expiry");
+    assertThat(rig.diary(show)).isEmpty();
   }
 
   @Test

@@ -27,7 +27,7 @@ class StallsTest {
 
   @ParameterizedTest
   @CsvSource({"650, false", "650, true", "100, false", "100, true"})
-  void stallsDoNotBeginATimersWaitAgain(int runningMillis, boolean hasFailed) {
+  void aCallThatMetAStallStaysInDoubtThroughFurtherStalls(int runningMillis, boolean hasFailed) {
     rig.leap(STALL);
     if (hasFailed) {
       rig.service = call -> call.answer(503, "down");
@@ -40,47 +40,22 @@ class StallsTest {
       rig.leap(STALL);
     }
 
-    assertThat(lines).containsExactly("expiry");
+    assertThat(lines).isEmpty();
   }
 
   @Test
-  void norDoTheyWhileLaterTimersKeepComingDue() {
-    for (int i = 1; i < 100; i++) {
-      hold("later" + i, 2000 + 100 * i);
-    }
-    rig.passMillis(1900);
-    for (int i = 0; i < 3; i++) {
-      rig.leap(STALL);
-      rig.passMillis(650);
-    }
-
-    assertThat(lines).startsWith("expiry");
-  }
-
-  @Test
-  void aNodeThatDoesNothingButStallFiresItInTheEnd() {
+  void aNodeThatDoesNothingButStallStillFiresATimerThatGuardsNoCall() {
+    rig.turn("x", thing -> thing.timers.set("tick", Duration.ofSeconds(3), List.of()));
     for (int i = 0; i < 25; i++) {
       rig.leap(STALL);
     }
 
-    assertThat(lines).containsExactly("expiry");
-  }
-
-  @Test
-  void aWaitThatBeginsAsTheNodeWakesIsNotLengthenedByTheStall() {
-    rig.standStill(Duration.ofSeconds(5));
-    rig.poison.add("charge=approved");
-    rig.calls.removeFirst().answer(200, "approved");
-    rig.settle();
-    rig.service = call -> call.answer(503, "down");
-    rig.passMillis(950);
-
-    assertThat(lines).endsWith("expiry");
+    assertThat(lines).containsExactly("tick");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butNoneOfThemUsesItUp(boolean inherited) {
+  void anAnswerComesBeforeItsTimerAfterManyStalls(boolean inherited) {
     if (inherited) {
       rig.wallOffsetMillis += 5000;
       rig.takeOver(rig.b);

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A1 to A3 under random deaths, hand-overs, stalls, suspensions, evictions and backlogs, at a
  * service that answers in the end, though it may refuse some calls or leave them hanging until
  * then. No timer may pass an answer that was given in time, no request may find a timer a second
- * late, and nothing may wait for ever.
+ * late unless its own call may be in doubt, and nothing may wait for ever.
  */
 class TimeOutStormTest {
   private static final List<String> SHOWS = List.of("p", "q", "r");
@@ -39,11 +38,9 @@ class TimeOutStormTest {
   private final Map<String, Long> answeredAtMillis = new HashMap<>();
   private final Map<Rig.Answer, List<String>> unconfirmed = new LinkedHashMap<>();
   private final Map<String, Long> confirmedAtMillis = new HashMap<>();
-  private final Map<String, Long> firedAtMillis = new HashMap<>();
-  private final TreeSet<Long> refusedAtMillis = new TreeSet<>();
-  private final Set<String> refusedToThisOwner = new HashSet<>();
-  private final Set<String> refusedWhenDue = new HashSet<>();
-  private final Set<String> firedAfterOwnRefusal = new HashSet<>();
+  private final Map<String, Long> savedAtMillis = new HashMap<>();
+  private final Set<String> unsavedLines = new HashSet<>();
+  private final Set<String> mayBeInDoubt = new HashSet<>();
   private final Set<String> seenLate = new HashSet<>();
   private final List<Delayed> answers = new ArrayList<>();
   private final List<Delayed> work = new ArrayList<>();
@@ -89,6 +86,7 @@ class TimeOutStormTest {
     }
     assertThat(rig.parked()).isEmpty();
     assertThat(rig.owner().shards.stats().pendingCalls()).isZero();
+    assertThat(rig.owner().shards.callsInDoubt()).isZero();
   }
 
   @ParameterizedTest
@@ -123,7 +121,6 @@ class TimeOutStormTest {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     // With a cache of one byte, every idle object is evicted.
     int cacheBytes = pick(1, 256 << 20);
-    // Calls that have failed get only a moment more, so there must be room to repeat them all.
     hasOutages = seed % 3 == 0;
     rig =
         hasOutages
@@ -131,7 +128,7 @@ class TimeOutStormTest {
             : new Rig(
                 Rig.limits(pick(16 << 10, 24 << 20), cacheBytes),
                 Rig.SERVICE.withRatePerSecond(pick(60, 100_000)).withConcurrency(pick(16, 999)));
-    rig.onLine = this::onLine;
+    rig.onLine = unsavedLines::add;
     if (fillersHaveAKind) {
       rig.declarations =
           self ->
@@ -142,12 +139,6 @@ class TimeOutStormTest {
     rig.service =
         call -> {
           if (rig.wallMillis() < outageUntilMillis) {
-            refusedAtMillis.add(rig.wallMillis());
-            refusedToThisOwner.add(call.request());
-            Hold hold = holds.get(call.request());
-            if (hold != null && hold.dueMillis <= rig.wallMillis()) {
-              refusedWhenDue.add(call.request());
-            }
             call.answer(503, "down");
             return;
           }
@@ -165,15 +156,6 @@ class TimeOutStormTest {
         task ->
             rig.wallMillis() < slowWorkUntilMillis
                 && work.add(new Delayed(rig.wallMillis() + random.nextInt(150), task));
-  }
-
-  private void onLine(String line) {
-    firedAtMillis.put(line, rig.wallMillis());
-    if (refusedToThisOwner.contains(line) || refusedWhenDue.contains(line)) {
-      firedAfterOwnRefusal.add(line);
-    } else {
-      firedAfterOwnRefusal.remove(line);
-    }
   }
 
   /** A rig's nodes outlive their deaths, so a lost answer must not pass for a failing service. */
@@ -201,7 +183,11 @@ class TimeOutStormTest {
     } else if (roll < 207) {
       takeOver();
     } else if (roll < 210) {
-      rig.leap(Duration.ofMillis(random.nextInt(pick(1000, 15_000))));
+      int millis = random.nextInt(pick(1000, 15_000));
+      if (millis >= 300) {
+        mayBeInDoubt.addAll(holds.keySet());
+      }
+      rig.leap(Duration.ofMillis(millis));
     } else if (roll < 214) {
       slowWorkUntilMillis = rig.wallMillis() + random.nextInt(2000);
     } else if (roll < 230) {
@@ -211,6 +197,11 @@ class TimeOutStormTest {
     } else if (roll < 275 && rig.tenant() != null) {
       Quarantine quarantine = rig.tenant().objects().quarantine();
       var address = new ObjectAddress("thing", show);
+      if (roll < 251) {
+        holds.keySet().stream()
+            .filter(it -> holds.get(it).show.equals(show))
+            .forEach(mayBeInDoubt::add);
+      }
       if (roll < 250) {
         quarantine.suspend(address);
       } else if (roll < 251) {
@@ -226,8 +217,8 @@ class TimeOutStormTest {
   private String hold(String show, Thing thing) {
     String name = "h" + ++made;
     int millis = 1000 + random.nextInt(5000);
-    thing.calls.post("/", name);
-    thing.timers.set(name, Duration.ofMillis(millis));
+    thing.timers.set(name, Duration.ofMillis(millis), List.of(thing.calls.start("/", name)));
+    thing.timers.set("plain " + name, Duration.ofMillis(millis));
     thing.items.put((long) made, name);
     holds.put(name, new Hold(show, rig.wallMillis() + millis));
     return name;
@@ -243,12 +234,22 @@ class TimeOutStormTest {
       String name = entry.getValue();
       // Until its turn has been saved, a timer has not been set.
       if (!diary.contains(name)
+          && !isExcused(name, diary, askedAtMillis)
           && confirmedAtMillis.getOrDefault(name, Long.MAX_VALUE) < askedAtMillis
           && holds.get(name).dueMillis < askedAtMillis - 1000) {
         seenLate.add(show + "/" + name);
       }
     }
     return "seen";
+  }
+
+  /** A doubt needs a cause, and ends when the answer is saved. */
+  private boolean isExcused(String name, Set<String> diary, long askedAtMillis) {
+    String answer = name + "=ok";
+    return mayBeInDoubt.contains(name)
+        && (!diary.contains(answer)
+            || unsavedLines.contains(answer)
+            || savedAtMillis.get(answer) >= askedAtMillis - 1000);
   }
 
   private void takeOver() {
@@ -261,7 +262,7 @@ class TimeOutStormTest {
     if (hasOutages && random.nextBoolean()) {
       outageUntilMillis = rig.wallMillis() + random.nextInt(3000);
     }
-    refusedToThisOwner.clear();
+    mayBeInDoubt.addAll(holds.keySet());
     rig.takeOver(pick(rig.a, rig.b));
   }
 
@@ -272,6 +273,10 @@ class TimeOutStormTest {
       due.forEach(it -> it.task.run());
     }
     rig.passMillis(10);
+    if (rig.log.syncs) {
+      unsavedLines.forEach(line -> savedAtMillis.put(line, rig.wallMillis()));
+      unsavedLines.clear();
+    }
     unconfirmed.forEach((answer, names) -> {
       if (answer.status == 200) {
         confirmedAtMillis.put(names.getLast(), rig.wallMillis());
@@ -302,24 +307,15 @@ class TimeOutStormTest {
     for (String line : diary) {
       String name = line.replace("=ok", "");
       if (holds.containsKey(name)) {
-        assertThat(diary).containsOnlyOnce(name, name + "=ok");
-        long dueMillis = holds.get(name).dueMillis;
-        boolean inTime = answeredAtMillis.get(name) < dueMillis - IN_GOOD_TIME_MILLIS;
-        assertThat(inTime && !isKnownBug(name) && diary.indexOf(name) < diary.indexOf(name + "=ok"))
-            .as("the timer of %s passed its answer", name)
-            .isFalse();
+        assertThat(diary).containsOnlyOnce(name, "plain " + name, name + "=ok");
+        if (answeredAtMillis.get(name) < holds.get(name).dueMillis - IN_GOOD_TIME_MILLIS) {
+          assertThat(diary.indexOf(name + "=ok"))
+              .as("no timer of %s passes its answer", name)
+              .isLessThan(diary.indexOf(name))
+              .isLessThan(diary.indexOf("plain " + name));
+        }
       }
     }
-  }
-
-  /**
-   * The service was down after the timer's time, and had refused this very call: after that time,
-   * or to the owner that fired it.
-   */
-  private boolean isKnownBug(String name) {
-    long dueMillis = holds.get(name).dueMillis;
-    return firedAfterOwnRefusal.contains(name)
-        && !refusedAtMillis.subSet(dueMillis, firedAtMillis.get(name) + 1).isEmpty();
   }
 
   private <T> T pick(T one, T other) {

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,12 +23,11 @@ class TimeOutsTest {
     takeOverAfterAnOutage();
     Rig.Answer read = rig.b.send(rig.get("x", thing -> thing.count.get()));
     rig.passMillis(600);
-    assertThat(read.status).isZero();
+    assertThat(read.status).as("no request waits").isEqualTo(200);
 
     rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(20);
 
-    assertThat(read.status).isEqualTo(200);
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }
 
@@ -45,7 +43,7 @@ class TimeOutsTest {
   }
 
   @Test
-  void aSilentServiceDelaysATimerByLessThanASecondAndNoOtherObjectsAtAll() {
+  void aSilentServiceDelaysNoOtherObjectsTimer() {
     charge();
     rig.turn("y", thing -> thing.timers.set("alarm", Duration.ofSeconds(1)));
     takeOverAfterAnOutage();
@@ -54,11 +52,11 @@ class TimeOutsTest {
 
     rig.passMillis(900);
 
-    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertTheTimerWaitsForTheAnswer();
   }
 
   @Test
-  void aBacklogAtAServiceThatIsDownDelaysATimerByLessThanASecond() {
+  void aTimerWaitsForACallBehindABacklogAtAServiceThatIsDown() {
     rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     backlog(2000);
     charge();
@@ -66,7 +64,7 @@ class TimeOutsTest {
     takeOverAfterAnOutage();
     rig.passMillis(990);
 
-    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertTheTimerWaitsForTheAnswer();
   }
 
   @Test
@@ -161,7 +159,7 @@ class TimeOutsTest {
   }
 
   @Test
-  void aSlowRepeatIsAwaitedUntilTheTimerIsNearlyASecondLate() {
+  void aSlowRepeatIsAwaited() {
     charge();
     rig.calls.clear();
     rig.takeOver(rig.b);
@@ -174,14 +172,12 @@ class TimeOutsTest {
   }
 
   @Test
-  void butNoLonger() {
-    var fired = new ArrayList<String>();
-    rig.onLine = fired::add;
+  void aRepeatThatHangsIsAwaitedHoweverLong() {
     charge();
     rig.takeOver(rig.b);
     rig.passMillis(1850);
 
-    assertThat(fired).containsExactly("expiry");
+    assertTheTimerWaitsForTheAnswer();
   }
 
   @Test
@@ -338,7 +334,7 @@ class TimeOutsTest {
   }
 
   @Test
-  void whichWaitsForUnderASecondIfTheServiceThenFails() {
+  void aTimerWaitsForAnAnswerWhoseHandlerThrewThoughTheServiceThenFails() {
     charge();
     rig.passMillis(990);
     rig.poison.add("charge=approved");
@@ -346,13 +342,11 @@ class TimeOutsTest {
     rig.calls.removeFirst().answer(200, "approved");
     rig.passMillis(900);
 
-    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertTheTimerWaitsForTheAnswer();
   }
 
   @Test
-  void aStallDoesNotMakeATimerWaitForItsNeighboursSlowCalls() {
-    var fired = new ArrayList<String>();
-    rig.onLine = fired::add;
+  void aCallThatMetAStallIsAwaitedAmongItsNeighboursSlowCalls() {
     backlog(600);
     charge();
     rig.leap(Duration.ofMillis(350));
@@ -361,7 +355,7 @@ class TimeOutsTest {
       rig.passMillis(10);
     }
 
-    assertThat(fired).contains("expiry");
+    assertTheTimerWaitsForTheAnswer();
   }
 
   @Test
@@ -399,24 +393,6 @@ class TimeOutsTest {
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }
 
-  /**
-   * Expected to fail: it is skipped while the bug is there, and fails the build once it is not. The
-   * owner has seen just what it saw in the last test, but this charge will never be answered.
-   */
-  @Test
-  void aNeighboursSlowAnswersMakeNoTimerASecondLateAfterATakeover() {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1000));
-    var fired = new ArrayList<String>();
-    rig.onLine = fired::add;
-
-    var _ = letACrowdOvertakeACharge();
-
-    assertThat(fired).as("the known bug is gone").isNotEmpty().doesNotContain("expiry");
-    rig.passMillis(1000);
-    assertThat(fired).as("the wait ends with the answers").contains("expiry");
-    Assumptions.abort("known bug: journal/bugs/slow-answers-pass-for-a-moving-crowd.md");
-  }
-
   /** For three seconds after a takeover, the service answers the latest attempts first. */
   private Rig.Call letACrowdOvertakeACharge() {
     charge();
@@ -434,12 +410,22 @@ class TimeOutsTest {
     return charge;
   }
 
+  private void assertTheTimerWaitsForTheAnswer() {
+    rig.passMillis(30_000);
+    assertThat(rig.diary("x")).isEmpty();
+    rig.poison.clear();
+    rig.service = call -> call.answer(200, "approved");
+    rig.calls.forEach(rig.service);
+    rig.passMillis(10_000);
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
   private void charge() {
     rig.turn(
         "x",
         thing -> {
-          thing.calls.post("/", "charge");
-          thing.timers.set("expiry", Duration.ofSeconds(1));
+          var charge = thing.calls.start("/", "charge");
+          thing.timers.set("expiry", Duration.ofSeconds(1), List.of(charge));
         });
   }
 

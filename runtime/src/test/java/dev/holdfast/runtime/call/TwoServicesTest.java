@@ -21,7 +21,7 @@ class TwoServicesTest {
   private Calls<String> further;
 
   @Test
-  void aTimerWaitsForBothAtOnce() {
+  void aPlainTimerWaitsForTheCallsToBothServices() {
     rig.onLine = lines::add;
     rig.declarations =
         self ->
@@ -40,9 +40,11 @@ class TwoServicesTest {
     rig.restartWith(FURTHER);
     rig.passMillis(8990);
 
-    rig.service = _ -> {};
-    rig.passMillis(900);
+    rig.service = call -> call.answer(call.request().equals("first") ? 200 : 503, "ok");
+    rig.passMillis(9000);
+    rig.service = call -> call.answer(200, "ok");
+    rig.passMillis(5000);
 
-    assertThat(lines).containsExactly("expiry");
+    assertThat(lines).containsExactly("first=ok", "second=ok", "expiry");
   }
 }

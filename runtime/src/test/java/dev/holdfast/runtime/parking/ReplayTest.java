@@ -265,15 +265,16 @@ class ReplayTest {
   }
 
   @Test
-  void manyAnswersThatKeepThrowingHoldUpATimerNoLongerThanAFew() {
+  void manyAnswersThatKeepThrowingHoldUpOnlyTheTimerThatGuardsThem() {
     parkAnswersAheadOfATimer();
     rig.poison.add("charge=ok");
     rig.onLine = _ -> count++;
 
     rig.retry("x");
+    rig.turn("x", thing -> thing.timers.set("tick", Duration.ZERO, List.of()));
     rig.passMillis(2000);
 
-    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertThat(rig.diary("x")).containsExactly("tick");
     assertThat(count).isEqualTo(4 * MANY + 1);
     assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(MANY);
   }

@@ -21,6 +21,7 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.forward.Detours;
+import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
@@ -100,9 +101,6 @@ public final class Rig implements Clock {
   /** Carries out each post to the loop, so that a worker can stall before or after it. */
   public Consumer<Runnable> aroundPost = Runnable::run;
 
-  /** When the oldest attempt that waits for a further connection was started. */
-  public OptionalLong unwrittenSinceNanos = OptionalLong.empty();
-
   /** Since when the transport's thread has stood still. */
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
 
@@ -112,7 +110,6 @@ public final class Rig implements Clock {
   public HandLog log;
   public boolean isStateChecked = true;
   public boolean workersSpin;
-  public boolean connecting;
   public int heapShortages;
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
@@ -543,11 +540,6 @@ public final class Rig implements Clock {
     @Override
     public void flush() {
       unflushedCalls = 0;
-    }
-
-    @Override
-    public long unwrittenNanos(Destination destination) {
-      return connecting ? nanos : unwrittenSinceNanos.stream().map(it -> nanos - it).sum();
     }
 
     @Override

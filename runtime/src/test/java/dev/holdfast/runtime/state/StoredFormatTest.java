@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.ParkedEvent;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +29,7 @@ class StoredFormatTest {
   private static final HexFormat HEX = HexFormat.of();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 5, 6})
   void aShardThatAnEarlierBuildStoredIsServed(int format) throws IOException {
     List<String> sample = sample("shard-of-format-" + format + ".txt");
     assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)))
@@ -35,10 +37,7 @@ class StoredFormatTest {
         .contains(1, 2, 3, 4, 5, 6, 7);
     var rig = new Rig();
     ObjectRequest keyed = keyedRequest(rig);
-    for (String row : sample) {
-      String[] parts = row.split(":", -1);
-      rig.store.put(HEX.parseHex(parts[0]), HEX.parseHex(parts[1]));
-    }
+    load(rig, sample);
     rig.service = call -> call.answer(200, "ok");
     rig.takeOver(rig.b);
     rig.passMillis(60_000);
@@ -53,6 +52,42 @@ class StoredFormatTest {
     rig.retry("parked");
     rig.passMillis(1000);
     assertThat(rig.diary("parked")).containsExactlyInAnyOrder("bad", "bad", "bad=ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 6})
+  void aStoredPlainTimerGuardsItsObjectsStoredCalls(int format) throws IOException {
+    var rig = new Rig();
+    load(rig, sample("shard-of-format-" + format + ".txt"));
+
+    takeOverInAnOutage(rig);
+
+    assertThat(rig.diary("x")).containsExactly("note=4", "charge=ok", "timer");
+  }
+
+  @Test
+  void storedTimersThatAreWaitingFireAfterTheirCallsAnswer() throws IOException {
+    var rig = new Rig();
+    load(rig, sample("shard-of-format-6.txt"));
+
+    takeOverInAnOutage(rig);
+
+    assertThat(rig.diary("waiting")).containsExactly("broken=ok", "named", "plain");
+  }
+
+  private static void takeOverInAnOutage(Rig rig) {
+    rig.service = call -> call.answer(503, "down");
+    rig.takeOver(rig.b);
+    rig.passMillis(60_000);
+    rig.service = call -> call.answer(200, "ok");
+    rig.passMillis(5000);
+  }
+
+  private static void load(Rig rig, List<String> sample) {
+    for (String row : sample) {
+      String[] parts = row.split(":", -1);
+      rig.store.put(HEX.parseHex(parts[0]), HEX.parseHex(parts[1]));
+    }
   }
 
   private static List<String> sample(String name) throws IOException {
@@ -78,6 +113,16 @@ class StoredFormatTest {
     rig.tenant().objects().quarantine().suspend(thing("suspended"));
     rig.tenant().messages().hold();
     rig.service = rig.calls::add;
+    rig.turn(
+        "waiting",
+        it -> {
+          it.timers.set("named", Duration.ofMillis(50), List.of(it.calls.start("/", "broken")));
+          it.timers.set("plain", Duration.ofMillis(50));
+        });
+    rig.calls
+        .getFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.BROKEN, "reset"));
     rig.turn(
         "x",
         x -> {
