@@ -1,5 +1,7 @@
 # An approved hold expired after a change of owner
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended, but for an answer that is lost with its owner and not repeated in time.** A timer now waits for its object's calls that may have been answered, and a fenced owner passes its answers on
 (rules A1 and A2 in [the architecture](../../docs/architecture.md#calls-and-their-time-outs)).
 

@@ -1,5 +1,7 @@
 # A call that was fetched from disk got no second try before its time-out
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** A fetched call now stays in memory, and is repeated, for the 800 ms that its timer waits after the first attempt.
 
 **How it showed.** A shard's window was full of calls that kept failing, and its owner died with an approval unsaved. The new owner fetched that call from disk when its timer was due, and sent it once.

@@ -1,5 +1,7 @@
 # A timer passed an answer that its owner had let go, and could not ask for again
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** A timer now waits until the repeat of such a call has been answered or has failed, however long the repeat waits for a slot or for room.
 
 **How it showed.** Found by reading the fixes to [001](001-approved-hold-expires.md), and reproduced in unit tests only. A charge was approved, but the answer found no room, or its handler threw.

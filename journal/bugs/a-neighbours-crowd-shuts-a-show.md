@@ -1,5 +1,7 @@
 # A neighbour's crowd of calls kept a show shut, though its own call had been refused
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** A call that has failed an attempt which began after a timer's time no longer makes that timer wait for the node's `Crowd`.
 
 **How it showed.** Found by a tester of the fixes. After a kill, six small shows expired their holds 7.3 s late, and answered nothing meanwhile. Each had one charge, which had been repeated and refused nine times.

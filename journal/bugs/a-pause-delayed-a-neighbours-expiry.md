@@ -1,5 +1,7 @@
 # A short pause made one show's expiry wait for another's slow charges
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** An attempt that has only met a stall, and is still under way, no longer counts as standing in a crowd.
 
 **How it showed.** Found by a tester of the core promises. A busy show had 600 slow charges under way, and a quiet show on the same node had one that got no answer. After a pause of 350 ms, with no takeover,

@@ -1,5 +1,7 @@
 # A second handover made a timer over a second late
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Fixed for handovers that can wait.** In its first ten seconds, an owner that has a timer over 50 ms late declines the balancer's proposals, and puts off the handover that ends a move.
 
 **How it showed.** Found by the simulator, with seed 27143723 at 124aef8. A move of replicas ended in a handover just before a hold was due, and the balancer moved the shard again 300 ms later.

@@ -1,5 +1,7 @@
 # Connecting used up the time that a timer waits for a repeated call
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** The 800 ms that a timer waits for a call in doubt ([001](001-approved-hold-expires.md)) now stand still while the node has no connection to write the call on.
 
 **How it showed.** With the provider behind HTTPS on an overloaded machine, 67 approved holds expired after a kill of all nodes. Their shards served from 22.5 and 22.7 s past the minute,

@@ -1,5 +1,7 @@
 # An expiry is late behind a backlog of inherited calls
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Open, and narrowed.** After a change of owner, a show's holds expire late while the new owner repeats those of the show's calls that were sent and not answered. Calls that nobody had sent no longer count. Requests to those shows wait meanwhile,
 so no answer shows a late hold, but a watcher can see one.
 

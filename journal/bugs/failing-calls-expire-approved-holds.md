@@ -1,5 +1,7 @@
 # Calls that kept failing let a timer pass an approval that nobody had asked for again
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended, but for a call that the new owner has sent once and had refused.** A timer now waits, however long, until its owner has attempted each of its object's calls in doubt ([001](001-approved-hold-expires.md)).
 
 **How it showed.** Found by a tester of the fixes, in two ways. A provider approved five charges, their owner was killed with the answers unread, and all five holds expired. The new owner first repeated the charges eight seconds later.

@@ -1,5 +1,7 @@
 # A burst of failing refunds stopped a node's charges for minutes
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended, but for charges that are on disk behind them.** At a service that counts as down, a new call of each kind that is not having its turn now goes first, and its answer lifts the limit.
 
 **How it showed.** 5,000 holds were released while the provider answered refunds with 500. Of 100 holds that were then made on another show, all expired after two minutes, and not one charge had reached the provider. No node failed.

@@ -1,5 +1,7 @@
 # Last chances filled the reserve, and another show's holds expired unasked
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** No queue of repeats that are not urgent can take more than a quarter of the reserved slots.
 
 **How it showed.** A new owner inherited 10,000 refunds, which the provider first refused and then left hanging. When one hold of their show came due, new charges of another show waited 7 s for a slot, and about 115 holds expired before the provider had been asked.

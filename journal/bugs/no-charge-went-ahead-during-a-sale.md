@@ -1,5 +1,7 @@
 # During a sale no charge went ahead of failing refunds
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Fixed.** No approval was lost, since the charges were never sent.
 
 **How it showed.** Found by a tester of [the fix for pending charges](pending-charges-doubled-the-wait.md), and 50b9371 has it too. 5,000 refunds got 503, and a sync took 5 ms. In a sale of 1,000 holds a second, no charge reached the provider for 15 s, and 13,800 of 15,000 holds expired.

@@ -1,5 +1,7 @@
 # One pending charge kept all new charges behind failing refunds
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** One call that keeps failing no longer keeps the new calls of its kind from being sent ahead.
 
 **How it showed.** 5,000 refunds got 500, and one buyer's charge got 202 at every attempt. Fifty holds were then made on another show of the shard. All expired, and none of their charges had reached the provider.

@@ -1,5 +1,7 @@
 # A trickle of pending charges left new ones behind failing refunds
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended, but for a charge that a failing one follows at once.** The pause between the calls of a kind that go ahead is now always 250 ms.
 
 **How it showed.** 5,000 refunds were getting 500. For 36 s, one charge every two seconds stayed pending. Then 50 holds of ten seconds all expired, and none of their charges had reached the provider, which would have approved them.

@@ -1,5 +1,7 @@
 # Requests waited after a takeover
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Fixed.** For ten seconds after a takeover or a stall, a busy object with a call that hung kept nearly every request for up to 300 ms. A client with a fixed number of connections then got
 only three or four answers a second on each, and its own queue grew to seconds. No answer was wrong, and nothing was lost.
 

@@ -1,5 +1,7 @@
 # One show's slow answers make a neighbour's expiries late after a handover
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Open. Nothing is lost.** After a change of owner, a show with an unanswered charge can expire its holds up to ten seconds late, and its requests wait meanwhile. It takes no outage and no queue.
 
 **How it showed.** A provider took every call at once, and decided 600 charges of one show within 1 to 9 s. Another show of that shard had one hold, whose charge was never answered. After a plain stop of the owner,

@@ -1,5 +1,7 @@
 # Short stalls began a timer's wait again and again
 
+**Ended by [one rule for calls in doubt, and an outbox for each kind of call](../calls-in-doubt.md).** The rest of this entry describes the mechanism and the tests that those replaced.
+
 **Mended.** A timer's 800 ms are now counted in the time for which its node has run.
 
 **How it showed.** An owner stood still for 350 ms in each second, which is too short for it to be replaced. One hold, whose charge had no answer, expired 31 s late, and its show refused every request meanwhile.
