@@ -1,7 +1,7 @@
 # Old disks on all of a shard's nodes passed unnoticed
 
 **Fixed in part.** A disk is now known to be old if it is from before its node's last start, or more than about five seconds of writes behind (D9). With a majority of such disks the shard stays shut.
-**Still open:** all disks go back, with a reboot, and lose only what was written since the coordinator last heard from their nodes; or the coordinator goes back with them.
+**The rest is a limit of [the fault model](../../docs/fault-model.md):** all disks go back, with a reboot, and lose only what was written since the coordinator last heard from their nodes; or the coordinator goes back with them.
 
 **How it showed.** Every node was rebooted on a snapshot from its previous run. Ten writes were saved and five read, and nothing said so.
 

@@ -16,6 +16,6 @@ Each scan shows one moment, but the store takes writes between them, so the seco
 would spare the cost below, but needs a wider port to every store.
 
 **The cost.** A page steps over all the bookkeeping that lies before an object's first row of state, such as one row for each sender to an object that has no cell. Those rows count towards the page's limit, so it overruns by one object at most.
-We did not time it.
+We did not time it. Questions now wait for the worker in the clerk's queue and not in a mailbox, so a shard refuses the 65th that waits with 429.
 
 **The test.** `ListerTest.anObjectWhoseStateMovesFromAMapToACellDuringAPageIsListed` failed in both its cases before the fix.

@@ -1,7 +1,7 @@
 # A revived message passed for a repeat
 
 **Fixed in part.** An accepted loss now cuts off the entries that a later takeover is known to have discarded (D10), so their messages do not come back.
-**Still open:** the coordinator has no note of that takeover, or an earlier accepted loss gave the entries up.
+**The rest is a limit of [the fault model](../../docs/fault-model.md):** the coordinator has no note of that takeover, or an earlier accepted loss gave the entries up.
 
 **How it showed.** An owner in epoch 4 had an entry that was not durable, with the message (4, 443), when its shard's disks were copied. It was killed. Epoch 5 went on without the entry,
 and a receiver in another shard accepted messages up to (5, 171). Then the disks went back to the copies, and an operator accepted the loss. The entry became part of the shard's history and its message was sent,
