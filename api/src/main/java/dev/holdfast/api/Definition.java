@@ -27,14 +27,27 @@ public interface Definition {
 
   /**
    * Says that things which an earlier jar declared are gone on purpose. Without this, a node
-   * refuses a jar that has lost a type, a destination or a handler, or that has lost a cell, a map
-   * or a feed and gained another. Nothing is deleted, and work that still arrives for a retired
-   * handler is parked.
+   * refuses a new jar that has lost a type, a destination, a handler, a cell, a map or a feed.
+   * Nothing is deleted, and work that still arrives for a retired handler is parked. After a
+   * rollback, the earlier jar reads retired state as it was left, so use {@link #moved} if other
+   * state has taken its place.
    *
    * @param names of types or destinations, or {@code "type/name"} for what a constructor declared
    * @see Retired
    */
   void retired(String... names);
+
+  /**
+   * Says that a cell or a map which an earlier jar declared has been replaced by another, or a feed
+   * by another feed. Nothing is copied: a jar that declared both must have done that.
+   *
+   * <p>An object whose copy is missing or out of date waits for such a jar. Once this jar has
+   * written {@code to} in an object, that object waits under any jar that declares {@code from}.
+   *
+   * @param from {@code "type/name"}, which this jar no longer declares
+   * @param to {@code "type/name"}, which this jar declares in the same type
+   */
+  void moved(String from, String to);
 
   /** Declares an outside service that objects may {@linkplain Context#calls call}. */
   void destination(Destination destination);

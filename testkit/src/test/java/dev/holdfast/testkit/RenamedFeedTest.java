@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -28,7 +27,10 @@ class RenamedFeedTest {
 
   @Test
   void soIsOneThatDoesItInTwoSteps() {
-    cluster.upgradeTo(withFeeds());
+    cluster.upgradeTo(app -> {
+      withFeeds().define(app);
+      app.retired("show/seats");
+    });
 
     assertThatThrownBy(() -> cluster.upgradeTo(withFeeds("map"))).hasMessageContaining("rename");
   }
@@ -39,9 +41,11 @@ class RenamedFeedTest {
     cluster.upgradeTo(app -> {
       withFeeds("seats").define(app);
       app.type("other", self -> self);
+      app.retired("show/map");
     });
 
-    assertThatThrownBy(() -> cluster.upgradeTo(withFeeds("map"))).hasMessageContaining("rename");
+    assertThatThrownBy(() -> cluster.upgradeTo(withFeeds("map")))
+        .hasMessageContaining("lost the feed show/seats");
   }
 
   @Test
@@ -90,16 +94,35 @@ class RenamedFeedTest {
     assertThat(hold("a").status()).isEqualTo(503);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void butNotIfItHadThatFeedAlreadyThoughItNeverPublishedToIt() {
+  void anUnseenFeedThatHasPublishedMayGoOnlyIfItIsRetired() {
     cluster.upgradeTo(withUnseenFeeds("ticker", "result"));
     hold("a");
 
     cluster.upgradeTo(withUnseenFeeds("result"));
+    assertThat(hold("a").status()).isEqualTo(503);
 
-    assertThat(hold("a").status()).as("the bug still shows").isEqualTo(503);
-    Assumptions.abort("known bug: journal/bugs/an-unused-feed-passed-for-a-new-one.md");
+    cluster.upgradeTo(app -> {
+      withUnseenFeeds("result").define(app);
+      app.retired("show/ticker");
+    });
+    assertThat(hold("a").body()).isEqualTo("1");
+  }
+
+  @Test
+  void aRollbackDoesNotRepeatTheVersionsOfAFeedThatHasMoved() {
+    cluster.upgradeTo(withFeeds("map", "seats"));
+    hold("a");
+    cluster.upgradeTo(app -> {
+      withFeeds("map").define(app);
+      app.moved("show/seats", "show/map");
+    });
+    assertThat(hold("a").body()).isEqualTo("2");
+
+    cluster.upgradeTo(withFeeds("seats"));
+
+    assertThat(hold("b").body()).isEqualTo("1");
+    assertThat(hold("a").status()).isEqualTo(503);
   }
 
   private static Application withUnseenFeeds(String... names) {

@@ -6,6 +6,7 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.FormerNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
   private final Map<String, Destination> destinations;
   private final Set<String> retired;
+  private final List<StateMove> moves;
   private final Predicate<String> checkedState;
   private final Router router;
   private final @Nullable Rehearsal rehearsal;
@@ -33,6 +35,7 @@ public final class Blueprint {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
     retired = Set.copyOf(declared.retired);
+    moves = List.copyOf(declared.moves);
     checkedState = _ -> true;
     router = new Router(declared.bindings);
     rehearsal = declared.rehearsal;
@@ -49,6 +52,7 @@ public final class Blueprint {
     constructors = original.constructors;
     this.destinations = destinations;
     retired = original.retired;
+    moves = original.moves;
     router = original.router;
     rehearsal = original.rehearsal;
     this.doorkeeper = doorkeeper;
@@ -101,7 +105,7 @@ public final class Blueprint {
   }
 
   /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
-  public boolean isStateChecked(String name) {
+  boolean isStateChecked(String name) {
     return checkedState.test(name);
   }
 
@@ -143,6 +147,16 @@ public final class Blueprint {
   /** Returns the names that the application says it has given up. */
   public Set<String> retired() {
     return retired;
+  }
+
+  /** Returns the state that the application says has moved, in the order in which it said so. */
+  public List<StateMove> moves() {
+    return moves;
+  }
+
+  /** Returns what is known of the names that a type once declared. */
+  public FormerNames formerNamesOf(String type) {
+    return new FormerNamesOfType(this, type);
   }
 
   /** Returns the outside services that the application calls, by name. */

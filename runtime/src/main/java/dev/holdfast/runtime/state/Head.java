@@ -14,6 +14,7 @@ public final class Head {
   private final Map<Key, byte[]> records = new HashMap<>();
   private final Map<ObjectAddress, byte[]> restrictions = new LinkedHashMap<>();
   private boolean hasRequestKeys;
+  private boolean hasUncataloguedObjects;
 
   private Head() {}
 
@@ -22,13 +23,9 @@ public final class Head {
     var head = new Head();
     store.scan(
         Layout.HEAD, Layout.HEAD.end(), (key, value) -> head.records.put(key, value) == null);
-    store.scan(
-        Layout.REQUEST_KEYS,
-        Layout.REQUEST_KEYS.end(),
-        (_, _) -> {
-          head.hasRequestKeys = true;
-          return false;
-        });
+    head.hasRequestKeys = hasAny(store, Layout.REQUEST_KEYS);
+    head.hasUncataloguedObjects =
+        head.recordOf(Layout.OBJECTS).isEmpty() && hasAny(store, Layout.OBJECTS);
     store.scan(
         Layout.RESTRICTIONS,
         Layout.RESTRICTIONS.end(),
@@ -69,5 +66,22 @@ public final class Head {
   /** Returns whether the shard remembers any idempotency key. */
   public boolean hasRequestKeys() {
     return hasRequestKeys;
+  }
+
+  /** Returns whether a release that kept no {@link Catalog} may have stored objects here. */
+  boolean hasUncataloguedObjects() {
+    return hasUncataloguedObjects;
+  }
+
+  private static boolean hasAny(ShardStore store, Key prefix) {
+    var first = new Rows(1);
+    store.scan(
+        prefix,
+        prefix.end(),
+        (key, value) -> {
+          first.add(key, value);
+          return false;
+        });
+    return first.isFull();
   }
 }

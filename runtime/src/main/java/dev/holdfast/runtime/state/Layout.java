@@ -40,7 +40,7 @@ public final class Layout {
     MAP('m'),
     /** family, name: when it is due, and what it guards. The family #waiting has timers' queues. */
     TIMER('t'),
-    /** Nothing more: how often the object has been deleted. See {@link Life}. */
+    /** Nothing more: the object's {@link Life}, and then its {@link Catalog}. */
     LIFE('l'),
     /** Nothing more: the schemas of the object's values. See {@link SchemaTable}. */
     SCHEMAS('S'),

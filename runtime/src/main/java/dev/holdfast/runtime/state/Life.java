@@ -21,7 +21,7 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
   /** Far more feeds than all the versions of one type could declare. */
   private static final int FEEDS_MAX = 4096;
 
-  /** Reads an object's present life. Its first has no record. */
+  /** Reads an object's present life. An object that was never written has no record. */
   public static Life read(ObjectAddress object, ObjectState state) {
     byte[] stored = state.get(Part.LIFE.of(object));
     if (stored == null) {
@@ -67,6 +67,11 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return state.hasWritesUnder(prefixOf(Part.CELL)) || state.hasWritesUnder(prefixOf(Part.MAP));
   }
 
+  /** Like {@link #isChangedIn}, but removals do not count. */
+  boolean isFilledIn(ObjectState state) {
+    return state.hasPutUnder(prefixOf(Part.CELL)) || state.hasPutUnder(prefixOf(Part.MAP));
+  }
+
   /**
    * Returns the prefix of the cells that hold the versions of this life's feeds. They are kept
    * together so that a jar finds even those of feeds that it does not declare. No other cell has an
@@ -76,12 +81,20 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return prefixOf(Part.CELL).name("");
   }
 
-  /** Returns the names of the feeds that have published in this life. */
-  List<String> feedsIn(ObjectState state) {
-    Key prefix = feedVersions();
-    return state.scan(prefix, prefix.end(), FEEDS_MAX).list().stream()
-        .map(row -> row.getKey().after(prefix).text())
-        .toList();
+  /** Returns the part of this life's row that holds its {@link Catalog}, which may be nothing. */
+  Decoder catalogIn(ObjectState state) {
+    byte[] stored = state.get(Part.LIFE.of(object));
+    if (stored == null) {
+      return new Decoder(new byte[0]);
+    }
+    var in = new Decoder(stored);
+    in.skip(Encoder.sizeOf(number) + Encoder.sizeOf(feedFloor));
+    return in;
+  }
+
+  void writeCatalog(ObjectState state, byte[] catalog) {
+    var row = new Encoder().number(number).number(feedFloor).raw(catalog);
+    state.write(Part.LIFE.of(object), row.toBytes());
   }
 
   /** Within a turn: records the next life, whose feeds start above every version of this one. */

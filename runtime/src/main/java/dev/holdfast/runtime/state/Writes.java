@@ -54,8 +54,13 @@ final class Writes {
     return count == 0 && abandoned.isEmpty();
   }
 
-  boolean hasAnyIn(Key from, Key to) {
-    return Arrays.stream(keys, 0, count).anyMatch(key -> key.isIn(from, to));
+  boolean hasAnyIn(Key from, Key to, boolean countsDeletions) {
+    for (int i = 0; i < count; i++) {
+      if ((countsDeletions || values[i] != null) && keys[i].isIn(from, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Nullable Version get(Key key) {

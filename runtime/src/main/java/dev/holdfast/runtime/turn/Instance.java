@@ -18,6 +18,7 @@ public final class Instance {
   private final List<ObjectFeed<?, ?>> feeds = new ArrayList<>();
   private final Predicate<String> isRetired;
   private @Nullable LastWriter lastWriter;
+  private Runnable lastStep = () -> {};
   private @Nullable Object object;
 
   private record Name(Class<?> kind, String name) {}
@@ -53,6 +54,11 @@ public final class Instance {
     this.lastWriter = lastWriter;
   }
 
+  /** Sets what each turn that wrote does last, when all of its other writes have been made. */
+  public void endsTurnsWith(Runnable lastStep) {
+    this.lastStep = lastStep;
+  }
+
   /** Tells the feeds that a turn which wrote is ending. */
   void endTurn(BooleanSupplier changedState) {
     for (ObjectFeed<?, ?> feed : feeds) {
@@ -61,6 +67,7 @@ public final class Instance {
     if (lastWriter != null) {
       lastWriter.endTurn(changedState);
     }
+    lastStep.run();
   }
 
   /** Ends the declarations. */

@@ -6,6 +6,21 @@ package dev.holdfast.runtime.turn;
  */
 @FunctionalInterface
 public interface Output {
+  /** Returns an output that is only the runtime's bookkeeping, so that nothing hurries for it. */
+  static Output unawaited(Runnable effect) {
+    return new Output() {
+      @Override
+      public void release() {
+        effect.run();
+      }
+
+      @Override
+      public boolean isAwaited() {
+        return false;
+      }
+    };
+  }
+
   /** Called on the loop, in the object's order, once G2 and G3 allow. */
   void release();
 

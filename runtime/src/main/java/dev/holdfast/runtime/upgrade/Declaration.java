@@ -30,7 +30,7 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     ROUTE("route"),
     /** A type whose constructor threw, and so may declare more than is recorded. */
     UNFINISHED("type"),
-    /** State that some jar has given up, so that what it holds may be out of date. */
+    /** A note that the histories of earlier releases hold, and that nothing reads. */
     DROPPED("state");
 
     private final String noun;
@@ -81,9 +81,17 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     return isVersionOf(earlier) && (equals(earlier) || conflictsFollowing(earlier).isEmpty());
   }
 
-  /** Returns the note that a jar has given up this state. */
-  Declaration dropped() {
-    return new Declaration(Kind.DROPPED, stateName(), List.of());
+  /** Returns whether data can move to this from {@code other}. A feed replaces only a feed. */
+  boolean mayReplace(Declaration other) {
+    return kind.isState()
+        && other.kind.isState()
+        && type().equals(other.type())
+        && (kind == Kind.FEED) == (other.kind == Kind.FEED);
+  }
+
+  /** Returns its name without that of its type. */
+  String ownName() {
+    return name.substring(name.indexOf('/') + 1);
   }
 
   /** Returns its name among all state. A feed may have the name of a cell or a map. */

@@ -52,8 +52,8 @@ public final class SchemaHistory {
 
   /**
    * Returns this history with one more jar. A jar that has run before is always admitted, so that a
-   * node can restart in the middle of an upgrade, and an upgrade can be rolled back. It too gives
-   * up the cells and maps that it lacks, since they go out of date while it runs.
+   * node can restart in the middle of an upgrade, and an upgrade can be rolled back. Only the
+   * objects that it would misread then wait.
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
@@ -66,7 +66,7 @@ public final class SchemaHistory {
           "this jar cannot safely use what earlier jars have stored:\n  "
               + String.join("\n  ", conflicts));
     }
-    return merge(own).merge(new SchemaHistory(List.of(), jar.droppedFrom(declarations)));
+    return merge(own);
   }
 
   /** Returns the fingerprints of the jars that have been admitted. */

@@ -316,7 +316,9 @@ public final class Rig implements Clock {
   /** Restarts {@code b} with a jar that makes no calls, and gives it the shard. */
   public void restartWithoutDestination(Consumer<Definition> more) {
     sites.remove(b);
-    Blueprint jar = Blueprint.of(app -> more.accept(define(app, false)), Map.of());
+    Blueprint jar =
+        Blueprint.of(app -> more.accept(define(app, false)), Map.of())
+            .withCheckedState(_ -> isStateChecked);
     b = new Site("b", b.self.run() + 1, jar);
     takeOver(b);
   }

@@ -2,72 +2,182 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.api.Counter;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Definition;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
- * Each story is told twice, with the same declarations and writes. Only the author knows whether
- * the newer cell has taken the older one's place, and so whether a read is right.
+ * A cell that has moved and one that was dropped give the same declarations and writes. Only a
+ * jar's word tells whether the newer cell has taken the older one's place.
  */
 class DroppedCellTest {
+  /** It reads its first cell, and writes them all. */
+  private record Jar(List<String> cells, Consumer<Definition> word) {}
+
+  private static final String WAITS = "503";
+  private static final Jar FIRST = new Jar(List.of("old"), _ -> {});
+  private static final Jar BOTH = new Jar(List.of("old", "new"), _ -> {});
+  private static final Jar MOVED =
+      new Jar(List.of("new"), it -> it.moved("thing/old", "thing/new"));
+  private static final Jar DROPPED = new Jar(List.of("new"), it -> it.retired("thing/old"));
+  private static final Jar MENDED_FIRST = new Jar(List.of("old"), it -> it.retired("thing/new"));
+
+  /** Earlier releases admitted this one. */
+  private static final Jar SILENT = new Jar(List.of("new"), _ -> {});
+
   private final Rig rig = new Rig();
+  private final List<Cell<Long>> declared = new ArrayList<>();
+  private String id = "x";
 
   @Test
   void aJarThatDroppedOneCellAndAddedAnotherCanBeRolledBack() {
-    assertThat(afterARollback("visits", "cents")).isEqualTo("100");
+    add(100, BOTH);
+    add(800, DROPPED);
+
+    assertThat(read(FIRST)).isEqualTo("100");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aRollbackDoesNotReadACellWhoseValueHasMovedOn() {
-    assertThat(afterARollback("amount", "cents")).as("the known bug is gone").isEqualTo("100");
-    Assumptions.abort("known bug: journal/bugs/a-rollback-hid-a-rename.md");
+    add(100, BOTH);
+    add(800, MOVED);
+
+    assertThat(List.of(read(FIRST), read(BOTH), read(MOVED))).containsExactly(WAITS, WAITS, "900");
+  }
+
+  @Test
+  void aRollbackServesAnObjectThatTheMovingJarOnlyRead() {
+    add(100, BOTH);
+
+    assertThat(List.of(read(MOVED), read(BOTH), read(FIRST))).containsOnly("100");
   }
 
   @Test
   void aCellMayBeDroppedThoughAnOldNodeWroteItLastDuringAnUpgrade() {
-    assertThat(afterAnOldNodeWrote("visits", "cents")).isEqualTo("100");
+    add(100, BOTH);
+    add(800, FIRST);
+
+    assertThat(read(DROPPED)).isEqualTo("100");
   }
 
-  /** Expected to fail, like the other. */
   @Test
   void anUpgradeDoesNotReadACellThatAnOldNodeLeftBehind() {
-    assertThat(afterAnOldNodeWrote("amount", "cents")).as("the known bug is gone").isEqualTo("100");
-    Assumptions.abort("known bug: journal/bugs/a-rollback-hid-a-rename.md");
+    add(100, BOTH);
+    add(800, FIRST);
+    assertThat(List.of(read(MOVED), read(SILENT))).containsOnly(WAITS);
+
+    add(0, BOTH);
+
+    assertThat(read(MOVED)).isEqualTo("900");
   }
 
-  private String afterARollback(String older, String newer) {
-    add(100, List.of(older, newer));
-    add(800, List.of(newer));
-    return read(older);
+  @Test
+  void aRollbackWaitsIfNeitherJarHasSaidWhatBecameOfTheCell() {
+    add(100, BOTH);
+    add(800, SILENT);
+
+    assertThat(read(FIRST)).isEqualTo(WAITS);
   }
 
-  private String afterAnOldNodeWrote(String older, String newer) {
-    add(100, List.of(older, newer));
-    add(800, List.of(older));
-    return read(newer);
+  @Test
+  void aCellThatWasClearedNeedsNoCopy() {
+    add(100, FIRST);
+    assertThat(read(MOVED)).isEqualTo(WAITS);
+
+    turn(FIRST, DroppedCellTest::clear);
+
+    assertThat(read(MOVED)).isEqualTo("0");
   }
 
-  private void add(long amount, List<String> cells) {
-    var answer = turn(cells, all -> cells.stream().mapToLong(it -> all.get(it).add(amount)).sum());
-    assertThat(answer.status).isEqualTo(200);
+  @Test
+  void aCellThatWasClearedBeforeItsFirstValueStillNeedsItsCopy() {
+    turn(FIRST, DroppedCellTest::clear);
+    rig.turn(id, _ -> declared.getFirst().set(100L));
+
+    assertThat(read(MOVED)).isEqualTo(WAITS);
   }
 
-  private String read(String cell) {
-    return turn(List.of(cell), all -> all.get(cell).get()).body;
+  @Test
+  void anUncheckedCellThatAnEarlierReleaseLetAJarDropHoldsUpNothing() {
+    // Those releases allowed it only in an object with no empty cell or map.
+    rig.turn(
+        id,
+        x -> {
+          x.count.next();
+          x.label.set("label");
+          x.items.put(1L, "item");
+          x.notes.send(id, "a line of the diary");
+        });
+    add(100, BOTH);
+    rig.store.delete(Layout.Part.LIFE.of(new ObjectAddress("thing", id)).bytes());
+    rig.store.delete(Layout.headOf(Layout.OBJECTS).bytes());
+    rig.isStateChecked = false;
+
+    add(800, SILENT);
+
+    assertThat(read(SILENT)).isEqualTo("900");
   }
 
-  /** Runs a turn under a new owner, whose jar has these cells. */
-  private Rig.Answer turn(List<String> cells, Function<Map<String, Counter>, Object> script) {
-    var declared = new HashMap<String, Counter>();
-    rig.declarations = self -> cells.forEach(name -> declared.put(name, self.counter(name)));
-    rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
-    return rig.outsider.send(rig.post("x", _ -> script.apply(declared)));
+  @Test
+  void theJarsOfAMoveGiveNoWrongAnswerInAnyOrderAndOneAlwaysServes() {
+    var random = new Random(1);
+    List<Jar> jars = List.of(FIRST, MENDED_FIRST, BOTH, MOVED, SILENT);
+    for (int story = 0; story < 200; story++) {
+      id = "x" + story;
+      rig.isStateChecked = story % 2 == 0;
+      long sum = 0;
+      for (int step = 0; step < 6; step++) {
+        // The check at start refuses the silent jar, if it can see the cells.
+        Jar jar = jars.get(random.nextInt(rig.isStateChecked || sum == 0 ? 4 : 5));
+        String answer = tryToAdd(1, jar);
+        if (!answer.equals(WAITS)) {
+          assertThat(answer).as(id).isEqualTo(Long.toString(++sum));
+        }
+      }
+      assertThat(List.of(read(BOTH), read(MOVED))).as(id).contains(Long.toString(sum));
+    }
+  }
+
+  private static long clear(List<Cell<Long>> cells) {
+    cells.getFirst().clear();
+    return 0;
+  }
+
+  private void add(long amount, Jar jar) {
+    assertThat(tryToAdd(amount, jar)).isNotEqualTo(WAITS);
+  }
+
+  private String tryToAdd(long amount, Jar jar) {
+    return turn(
+        jar,
+        cells -> {
+          long sum = cells.getFirst().get().orElse(0L) + amount;
+          cells.forEach(cell -> cell.set(sum));
+          return sum;
+        });
+  }
+
+  private String read(Jar jar) {
+    return turn(jar, cells -> cells.getFirst().get().orElse(0L));
+  }
+
+  /** Runs a turn under a new owner. */
+  private String turn(Jar jar, Function<List<Cell<Long>>, Long> script) {
+    rig.declarations =
+        self -> {
+          declared.clear();
+          jar.cells.forEach(name -> declared.add(self.cell(name, Long.class)));
+        };
+    rig.restartWithoutDestination(jar.word);
+    Rig.Answer answer = rig.owner().send(rig.post(id, _ -> script.apply(declared)));
+    assertThat(answer.status).isIn(200, 503);
+    return answer.status == 200 ? answer.body : WAITS;
   }
 }

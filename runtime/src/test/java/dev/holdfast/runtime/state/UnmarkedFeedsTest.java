@@ -53,6 +53,8 @@ class UnmarkedFeedsTest {
     Key mark = cells.name("news" + StateNames.FEED_MARK);
     assertThat(rig.store.count(mark)).isOne();
     rig.store.delete(mark.bytes());
+    rig.store.delete(Layout.Part.LIFE.of(new ObjectAddress("thing", "x")).bytes());
+    rig.store.delete(Layout.headOf(Layout.OBJECTS).bytes());
   }
 
   private void declareFeed(Context self) {

@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -103,9 +102,10 @@ class SchemaHistoryTest {
   }
 
   @Test
-  void stateMayGoButMayNotSeemToBeRenamed() {
+  void stateMayGoOnlyIfEachLaterJarSaysSo() {
     start(shop(self -> self.counter("balance")));
-    start(shop(_ -> {}));
+    assertRefused(shop(_ -> {}), "app.retired(\"shop/balance\")", "app.moved(\"shop/balance\"");
+    start(shop(_ -> {}, "shop/balance"));
 
     assertRefused(
         shop(self -> self.counter("cents")),
@@ -125,7 +125,7 @@ class SchemaHistoryTest {
           self.timers("more", _ -> {});
         };
 
-    assertRefused(shop(renamedBack), "lost the cell shop/newPrice and gained the cell shop/price");
+    assertRefused(shop(renamedBack), "lost the cell shop/newPrice");
     start(shop(renamedBack, "shop/newPrice"));
   }
 
@@ -137,7 +137,7 @@ class SchemaHistoryTest {
     start(old);
 
     Consumer<Context> moved = self -> self.counter("cents");
-    assertRefused(shop(moved), "lost the cell shop/amount and gained the cell shop/cents");
+    assertRefused(shop(moved), "lost the cell shop/amount");
     start(shop(moved, "shop/amount"));
   }
 
@@ -147,7 +147,7 @@ class SchemaHistoryTest {
         List.of(
             shop(self -> self.counter("amount")),
             shop(SchemaHistoryTest::amountAndCents),
-            shop(self -> self.counter("cents")));
+            moving("shop/amount", "shop/cents", self -> self.counter("cents")));
 
     for (Application step : steps) {
       start(step);
@@ -157,16 +157,25 @@ class SchemaHistoryTest {
     steps.forEach(this::start);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aRollbackToACellThatIsOutOfDateIsRefused() {
-    Application old = shop(self -> self.counter("amount"));
-    start(old);
+  void theLastJarOfAMoveMustSayWhereTheCellWentAndSoMustEachLaterOne() {
+    Consumer<Context> last = self -> self.counter("cents");
     start(shop(SchemaHistoryTest::amountAndCents));
-    start(shop(self -> self.counter("cents")));
 
-    start(old);
-    Assumptions.abort("known bug: journal/bugs/a-rollback-hid-a-rename.md");
+    assertRefused(shop(last), "lost the cell shop/amount");
+    assertRefused(moving("shop/amount", "shop/cnets", last), "lost the cell shop/amount");
+    start(moving("shop/amount", "shop/cents", last));
+    assertRefused(shop(last), "lost the cell shop/amount");
+  }
+
+  @Test
+  void aMoveThatMakesNoSenseIsRefused() {
+    Consumer<Context> both = SchemaHistoryTest::amountAndCents;
+
+    assertRefused(moving("shop/amount", "shop/cents", both), "still declares the cell shop/amount");
+    assertRefused(moving("amount", "cents", both), "type/name");
+    assertRefused(moving("shop/amount", "till/cents", both), "of the same type");
+    assertRefused(moving("shop/amount", "shop/amount", both), "another name");
   }
 
   @Test
@@ -363,6 +372,13 @@ class SchemaHistoryTest {
             .filter(route -> route.startsWith(name))
             .forEach(route -> type.post(route.substring(2), (_, _) -> null));
       }
+    };
+  }
+
+  private static Application moving(String from, String to, Consumer<Context> constructor) {
+    return app -> {
+      app.moved(from, to);
+      shop(constructor).define(app);
     };
   }
 

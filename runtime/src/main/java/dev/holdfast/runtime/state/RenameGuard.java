@@ -1,0 +1,212 @@
+package dev.holdfast.runtime.state;
+
+import dev.holdfast.runtime.codec.SchemaConflictException;
+import dev.holdfast.runtime.state.Catalog.Lag;
+import dev.holdfast.runtime.state.Catalog.Move;
+import dev.holdfast.runtime.state.StateName.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps an instance from using a cell, a map or a feed whose data is now under another name. It
+ * compares what the instance declares with the object's {@link Catalog}, and keeps that up to date.
+ *
+ * <p>It belongs to one instance, which is discarded when its turn is rolled back.
+ */
+public final class RenameGuard {
+  /** The keys of a name that this instance has yet to write. */
+  private record Unwritten(StateName name, Key from, Key to) {}
+
+  private final ObjectState state;
+  private final Life life;
+  private final CatalogCoverage coverage;
+  private final FormerNames former;
+  private final List<StateName> declared;
+  private final List<Move> moves = new ArrayList<>();
+  private final List<Unwritten> unwritten = new ArrayList<>();
+
+  /** Makes the guard of an instance whose constructor has returned. */
+  public RenameGuard(
+      StateNames names,
+      FormerNames former,
+      ObjectState state,
+      Life life,
+      CatalogCoverage coverage) {
+    this.state = state;
+    this.life = life;
+    this.coverage = coverage;
+    this.former = former;
+    declared = names.declared;
+    for (StateName name : declared) {
+      Key prefix = name.prefixIn(life);
+      unwritten.add(new Unwritten(name, prefix, prefix.end()));
+      former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
+    }
+    moves.removeIf(move -> declared.stream().anyMatch(move::isFrom));
+  }
+
+  /**
+   * Checks an object that has just been loaded.
+   *
+   * @throws SchemaConflictException if it must wait for another jar
+   */
+  public void requireNoRename() {
+    Catalog catalog = Catalog.read(state, life, coverage);
+    Set<StateName> known = catalog.names();
+    catalog.moves.forEach(this::requireUndeclared);
+    catalog.lags.forEach(this::requireHarmless);
+    for (StateName name : known) {
+      if (!declared.contains(name) && isOwnState(name, known)) {
+        requireAccountedFor(name, catalog);
+      }
+    }
+    for (StateName name : declared) {
+      if (name.feed().isPresent()) {
+        requireOneUse(name, known);
+      }
+    }
+  }
+
+  /** Ends a turn that wrote. Only an instance's first write of a name can change the catalog. */
+  public void endTurn() {
+    var written = new ArrayList<StateName>();
+    for (Unwritten candidate : unwritten) {
+      if (state.hasWritesIn(candidate.from, candidate.to)) {
+        written.add(candidate.name);
+      }
+    }
+    if (written.isEmpty()) {
+      return;
+    }
+    Catalog catalog = Catalog.read(state, life, coverage);
+    // Otherwise each removal from an object that never held anything would leave a row for good.
+    if (catalog.names().isEmpty() && !life.isFilledIn(state)) {
+      return;
+    }
+    unwritten.removeIf(it -> written.contains(it.name));
+    boolean changed = catalog.written.addAll(written);
+    written.forEach(catalog.inherited::remove);
+    changed |= catalog.lags.removeIf(lag -> written.contains(lag.behind()));
+    for (Move move : moves) {
+      changed |= written.contains(move.to()) && catalog.moves.add(move);
+    }
+    changed |= catalog.lags.addAll(lagsBehind(written, catalog.names()));
+    if (changed) {
+      catalog.write(state, life);
+    }
+  }
+
+  private List<Lag> lagsBehind(List<StateName> written, Set<StateName> known) {
+    var lags = new ArrayList<Lag>();
+    for (StateName lacked : known) {
+      if (!declared.contains(lacked) && isOwnState(lacked, known)) {
+        written.stream()
+            .filter(it -> it.mayReplace(lacked) && isOwnState(it, known))
+            .forEach(it -> lags.add(new Lag(lacked, it, isExplained(lacked))));
+      }
+    }
+    return lags;
+  }
+
+  private void requireUndeclared(Move move) {
+    if (declared.stream().anyMatch(move::isFrom)) {
+      throw new SchemaConflictException(
+          "this jar declares %s, which another has moved to %s".formatted(move.from(), move.to()));
+    }
+  }
+
+  /** A jar that has both names decides for itself which to believe. */
+  private void requireHarmless(Lag lag) {
+    if (!declared.contains(lag.behind()) || declared.contains(lag.ahead())) {
+      return;
+    }
+    if (moves.contains(new Move(lag.ahead().name(), lag.behind()))) {
+      throw new SchemaConflictException(
+          "%s has changed since it was copied to %s".formatted(lag.ahead(), lag.behind()));
+    }
+    if (!lag.explained() && !isExplained(lag.ahead())) {
+      throw new SchemaConflictException(
+          "%s may be out of date: a jar without it wrote %s, which this jar neither declares nor retires"
+              .formatted(lag.behind(), lag.ahead()));
+    }
+  }
+
+  private void requireAccountedFor(StateName lacked, Catalog catalog) {
+    for (Move move : moves) {
+      if (move.isFrom(lacked) && !catalog.names().contains(move.to()) && holdsData(lacked)) {
+        throw new SchemaConflictException(
+            "%s has not been copied to %s".formatted(lacked, move.to()));
+      }
+    }
+    if (!isExplained(lacked) && mayBeRenamed(lacked, catalog) && holdsData(lacked)) {
+      throw new SchemaConflictException(
+          "the object has stored %s, which this jar neither declares nor retires, and may have renamed"
+              .formatted(lacked));
+    }
+  }
+
+  private void requireOneUse(StateName name, Set<StateName> known) {
+    boolean clashes =
+        isOfADeclaredFeed(name)
+            ? known.contains(name)
+                && isOwnState(name, known)
+                && !former.isRetired(name.name())
+                && holdsData(name)
+            : isMarked(name, known);
+    if (clashes) {
+      throw new SchemaConflictException(
+          "%s is the name both of a cell or a map and of a feed's part".formatted(name.name()));
+    }
+  }
+
+  /**
+   * A jar that lacks a checked name without a word is older than that name, or it would have been
+   * refused. Earlier releases also let a jar lack any name, as long as none of its own was empty.
+   */
+  private boolean mayBeRenamed(StateName lacked, Catalog catalog) {
+    List<StateName> empty =
+        declared.stream()
+            .filter(it -> it.mayReplace(lacked) && !isOfADeclaredFeed(it))
+            .filter(it -> !catalog.names().contains(it))
+            .toList();
+    return isChecked(lacked)
+        ? !empty.stream().allMatch(this::isChecked)
+        : !empty.isEmpty() || catalog.written.contains(lacked);
+  }
+
+  private boolean isExplained(StateName lacked) {
+    return former.isRetired(lacked.name()) || moves.stream().anyMatch(it -> it.isFrom(lacked));
+  }
+
+  private boolean isChecked(StateName name) {
+    return former.isChecked(name.name() + (name.kind() == Kind.FEED ? StateNames.FEED_MARK : ""));
+  }
+
+  /** This scans the store, so it is asked last, when the object would otherwise have to wait. */
+  private boolean holdsData(StateName name) {
+    Key prefix = name.prefixIn(life);
+    return !state.scan(prefix, prefix.end(), 1).list().isEmpty();
+  }
+
+  private boolean isOwnState(StateName name, Set<StateName> known) {
+    return name.isAnAuthors() && !isAFeedsPart(name, known);
+  }
+
+  /** Earlier builds left no marks, but only a last writer, and a version once a feed published. */
+  private boolean isAFeedsPart(StateName name, Set<StateName> known) {
+    return isMarked(name, known)
+        || name.feed().filter(it -> known.contains(new StateName(Kind.FEED, it))).isPresent()
+        || (isOfADeclaredFeed(name)
+            && known.stream().anyMatch(it -> it.name().startsWith("#"))
+            && known.stream().noneMatch(it -> it.name().endsWith(StateNames.FEED_MARK)));
+  }
+
+  private boolean isOfADeclaredFeed(StateName name) {
+    return name.feed().filter(it -> declared.contains(new StateName(Kind.FEED, it))).isPresent();
+  }
+
+  private static boolean isMarked(StateName name, Set<StateName> known) {
+    return name.feed().map(StateName::markOf).filter(known::contains).isPresent();
+  }
+}
