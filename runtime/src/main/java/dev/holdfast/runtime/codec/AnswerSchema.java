@@ -3,15 +3,12 @@ package dev.holdfast.runtime.codec;
 import dev.holdfast.runtime.codec.RecordType.Component;
 import dev.holdfast.runtime.codec.ValueType.JsonOnly;
 import dev.holdfast.runtime.codec.ValueType.ListOf;
-import dev.holdfast.runtime.codec.ValueType.MapOf;
-import dev.holdfast.runtime.codec.ValueType.OptionalOf;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -23,13 +20,7 @@ import tools.jackson.databind.JsonNode;
  * it.
  */
 public final class AnswerSchema {
-  private static final ClassValue<AnswerSchema> BY_CLASS =
-      new ClassValue<>() {
-        @Override
-        protected AnswerSchema computeValue(Class<?> type) {
-          return new AnswerSchema(type);
-        }
-      };
+  private static final ClassCache<AnswerSchema> BY_CLASS = new ClassCache<>(AnswerSchema::new);
 
   private final Derivation derivation = new Derivation(this::deriveOther);
   private final String name;
@@ -49,6 +40,10 @@ public final class AnswerSchema {
    */
   public static AnswerSchema of(Class<?> type) {
     return BY_CLASS.get(type);
+  }
+
+  static void forgetAll() {
+    BY_CLASS.clear();
   }
 
   /** Returns what is stored with a call, and compared between jars. */
@@ -146,26 +141,14 @@ public final class AnswerSchema {
     final Set<String> unknownConstants = new TreeSet<>();
     final Set<String> unknownComponents = new TreeSet<>();
 
-    /** A record may contain itself. */
-    private final Set<List<RecordType>> compared = new HashSet<>();
-
     void compare(ValueType earlier, ValueType later) {
-      if (earlier instanceof RecordType was && later instanceof RecordType is) {
-        if (compared.add(List.of(was, is))) {
-          compareRecords(was, is);
-        }
-      } else if (earlier instanceof OptionalOf was && later instanceof OptionalOf is) {
-        compare(was.element(), is.element());
-      } else if (earlier instanceof ListOf was && later instanceof ListOf is) {
-        compare(was.element(), is.element());
-      } else if (earlier instanceof MapOf was && later instanceof MapOf is) {
-        compare(was.key(), is.key());
-        compare(was.value(), is.value());
-      } else if (earlier instanceof EnumType was && later instanceof EnumType is) {
-        was.names().stream()
-            .filter(it -> !is.names().contains(it) && !is.retired().contains(it))
-            .forEach(unknownConstants::add);
-      }
+      new Counterparts(this::compareRecords, this::compareEnums).visit(earlier, later);
+    }
+
+    private void compareEnums(EnumType was, EnumType is) {
+      was.names().stream()
+          .filter(it -> !is.names().contains(it) && !is.retired().contains(it))
+          .forEach(unknownConstants::add);
     }
 
     private void compareRecords(RecordType was, RecordType is) {
@@ -174,12 +157,8 @@ public final class AnswerSchema {
           .filter(it -> is.component(it) == null && !is.hasRetired(it))
           .forEach(unknownComponents::add);
       for (int i = 0; i < is.components().size(); i++) {
-        Component component = is.components().get(i);
-        Component known = was.component(component.name());
-        if (known == null) {
+        if (was.component(is.components().get(i).name()) == null) {
           gained.add(is.javaClass().parameter(i));
-        } else {
-          compare(known.type(), component.type());
         }
       }
     }

@@ -4,6 +4,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +22,21 @@ public final class Schema {
   /** Parsed on first use, since most schemas that are read are only compared with the reader's. */
   private volatile @Nullable ValueType parsed;
 
-  private Schema(byte[] bytes) {
+  /** The type that this was made from, unless it was read. */
+  private final @Nullable ValueType source;
+
+  private Schema(byte[] bytes, @Nullable ValueType source) {
     this.bytes = bytes;
+    this.source = source;
   }
 
   static Schema of(ValueType type) {
-    return new Schema(SchemaFormat.encode(type));
+    return new Schema(SchemaFormat.encode(type), type);
   }
 
   /** Reads what {@link #write} wrote. */
   public static Schema read(Decoder in) {
-    return new Schema(in.bytes());
+    return new Schema(in.bytes(), null);
   }
 
   /** Writes the schema so that more can follow. */
@@ -65,11 +70,21 @@ public final class Schema {
     return Compatibility.ofUpgrade(earlier.type(), type(), place);
   }
 
+  /** Returns the type, with its classes, from which a running jar's schema was derived. */
+  ValueType source() {
+    return Objects.requireNonNull(source);
+  }
+
+  /** Returns a type that deals in trees, and that the caller may change. */
+  ValueType copyOfType() {
+    return SchemaFormat.decode(bytes);
+  }
+
   /** Returns a type that deals in trees. */
   ValueType type() {
     ValueType type = parsed;
     if (type == null) {
-      type = SchemaFormat.decode(bytes);
+      type = copyOfType();
       parsed = type;
     }
     return type;

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.upgrade;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.codec.RemovedComponents;
 import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.StateNames;
 import java.util.ArrayList;
@@ -79,6 +80,26 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
   /** Returns whether every jar that may follow this may also follow {@code earlier}. */
   boolean supersedes(Declaration earlier) {
     return isVersionOf(earlier) && (equals(earlier) || conflictsFollowing(earlier).isEmpty());
+  }
+
+  /** Returns this with all that it and {@code latest} have lost of earlier versions retired. */
+  Declaration retiring(List<Declaration> earlier, Declaration latest) {
+    var amended = new ArrayList<>(schemas);
+    for (Declaration was : earlier) {
+      for (int i = 0; i < amended.size(); i++) {
+        amended.set(
+            i,
+            RemovedComponents.retiredIn(amended.get(i), was.schemas.get(i), latest.schemas.get(i)));
+      }
+    }
+    return new Declaration(kind, name, amended);
+  }
+
+  /** Has the classes of a running jar's declaration retire all that {@code amended} does. */
+  void retireInClasses(Declaration amended) {
+    for (int i = 0; i < schemas.size(); i++) {
+      RemovedComponents.retireInClasses(schemas.get(i), amended.schemas.get(i));
+    }
   }
 
   /** Returns whether data can move to this from {@code other}. A feed replaces only a feed. */

@@ -17,15 +17,19 @@ import java.util.stream.Stream;
  */
 public final class SchemaHistory {
   /** The history of a cluster on which nothing has run. */
-  public static final SchemaHistory EMPTY = new SchemaHistory(List.of(), List.of());
+  public static final SchemaHistory EMPTY =
+      new SchemaHistory(List.of(), List.of(), EarlierRemovals.NONE);
 
   /** The fingerprints of the jars that have been admitted. */
   private final Set<String> jars;
 
   private final Set<Declaration> declarations;
   private final Set<String> checkedState;
+  private final EarlierRemovals removals;
 
-  private SchemaHistory(List<String> jars, List<Declaration> declarations) {
+  private SchemaHistory(
+      List<String> jars, List<Declaration> declarations, EarlierRemovals removals) {
+    this.removals = removals;
     this.jars = new LinkedHashSet<>(jars);
     this.declarations = latestOf(declarations);
     Set<String> unfinished =
@@ -36,18 +40,23 @@ public final class SchemaHistory {
                 .filter(it -> it.kind().isState() && !unfinished.contains(it.type())));
   }
 
-  /** Reads what {@link #encode} wrote. */
+  /** Reads what {@link #encode} wrote, or the shorter form of an earlier release. */
   public static SchemaHistory decode(byte[] bytes) {
     var in = new Decoder(bytes);
-    return new SchemaHistory(in.list(Decoder::text), in.list(Declaration::read));
+    List<String> jars = in.list(Decoder::text);
+    List<Declaration> declarations = in.list(Declaration::read);
+    return new SchemaHistory(
+        jars,
+        declarations,
+        in.hasMore() ? EarlierRemovals.read(in) : EarlierRemovals.foundIn(jars, declarations));
   }
 
   /** Returns the history's binary form. */
   public byte[] encode() {
     var out = new Encoder();
-    return out.list(jars, (jar, _) -> out.text(jar))
-        .list(declarations, Declaration::write)
-        .toBytes();
+    out.list(jars, (jar, _) -> out.text(jar)).list(declarations, Declaration::write);
+    removals.write(out);
+    return out.toBytes();
   }
 
   /**
@@ -58,7 +67,7 @@ public final class SchemaHistory {
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
   public SchemaHistory admit(JarSchema jar) {
-    var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations());
+    var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations(), jar.removals());
     List<String> conflicts =
         has(jar.fingerprint()) ? List.of() : jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
@@ -92,7 +101,13 @@ public final class SchemaHistory {
   public SchemaHistory merge(SchemaHistory other) {
     return new SchemaHistory(
         Stream.concat(jars.stream(), other.jars.stream()).toList(),
-        Stream.concat(declarations.stream(), other.declarations.stream()).toList());
+        Stream.concat(declarations.stream(), other.declarations.stream()).toList(),
+        removals.merge(other.removals));
+  }
+
+  EarlierRemovals removalsFor(JarSchema jar) {
+    boolean isNewest = !jars.isEmpty() && jars().getLast().equals(jar.fingerprint());
+    return isNewest ? removals.withThoseOfNewest(jar, declarations) : removals;
   }
 
   /** The history has to fit into one record of the coordinator, however many jars have run. */

@@ -68,6 +68,11 @@ public final class Schemas {
     return new Schemas(shared, own, with(jar, shared.read().history().merge(own.read())));
   }
 
+  /** Applies {@link JarSchema#retiringRemovalsIn} to a jar that has been checked. */
+  public JarSchema retireRemovalsOf(JarSchema jar) {
+    return jar.retiringRemovalsIn(known);
+  }
+
   /**
    * Adds a starting node's jar to the history. It waits for as long as the coordinator is away.
    *
@@ -112,7 +117,7 @@ public final class Schemas {
 
   private static SchemaHistory with(JarSchema jar, SchemaHistory earlier) {
     SchemaHistory next = earlier.admit(jar);
-    // A rollback adds a few notes, which must not get it refused.
+    // A jar that has run may add a few notes, which must not get it refused.
     if (!earlier.has(jar.fingerprint()) && next.encode().length > SchemaRecord.BYTES_MAX) {
       throw new IllegalArgumentException(
           "the schemas of this jar and the earlier ones exceed %d bytes"
