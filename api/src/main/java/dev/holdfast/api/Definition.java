@@ -27,10 +27,10 @@ public interface Definition {
 
   /**
    * Says that things which an earlier jar declared are gone on purpose. Without this, a node
-   * refuses a new jar that has lost a type, a destination, a handler, a cell, a map or a feed.
-   * Nothing is deleted, and work that still arrives for a retired handler is parked. After a
-   * rollback, the earlier jar reads retired state as it was left, so use {@link #moved} if other
-   * state has taken its place.
+   * refuses a new jar that has lost a type, a destination or a handler, or a cell, a map or a feed
+   * whose place another could have taken. Nothing is deleted, and work that still arrives for a
+   * retired handler is parked. After a rollback, the earlier jar reads retired state as it was
+   * left, so use {@link #moved} if other state has taken its place.
    *
    * @param names of types or destinations, or {@code "type/name"} for what a constructor declared
    * @see Retired

@@ -27,10 +27,7 @@ class RenamedFeedTest {
 
   @Test
   void soIsOneThatDoesItInTwoSteps() {
-    cluster.upgradeTo(app -> {
-      withFeeds().define(app);
-      app.retired("show/seats");
-    });
+    cluster.upgradeTo(withFeeds());
 
     assertThatThrownBy(() -> cluster.upgradeTo(withFeeds("map"))).hasMessageContaining("rename");
   }

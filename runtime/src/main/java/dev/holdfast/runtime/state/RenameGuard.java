@@ -165,14 +165,13 @@ public final class RenameGuard {
    * refused. Earlier releases also let a jar lack any name, as long as none of its own was empty.
    */
   private boolean mayBeRenamed(StateName lacked, Catalog catalog) {
-    List<StateName> empty =
-        declared.stream()
-            .filter(it -> it.mayReplace(lacked) && !isOfADeclaredFeed(it))
-            .filter(it -> !catalog.names().contains(it))
-            .toList();
-    return isChecked(lacked)
-        ? !empty.stream().allMatch(this::isChecked)
-        : !empty.isEmpty() || catalog.written.contains(lacked);
+    List<StateName> heirs =
+        declared.stream().filter(it -> it.mayReplace(lacked) && !isOfADeclaredFeed(it)).toList();
+    List<StateName> empty = heirs.stream().filter(it -> !catalog.names().contains(it)).toList();
+    if (isChecked(lacked)) {
+      return !empty.stream().allMatch(this::isChecked);
+    }
+    return !(catalog.written.contains(lacked) ? heirs : empty).isEmpty();
   }
 
   private boolean isExplained(StateName lacked) {

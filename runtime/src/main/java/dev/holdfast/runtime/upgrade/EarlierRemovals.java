@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 
 /**
  * What shows that an earlier release let a jar remove components without retiring them. A jar that
  * is merely older than a component lacks it too, and must go on waiting for values that hold it.
  *
- * @param lastJars the newest jar of each history that an earlier release wrote
+ * @param lastJars the newest jar, if an earlier release admitted it
  */
 record EarlierRemovals(List<String> lastJars, List<Removal> removals) {
   static final EarlierRemovals NONE = new EarlierRemovals(List.of(), List.of());
@@ -64,6 +65,12 @@ record EarlierRemovals(List<String> lastJars, List<Removal> removals) {
             .filter(it -> !it.amended.equals(it.declared))
             .toList();
     return merge(new EarlierRemovals(List.of(), found));
+  }
+
+  /** Forgets a last jar that another has followed in {@code jars}. */
+  EarlierRemovals within(SequencedSet<String> jars) {
+    return new EarlierRemovals(
+        lastJars.stream().filter(it -> it.equals(jars.getLast())).toList(), removals);
   }
 
   Optional<Declaration> amendmentOf(Declaration declared) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ public final class SchemaHistory {
       new SchemaHistory(List.of(), List.of(), EarlierRemovals.NONE);
 
   /** The fingerprints of the jars that have been admitted. */
-  private final Set<String> jars;
+  private final SequencedSet<String> jars;
 
   private final Set<Declaration> declarations;
   private final Set<String> checkedState;
@@ -29,8 +30,8 @@ public final class SchemaHistory {
 
   private SchemaHistory(
       List<String> jars, List<Declaration> declarations, EarlierRemovals removals) {
-    this.removals = removals;
     this.jars = new LinkedHashSet<>(jars);
+    this.removals = removals.within(this.jars);
     this.declarations = latestOf(declarations);
     Set<String> unfinished =
         namesOf(declarations.stream().filter(it -> it.kind() == Declaration.Kind.UNFINISHED));
@@ -106,8 +107,7 @@ public final class SchemaHistory {
   }
 
   EarlierRemovals removalsFor(JarSchema jar) {
-    boolean isNewest = !jars.isEmpty() && jars().getLast().equals(jar.fingerprint());
-    return isNewest ? removals.withThoseOfNewest(jar, declarations) : removals;
+    return removals.withThoseOfNewest(jar, declarations);
   }
 
   /** The history has to fit into one record of the coordinator, however many jars have run. */

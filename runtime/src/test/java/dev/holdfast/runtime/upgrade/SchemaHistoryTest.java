@@ -102,10 +102,9 @@ class SchemaHistoryTest {
   }
 
   @Test
-  void stateMayGoOnlyIfEachLaterJarSaysSo() {
+  void stateMayGoButMayNotSeemToBeRenamed() {
     start(shop(self -> self.counter("balance")));
-    assertRefused(shop(_ -> {}), "app.retired(\"shop/balance\")", "app.moved(\"shop/balance\"");
-    start(shop(_ -> {}, "shop/balance"));
+    start(shop(_ -> {}));
 
     assertRefused(
         shop(self -> self.counter("cents")),
@@ -162,7 +161,7 @@ class SchemaHistoryTest {
     Consumer<Context> last = self -> self.counter("cents");
     start(shop(SchemaHistoryTest::amountAndCents));
 
-    assertRefused(shop(last), "lost the cell shop/amount");
+    assertRefused(shop(last), "app.retired(\"shop/amount\")", "app.moved(\"shop/amount\"");
     assertRefused(moving("shop/amount", "shop/cnets", last), "lost the cell shop/amount");
     start(moving("shop/amount", "shop/cents", last));
     assertRefused(shop(last), "lost the cell shop/amount");
