@@ -4,7 +4,7 @@
 
 **Decision.** A value is still written by position, but it now starts with the number of its schema, and the schema has the names.
 An object keeps its schemas in one row of its own. Code with another schema reads by name, and keeps the components that it lacks
-when it writes. A node refuses a jar that cannot follow the cluster's earlier ones. [The guide](../docs/guide.md#changing-the-application)
+when it writes. A node refuses a jar that cannot follow the cluster's earlier ones. [The guide](../docs/upgrading.md)
 has the rule for authors.
 
 ## The problem
