@@ -1,5 +1,8 @@
 export interface Options {
-    /** Public addresses of nodes, `http` or `https`. In a browser, the page's own by default. */
+    /**
+     * Public addresses of nodes, `http` or `https`. In a browser, the page's origin by default.
+     * An address may end in a path, as a proxy's does, which goes before that of every call and watch.
+     */
     nodes?: string[];
     /** The headers that say who is calling. It is asked before every attempt. */
     credentials?: () => Record<string, string> | Promise<Record<string, string>>;

@@ -2,7 +2,10 @@
 // in so that building Larkfield's page needs no Node.
 
 export interface Options {
-  /** Public addresses of nodes, `http` or `https`. In a browser, the page's own by default. */
+  /**
+   * Public addresses of nodes, `http` or `https`. In a browser, the page's origin by default.
+   * An address may end in a path, as a proxy's does, which goes before that of every call and watch.
+   */
   nodes?: string[];
   /** The headers that say who is calling. It is asked before every attempt. */
   credentials?: () => Record<string, string> | Promise<Record<string, string>>;
@@ -125,7 +128,7 @@ export class Holdfast {
 
   constructor(options: Options = {}) {
     this.#options = options;
-    this.#nodes = options.nodes ?? (globalThis.location ? [location.origin] : []);
+    this.#nodes = (options.nodes ?? (globalThis.location ? [location.origin] : [])).map(baseOf);
     if (this.#nodes.length === 0) throw new TypeError("Name at least one node.");
     this.#node = this.#nodes[Math.floor(Math.random() * this.#nodes.length)];
   }
@@ -198,7 +201,7 @@ export class Holdfast {
         const init: RequestInit = { method, headers, body, cache: "no-store", redirect: "manual" };
         sent = true;
         const [response, text] = await within(timeoutMillis, over, async (signal) => {
-          const head = await (this.#options.fetch ?? fetch)(new URL(path, node), { ...init, signal });
+          const head = await (this.#options.fetch ?? fetch)(new URL(node + path), { ...init, signal });
           return [head, await head.text()] as const;
         }).catch((error) => {
           this.#silent.add(node);
@@ -275,7 +278,7 @@ export class Holdfast {
         try {
           const headers = await within(credentialsMillis, stop.signal, (late) => unless(late, this.#options.credentials?.()));
           if (stop.signal.aborted) return;
-          const ending = await this.#follow(new URL(nextTarget(), node), headers ?? {}, listener, firstMessageMillis, stop.signal);
+          const ending = await this.#follow(new URL(node + nextTarget()), headers ?? {}, listener, firstMessageMillis, stop.signal);
           if (ending === "heard") [failures, firstMessageMillis] = [0, SILENCE_MILLIS];
           // A script sees nothing of a message until all of it is there, and a large view may be slow.
           if (ending === "slow") firstMessageMillis = Math.min(2 * firstMessageMillis, SILENCE_MILLIS_MAX);
@@ -424,6 +427,14 @@ class Handshakes {
 export function newKey(): string {
   const bytes = crypto.getRandomValues(new Uint8Array(16));
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/** Returns an address in the form to which a path is appended. */
+function baseOf(address: string): string {
+  if (!/^https?:\/\/[^?#]+$/i.test(address)) {
+    throw new TypeError(`A node is like http://host:port or https://host/path, not ${address}`);
+  }
+  return new URL(address).href.replace(/\/$/, "");
 }
 
 function checkKey(key: string) {

@@ -39,6 +39,24 @@ test("every attempt has the same key", async (t) => {
   assert.ok(one.seen.every((it) => it.authorization === "Bearer secret"));
 });
 
+test("calls and watches keep the path of their node's address", async (t) => {
+  for (const address of ["https://proxy/staging", "https://proxy/staging/"]) {
+    const fetch = async (url) => new Response(JSON.stringify(url), { headers: SUCCESS });
+    assert.equal(await clientOf({ url: address }, { fetch }).post("/a:b?c=d", {}), "https://proxy/staging/a:b?c=d");
+
+    const watched = await new Promise((resolve) => {
+      t.after(clientOf({ url: address }, { openSocket: (url) => (resolve(url), { close() {} }) }).watch("/w", {}));
+    });
+    assert.equal(watched, "wss://proxy/staging/w?heartbeat=true");
+  }
+});
+
+test("an address that a path cannot follow is refused", () => {
+  for (const url of ["http://proxy/?cluster=staging", "http://proxy/#staging", "proxy:7000"]) {
+    assert.throws(() => clientOf({ url }), /http:\/\/host:port/);
+  }
+});
+
 test("one object's 503 steers no other call to a node that gave no answer", async (t) => {
   t.mock.method(Math, "random", () => 0);
   const stop = new AbortController();

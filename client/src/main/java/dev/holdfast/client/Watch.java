@@ -135,7 +135,7 @@ public final class Watch implements AutoCloseable {
     var connection = new Connection();
     boolean needsProof = guide.mustProveItself(node);
     CompletableFuture<WebSocket> opening =
-        wire.open(node.resolve(path), headers, HANDSHAKE, needsProof, connection);
+        wire.open(Wire.uriAt(node, path), headers, HANDSHAKE, needsProof, connection);
     opening
         .copy()
         .orTimeout(TURN_MILLIS_MAX, TimeUnit.MILLISECONDS)

@@ -79,10 +79,32 @@ class HoldfastTest {
     }
   }
 
-  @Test
-  void anAddressWithoutASchemeIsExplained() {
-    assertThatThrownBy(() -> Holdfast.at("127.0.0.1:7000"))
-        .hasMessageContaining("http://host:port");
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:7000", "http://proxy?cluster=staging", "http://proxy/#a"})
+  void anAddressThatAPathCannotFollowIsExplained(String address) {
+    assertThatThrownBy(() -> Holdfast.at(address)).hasMessageContaining("http://host:port");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/things/staging", "/things/staging/"})
+  @Timeout(60)
+  void callsWatchesAndTheMapKeepThePathOfTheirNodesAddress(String base) throws Exception {
+    node("404!{\"status\":404,\"code\":\"not_found\",\"detail\":\"None.\"}");
+    var mapWasAsked = new CompletableFuture<Boolean>();
+    server.createContext(
+        "/things/staging/.holdfast/map",
+        exchange -> {
+          exchange.close();
+          mapWasAsked.complete(true);
+        });
+    client = Holdfast.at("http://127.0.0.1:" + server.getAddress().getPort() + base).build();
+
+    assertThatThrownBy(() -> client.send(CALL)).isInstanceOf(Refused.class);
+    assertThatThrownBy(client.watch("/w?a=b", _ -> {}).ended()::get)
+        .hasCauseInstanceOf(Refused.class);
+    mapWasAsked.get();
+
+    assertThat(targets).containsExactly("/things/staging/things/a", "/things/staging/w?a=b");
   }
 
   @Test
