@@ -24,7 +24,7 @@ nor a field of the setter's name shows. Each object of such a class costs a smal
 
 **Merged fields.** Under `@JsonMerge`, a primitive that the body leaves out keeps what the author's object holds, even zero. That is what merging means, and a body without the whole field gives the same. If the field holds no object, the usual rule applies.
 Two faults beside it are fixed. A merged object's primitive counted as given for a holder of the same class. A merged map had no list of keys of its own, so it took `0` and `-0` for two keys, and was refused for sharing a key with a map around it.
-Three tests of `MergedFieldsTest` failed without the fix, and the fourth pins what merging keeps.
+Three tests of `MergedFieldsTest` failed without the fix, and the fourth pinned what merging kept. Merging is [now refused](merged-fields-dropped-values.md).
 
 **A tester's attack, at ea777e01.** Id, date and calendar keys and floats before a type's tag went to real nodes of both builds; guessed keys and an infinite float were refused, but so was a date key before the year 1 that the node itself had written, which 50b9371e accepted.
 

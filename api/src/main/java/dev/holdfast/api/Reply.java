@@ -48,7 +48,13 @@ public sealed interface Reply {
     return new Problem(status, code, detail, Map.of());
   }
 
-  /** A 2xx status, with a body to send as {@code application/json} unless it is null. */
+  /**
+   * A 2xx status, with a body to send as {@code application/json} unless it is null.
+   *
+   * <p>The turn fails if a record's {@code getX()} or {@code isX()} differs from its component
+   * {@code x}, unless the method is marked {@code @JsonIgnore} or {@code @JsonProperty("x")}. So it
+   * does if an enum's {@code @JsonCreator} reads a constant's {@code toString()} as another value.
+   */
   record Success(int status, @Nullable Object body) implements Reply {
     public Success {
       if (status < 200 || status > 299) {

@@ -36,7 +36,8 @@ public interface Request {
    * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
    *
    * <p>In a plain class, a primitive field may be left out if its initial value is not zero or
-   * false, or if it is marked {@code @JsonProperty(isRequired = OptBoolean.FALSE)}.
+   * false, or if it is marked {@code @JsonProperty(isRequired = OptBoolean.FALSE)}. A class that
+   * uses {@code @JsonMerge} is not supported, and its request gets 500.
    */
   <B> B body(Class<B> type);
 }

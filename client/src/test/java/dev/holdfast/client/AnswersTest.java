@@ -3,8 +3,11 @@ package dev.holdfast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.holdfast.runtime.app.Json;
 import java.time.OffsetDateTime;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,18 @@ class AnswersTest {
 
     assertThat(Holdfast.JSON.readValue(json, Object.class)).hasToString(json);
     assertThat(Holdfast.JSON.readTree(json).toString()).isEqualTo(json);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aNumberThatItsAuthorHasWrittenAsTextIsRead() {
+    record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
+    byte[] written = Json.write(new Quoted(5));
+
+    assertThatThrownBy(
+            () -> Holdfast.JSON.readValue(written, Quoted.class), "the known bug is gone")
+        .isInstanceOf(JacksonException.class);
+    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
   }
 
   private static Answer read(String json) {

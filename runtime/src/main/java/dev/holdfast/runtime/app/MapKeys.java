@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -97,19 +96,10 @@ final class MapKeys {
 
     @Override
     public Object deserialize(JsonParser in, DeserializationContext context) {
-      return withOwnKeys(context, () -> super.deserialize(in, context));
-    }
-
-    @Override
-    public Object deserialize(JsonParser in, DeserializationContext context, Object existing) {
-      return withOwnKeys(context, () -> super.deserialize(in, context, existing));
-    }
-
-    private Object withOwnKeys(DeserializationContext context, Supplier<Object> read) {
       Object enclosing = context.getAttribute(Seen.class);
       var seen = new Seen(new HashSet<>());
       context.setAttribute(Seen.class, seen);
-      Object map = read.get();
+      Object map = super.deserialize(in, context);
       context.setAttribute(Seen.class, enclosing);
       // Its order may take unequal keys for one, such as the decimals 1.0 and 1.00.
       return map instanceof SortedMap<?, ?> sorted && sorted.size() < seen.keys.size()

@@ -101,16 +101,6 @@ final class RequiredFields extends ValueDeserializerModifier {
       }
       return value;
     }
-
-    /** Merging keeps what is left out. What is given must not count for the enclosing object. */
-    @Override
-    public Object deserialize(JsonParser in, DeserializationContext context, Object existing) {
-      Object enclosing = context.getAttribute(Given.class);
-      context.setAttribute(Given.class, new Given(new HashSet<>()));
-      Object value = super.deserialize(in, context, existing);
-      context.setAttribute(Given.class, enclosing);
-      return value;
-    }
   }
 
   private static final class Primitive extends SettableBeanProperty.Delegating {

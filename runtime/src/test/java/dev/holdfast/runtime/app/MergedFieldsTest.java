@@ -2,69 +2,60 @@ package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.fasterxml.jackson.annotation.JsonMerge;
-import java.util.HashMap;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** A merged field keeps what the body leaves out, and is apart from the object that holds it. */
 class MergedFieldsTest {
-  static class Price {
-    public long cents;
-    public long fee;
+  static class Book {
+    @JsonMerge
+    public SortedMap<BigDecimal, Long> byPrice = new TreeMap<>(Map.of(BigDecimal.TEN, 9L));
   }
 
-  static class Offer {
-    @JsonMerge public Price usual = new Price();
-    @JsonMerge public Price special;
-    @JsonMerge public Map<Integer, Long> byRow = new HashMap<>(Map.of(9, 9L));
-  }
+  record Books(Map<Integer, Book> byDay) {}
 
-  record Offers(Map<Integer, Offer> byDay) {}
-
-  static class Bid {
-    public long cents;
-    private Bid under;
+  static class Rates {
+    private double[] all = {1};
 
     @JsonMerge
-    public Bid getUnder() {
-      return under == null ? new Bid() : under;
+    public double[] getAll() {
+      return all;
     }
 
-    public void setUnder(Bid under) {
-      this.under = under;
+    public void setAll(double[] all) {
+      this.all = all;
     }
   }
 
+  record Tags(@JsonMerge List<String> all) {}
+
+  /** An {@link IllegalArgumentException} would blame the client, with a 400. */
   @Test
-  void onlyAnObjectThatItsAuthorHasMadeGivesDefaults() {
-    assertThat(read("{}", Offer.class).usual.cents).isZero();
-    assertThat(read("{'usual':{'fee':1}}", Offer.class).usual.cents).isZero();
-    assertThatThrownBy(() -> read("{'special':{'fee':1}}", Offer.class))
-        .hasMessageContaining("$.special.cents is missing");
+  void aClassWithAMergedFieldIsRefusedAsItsAuthorsMistake() {
+    Map.of(
+            Book.class, "{'byPrice':{'1.0':1,'1.00':2}}",
+            Books.class, "{'byDay':{'1':{}}}",
+            Rates.class, "{'all':['NaN']}")
+        .forEach((type, json) ->
+            assertThatIllegalStateException()
+                .isThrownBy(() -> read(json, type))
+                .withMessageContaining("has @JsonMerge, which is not supported"));
   }
 
   @Test
-  void aMergedObjectsPrimitiveDoesNotPassForItsHolders() {
-    assertThatThrownBy(() -> read("{'under':{'cents':2}}", Bid.class))
-        .hasMessageContaining("$.cents is missing");
-    assertThat(read("{'under':{},'cents':1}", Bid.class).cents).isOne();
+  void aClassWithAMergedFieldIsStillWritten() {
+    assertThat(Json.write(new Book())).asString(UTF_8).isEqualTo("{\"byPrice\":{\"10\":9}}");
   }
 
   @Test
-  void aMergedMapRefusesTwoSpellingsOfOneKey() {
-    assertThatThrownBy(() -> read("{'byRow':{'0':1,'-0':2}}", Offer.class))
-        .isInstanceOf(IllegalArgumentException.class);
-    assertThat(read("{'byRow':{'9':1}}", Offer.class).byRow).isEqualTo(Map.of(9, 1L));
-  }
-
-  @Test
-  void aMergedMapMayHaveTheKeysOfAMapAroundIt() {
-    Offers offers = read("{'byDay':{'1':{'byRow':{'1':5,'2':6}},'2':{}}}", Offers.class);
-
-    assertThat(offers.byDay().get(1).byRow).isEqualTo(Map.of(1, 5L, 2, 6L, 9, 9L));
+  void aRecordsMergedComponentIsReadAsAnyOther() {
+    assertThat(read("{'all':['a']}", Tags.class).all()).containsExactly("a");
   }
 
   private static <V> V read(String json, Class<V> type) {

@@ -20,6 +20,11 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 class OwnJsonTest {
   record Dated(Map<Date, Integer> byDate, Date date) {}
@@ -40,6 +45,16 @@ class OwnJsonTest {
       Boolean bare) {}
 
   record Bit(@JsonFormat(shape = Shape.NUMBER) boolean bit) {}
+
+  @JsonDeserialize(using = RawReader.class)
+  record Raw(String json) {}
+
+  static class RawReader extends ValueDeserializer<Raw> {
+    @Override
+    public Raw deserialize(JsonParser in, DeserializationContext context) {
+      return new Raw(in.<JsonNode>readValueAsTree().toString());
+    }
+  }
 
   static Stream<Record> rareForms() {
     Date ides = Date.from(Instant.parse("-0043-03-15T00:00:00Z"));
@@ -87,6 +102,14 @@ class OwnJsonTest {
       assertThatThrownBy(() -> Json.read(written, value.getClass()), "the known bug is gone");
     }
     Assumptions.abort("known bug: journal/bugs/some-json-is-written-and-then-refused.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anAuthorsDeserializerReadsATreeFromItsParser() {
+    assertThatThrownBy(() -> Json.read(bytes("{'a':1}"), Raw.class), "the known bug is gone")
+        .hasStackTraceContaining("ObjectReadContext");
+    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
   }
 
   private static void assertRefused(String json, Class<?> type) {

@@ -1,0 +1,158 @@
+package dev.holdfast.client;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonGetter;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+
+/**
+ * Refuses to write a value that a helper method would turn into another: a record's {@code getX()}
+ * that differs from its component {@code x}, or an enum's {@code toString()} that its own creator
+ * reads as another constant. Ignoring the helper would be no safer, since {@code getCard()} may be
+ * there to mask a card's number.
+ *
+ * <p>This is a copy of the runtime's class, on which the client may not depend.
+ */
+final class AmbiguousValues extends ValueSerializerModifier {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public List<BeanPropertyWriter> changeProperties(
+      SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> writers) {
+    if (!bean.getBeanClass().isRecord()) {
+      return writers;
+    }
+    for (RecordComponent component : bean.getBeanClass().getRecordComponents()) {
+      for (BeanPropertyDefinition property : bean.get().findProperties()) {
+        if (property.getInternalName().equals(component.getName())
+            && property.hasGetter()
+            && isUnmarkedHelper(property.getGetter().getAnnotated(), component)) {
+          writers.replaceAll(
+              it -> it.getName().equals(property.getName()) ? new Compared(it, component) : it);
+        }
+      }
+    }
+    return writers;
+  }
+
+  @Override
+  public ValueSerializer<?> modifyEnumSerializer(
+      SerializationConfig config,
+      JavaType type,
+      BeanDescription.Supplier bean,
+      ValueSerializer<?> usual) {
+    requireOwnConstants(type.getRawClass(), bean);
+    return usual;
+  }
+
+  @Override
+  public ValueSerializer<?> modifyKeySerializer(
+      SerializationConfig config,
+      JavaType type,
+      BeanDescription.Supplier bean,
+      ValueSerializer<?> usual) {
+    requireOwnConstants(type.getRawClass(), bean);
+    return usual;
+  }
+
+  private static boolean isUnmarkedHelper(Method getter, RecordComponent component) {
+    return !getter.getName().equals(component.getName())
+        && !getter.isAnnotationPresent(JsonProperty.class)
+        && !getter.isAnnotationPresent(JsonGetter.class);
+  }
+
+  private static void requireOwnConstants(Class<?> written, BeanDescription.Supplier bean) {
+    // A constant with a body has a class of its own.
+    Class<?> type = written.isAnonymousClass() ? written.getSuperclass() : written;
+    if (!type.isEnum()
+        || bean.get().findJsonValueAccessor() != null
+        || Stream.of(type.getDeclaredMethods())
+            .noneMatch(it -> it.isAnnotationPresent(JsonCreator.class))) {
+      return;
+    }
+    var plain = new JsonMapper();
+    for (Object constant : type.getEnumConstants()) {
+      if (isMisread((Enum<?>) constant, plain)) {
+        throw new IllegalStateException(
+            "%s.%s is sent as its toString(), which its @JsonCreator reads as something else. Put @JsonValue on a method that returns what the creator reads."
+                .formatted(type.getName(), ((Enum<?>) constant).name()));
+      }
+    }
+  }
+
+  private static boolean isMisread(Enum<?> constant, JsonMapper plain) {
+    try {
+      return !constant.toString().equals(constant.name())
+          && plain.readValue(plain.writeValueAsBytes(constant), constant.getDeclaringClass())
+              != constant;
+    } catch (JacksonException _) {
+      return false; // A reader is told of a creator that throws, and gets no wrong value.
+    }
+  }
+
+  /** A getter that only repeats its component, as for an interface, is harmless. */
+  private static final class Compared extends BeanPropertyWriter {
+    private final Method accessor;
+
+    Compared(BeanPropertyWriter usual, RecordComponent component) {
+      this(usual, usual.getFullName(), component.getAccessor());
+      accessor.setAccessible(true);
+    }
+
+    private Compared(BeanPropertyWriter usual, PropertyName name, Method accessor) {
+      super(usual, name);
+      this.accessor = accessor;
+    }
+
+    @Override
+    protected BeanPropertyWriter _new(PropertyName name) {
+      return new Compared(this, name, accessor);
+    }
+
+    @Override
+    public void serializeAsProperty(Object record, JsonGenerator out, SerializationContext context)
+        throws Exception {
+      requireSameJson(record, context);
+      super.serializeAsProperty(record, out, context);
+    }
+
+    @Override
+    public void serializeAsElement(Object record, JsonGenerator out, SerializationContext context)
+        throws Exception {
+      requireSameJson(record, context);
+      super.serializeAsElement(record, out, context);
+    }
+
+    /** The message shows neither value, since one may be a secret. */
+    private void requireSameJson(Object record, SerializationContext context) throws Exception {
+      Object own = accessor.invoke(record);
+      Object helpers = get(record);
+      if (!Objects.deepEquals(own, helpers)
+          && !context.valueToTree(own).toString().equals(context.valueToTree(helpers).toString())) {
+        throw new IllegalStateException(
+            "%s.%s() differs from the component %s, and would be sent in its place. Mark the method @JsonIgnore to send the component, or @JsonProperty(\"%s\") to send its result."
+                .formatted(
+                    record.getClass().getName(),
+                    getMember().getName(),
+                    accessor.getName(),
+                    getName()));
+      }
+    }
+  }
+}
