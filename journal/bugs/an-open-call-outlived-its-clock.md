@@ -1,6 +1,6 @@
 # A call was repeated after its clock had gone back
 
-**Fixed in both clients.** [A clock that is set back to just after the call's start](order-resent-after-its-key-expired.md) still cannot be noticed.
+**Fixed.** The fix below could not notice a clock that was set back to just after the call's start. It and its tests have given way to [the cluster's time](../a-keys-age.md).
 
 **How it showed.** Found by a tester of the page's fix. An open tab whose clock went back a day repeated its order. After a sleep of an hour, that is under a key that has expired.
 

@@ -1,6 +1,7 @@
 # Larkfield's page could resend an order whose key had expired
 
-**Fixed,** unless the clock is set back to just after the order. The page gives the client a `deadline` by the wall clock, in place of a timer.
+**Fixed.** Nodes judge a key's age by [the cluster's time](../a-keys-age.md). What follows is the earlier attempts, which went by the buyer's clock and have been removed.
+In the first, the page gave the client a `deadline` by the wall clock, in place of a timer.
 
 **How it showed.** It was found by reading. A tab that is reloaded 50 minutes after an unanswered order, and whose laptop then sleeps for half an
 hour, would repeat the order under a key that had been forgotten. Its buyer could be told "taken" by their own hold.
@@ -19,7 +20,7 @@ A second review took the fix out, and saw its test fail.
 
 A tester of that fix showed that [a tab which stays open](an-open-call-outlived-its-clock.md) still did.
 
-**What is open** is a clock that is set back to within 55 minutes after the order, followed by a reload. Seventy minutes with the clock set back by sixty look just like ten minutes, since a page has no monotonic clock that outlasts a reload.
-Never repeating after a reload would leave every such buyer without an answer. The last case of `orders.test.js` shows this, and is expected to fail. Asking a node for the time before each order and each repeat was not tried.
+**What stayed open** was a clock that is set back to within 55 minutes after the order, followed by a reload. Seventy minutes with the clock set back by sixty look just like ten minutes, since a page has no monotonic clock that outlasts a reload.
+Never repeating after a reload would leave every such buyer without an answer. Asking a node for the time before each order and each repeat was not tried.
 
 **A tester's attack, at aca0e3f2.** The page's scripts were run in Node against a real cluster. A tab that stayed open still repeated its order after its clock went back a day, as at 50b9371; the hour that expires the key was not staged.

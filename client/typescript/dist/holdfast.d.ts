@@ -23,9 +23,11 @@ export interface CallOptions {
     /** Gives up, as if time had run out. */
     signal?: AbortSignal;
     /**
-     * No attempt begins after this time, by `Date.now()`, as when a key that was sent before expires.
-     * A signal's timer would not do for that, since it stands still while a machine sleeps.
+     * When `key` was first sent, by `Holdfast.now()`. Store it with a key that outlives its call, as across a reload.
+     * Nodes then refuse the repeat once they may have forgotten the key, whatever this machine's clock has done.
      */
+    keyTime?: number;
+    /** No attempt begins after this time, by `Date.now()`. Unlike a signal's timer, it counts a machine's sleep. */
     deadline?: number;
 }
 export interface Listener {
@@ -70,7 +72,7 @@ export declare class NotRun extends Error {
 /**
  * The call may have taken effect, or may yet. To find out, send it again with `{ key }`. If the cause's
  * code is `key_reused`, the key was first sent with other bytes or by another caller: repeat the call
- * exactly as it was then, or else read the object.
+ * exactly as it was then, or else read the object. If it is `key_expired`, only reading the object can tell.
  */
 export declare class OutcomeUnknown extends Error {
     readonly key: string;
@@ -81,6 +83,8 @@ export declare class OutcomeUnknown extends Error {
 export declare class Holdfast {
     #private;
     constructor(options?: Options);
+    /** The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. */
+    now(): number;
     get<A>(path: string, options?: CallOptions): Promise<A>;
     post<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
     put<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;

@@ -27,9 +27,11 @@ export interface CallOptions {
   /** Gives up, as if time had run out. */
   signal?: AbortSignal;
   /**
-   * No attempt begins after this time, by `Date.now()`, as when a key that was sent before expires.
-   * A signal's timer would not do for that, since it stands still while a machine sleeps.
+   * When `key` was first sent, by `Holdfast.now()`. Store it with a key that outlives its call, as across a reload.
+   * Nodes then refuse the repeat once they may have forgotten the key, whatever this machine's clock has done.
    */
+  keyTime?: number;
+  /** No attempt begins after this time, by `Date.now()`. Unlike a signal's timer, it counts a machine's sleep. */
   deadline?: number;
 }
 
@@ -83,7 +85,7 @@ export class NotRun extends Error {
 /**
  * The call may have taken effect, or may yet. To find out, send it again with `{ key }`. If the cause's
  * code is `key_reused`, the key was first sent with other bytes or by another caller: repeat the call
- * exactly as it was then, or else read the object.
+ * exactly as it was then, or else read the object. If it is `key_expired`, only reading the object can tell.
  */
 export class OutcomeUnknown extends Error {
   override readonly name = "OutcomeUnknown";
@@ -100,10 +102,6 @@ export class OutcomeUnknown extends Error {
 /** A paused node has been replaced by then. It doubles, so that a slow handler gets its time. */
 const FIRST_TIMEOUT_MILLIS = 2_000;
 const PATIENCE_MILLIS_MAX = 30 * 60_000;
-/** Keys last an hour. Timers stand still while a machine sleeps, so the wall clock is asked too. */
-const WALL_MILLIS_MAX = 45 * 60_000;
-/** A clock that has gone back further than this no longer tells a key's age. */
-const CLOCK_STEP_MILLIS = 60_000;
 /** A node sends a heartbeat after 2.5 seconds with nothing else to send. */
 const SILENCE_MILLIS = 7_000;
 const SILENCE_MILLIS_MAX = 120_000;
@@ -125,12 +123,19 @@ export class Holdfast {
   #node: string;
   /** Those that gave no answer at all when they were last tried, however long ago. */
   readonly #silent = new Set<string>();
+  /** How far the cluster's clock was ahead of this machine's, at the last answer. */
+  #offsetMillis = 0;
 
   constructor(options: Options = {}) {
     this.#options = options;
     this.#nodes = (options.nodes ?? (globalThis.location ? [location.origin] : [])).map(baseOf);
     if (this.#nodes.length === 0) throw new TypeError("Name at least one node.");
     this.#node = this.#nodes[Math.floor(Math.random() * this.#nodes.length)];
+  }
+
+  /** The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. */
+  now(): number {
+    return Date.now() + this.#offsetMillis;
   }
 
   get<A>(path: string, options?: CallOptions): Promise<A> {
@@ -172,11 +177,11 @@ export class Holdfast {
     options: CallOptions,
     over: AbortSignal,
   ): Promise<A> {
-    const wallDeadline = Math.min(Date.now() + WALL_MILLIS_MAX, options.deadline ?? Infinity);
     const writes = method !== "GET";
     const isOwnKey = options.key !== undefined; // It may have been sent before this call.
-    const wallEarliest = Date.now() - CLOCK_STEP_MILLIS;
-    const hasTime = () => !over.aborted && Date.now() < wallDeadline && Date.now() > wallEarliest;
+    const hasTime = () => !over.aborted && Date.now() < (options.deadline ?? Infinity);
+    // Nodes judge the key's age from this time, since both of this machine's clocks may miss a sleep.
+    let keyTime = options.keyTime ?? this.now();
     let sent = false; // Whether some attempt may have left this process.
     let timeoutMillis = FIRST_TIMEOUT_MILLIS;
     let cause: unknown;
@@ -196,6 +201,7 @@ export class Holdfast {
         if (writes) {
           headers.set("Content-Type", "application/json");
           headers.set("Idempotency-Key", key);
+          headers.set("Holdfast-Key-Time", String(keyTime));
         }
         // A redirect that was followed would turn a change into a GET, and pass off that one's answer.
         const init: RequestInit = { method, headers, body, cache: "no-store", redirect: "manual" };
@@ -209,6 +215,8 @@ export class Holdfast {
         });
         this.#silent.delete(node);
         Handshakes.of(node)?.giveBack();
+        const nodesTime = Number(response.headers.get("Holdfast-Time") ?? NaN);
+        if (Number.isSafeInteger(nodesTime)) this.#offsetMillis = nodesTime - Date.now();
         const status = response.status;
         if (response.ok) {
           if (response.headers.get("Holdfast-Success") === "final") return (text ? parse(text) : undefined) as A;
@@ -224,7 +232,11 @@ export class Holdfast {
         restMillis = 1000 * (Number(response.headers.get("Retry-After")) || 0);
         // A balancer that has no backend for a moment may say 404, but not in a node's form.
         const isAProxysNotFound = status === 404 && (typeof refusal.code !== "string" || typeof refusal.problem.detail !== "string");
-        if (status >= 500 || (isAProxysNotFound && !writes)) {
+        if (writes && status === 412) {
+          // A key that may have run keeps its time, or it would pass for younger than it is.
+          if (refusal.code !== "clock_ahead" || sentBefore || options.keyTime !== undefined) break;
+          keyTime = this.now();
+        } else if (status >= 500 || (isAProxysNotFound && !writes)) {
           this.#leave(node);
         } else if (status !== 429 && status !== 408 && !(writes && sentBefore)) {
           // Most likely the caller's mistake, which trying again would only hide.
@@ -446,6 +458,7 @@ function checkKey(key: string) {
 /** Refuses what `URL` would silently drop or replace, so that the call went to some other object. */
 function checkPath(path: string): string {
   const hasDotSegment = /\/(\.|%2e){1,2}(\/|$)/i.test(path.split("?")[0]);
+  // oxlint-disable-next-line no-control-regex -- Control characters are among what is refused.
   if (hasDotSegment || !/^\/(?!\/)/.test(path) || /[\0-\x1f#\\\p{Surrogate}]| $/u.test(path)) {
     throw new TypeError(`A path starts with one slash, has no . or .. in it, and is percent-encoded: ${path}`);
   }

@@ -27,6 +27,7 @@ async function node(context, ...answers) {
 }
 
 const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options });
+const keyTimesAt = ({ seen }) => seen.map((it) => Number(it["holdfast-key-time"]));
 
 test("every attempt has the same key", async (t) => {
   const one = await node(t, [429], HANG_UP, [503], [201, { hold: "h1" }]);
@@ -120,10 +121,10 @@ test("a proxy's own 2xx is no success", async (t) => {
 test("numbers are read and sent back with every digit", async () => {
   const exact = '{"id":-1234567890123456789,"sums":[1234.567890123456789012,1E-400,1E+400],"note":"\\" 12345678901234567890"}';
   const plain = "[9007199254740991,0.30000000000000004,1.0E300,10.500000000000000000,0.0000000000000000]";
-  const fetch = async (url, { body }) => new Response(body, url.pathname === "/no" ? { status: 409, headers: FINAL } : { headers: SUCCESS });
-  const answering = (text) => clientOf({ url: "http://node" }, { fetch: (url) => fetch(url, { body: text }) });
+  const echo = async (url, { body }) => new Response(body, url.pathname === "/no" ? { status: 409, headers: FINAL } : { headers: SUCCESS });
+  const answering = (text) => clientOf({ url: "http://node" }, { fetch: (url) => echo(url, { body: text }) });
   let sent;
-  const echoing = clientOf({ url: "http://node" }, { fetch: (url, init) => ((sent = init.body), fetch(url, init)) });
+  const echoing = clientOf({ url: "http://node" }, { fetch: (url, init) => ((sent = init.body), echo(url, init)) });
 
   const read = await answering(exact).get("/a");
   await echoing.put("/a", read);
@@ -161,7 +162,7 @@ test("a crowd of calls makes its TLS connections one at a time, and uses those t
   const crowd = (size) => Array.from({ length: size }, () => clientOf({ url: "https://node" }, { fetch }).get("/a"));
   // No timer fires while only promises are awaited.
   const settle = async () => {
-    for (let i = 0; i < 1000; i++) await null;
+    for (let i = 0; i < 1000; i++) await Promise.resolve();
   };
 
   const calls = crowd(100);
@@ -257,15 +258,6 @@ test("at a dead port a change is in doubt, and a read was not run", async (t) =>
   assert.deepEqual([read.name, read.cause.cause.code], ["NotRun", "ECONNREFUSED"]);
 });
 
-test("nothing is sent if the key may have expired while the credentials were fetched", async (t) => {
-  const one = await node(t, [201, {}]);
-  let now = Date.now();
-  t.mock.method(Date, "now", () => now);
-  const credentials = () => ((now += 2 * 3_600_000), {});
-
-  await assert.rejects(clientOf(one, { credentials }).post("/a", {}), NotRun);
-});
-
 test("credentials that never come do not outlast a call's patience", { timeout: 20_000 }, async (t) => {
   const credentials = () => new Promise(() => {});
 
@@ -301,12 +293,29 @@ test("a key that is taken may have been taken by this very change", async (t) =>
   assert.equal(one.seen.length, 3);
 });
 
-test("a change is not repeated once its key may have expired, as after a laptop's sleep", async (t) => {
-  const one = await node(t, HANG_UP, [201, {}]);
-  const start = Date.now();
-  t.mock.method(Date, "now", () => start + one.seen.length * 2 * 3_600_000);
+test("every attempt has its key's first time, whatever the clock does, and a node's key_expired ends the call", async (t) => {
+  for (const stepHours of [2, 0, -24]) {
+    const one = await node(t, HANG_UP, [412, { code: "key_expired" }], [201, {}]);
+    const start = Date.UTC(2027, 0, 1);
+    const clock = t.mock.method(Date, "now", () => start + one.seen.length * stepHours * 3_600_000);
 
-  await assert.rejects(clientOf(one).post("/a", {}), OutcomeUnknown);
+    await assert.rejects(clientOf(one).post("/a", {}), OutcomeUnknown);
+
+    assert.deepEqual(keyTimesAt(one), [start, start]);
+    clock.mock.restore();
+  }
+});
+
+test("a client whose clock is ahead takes the node's time, unless its key may have been sent before", async (t) => {
+  t.mock.method(Date, "now", () => 9_000_000);
+  const ahead = [412, { code: "clock_ahead" }, { "Holdfast-Time": "1000" }];
+  const [fresh, repeated, reloaded] = [await node(t, ahead, [201, 7]), await node(t, HANG_UP, ahead, [201, 7]), await node(t, ahead, [201, 7])];
+
+  assert.equal(await clientOf(fresh).post("/a", {}), 7);
+  await assert.rejects(clientOf(repeated).post("/a", {}), OutcomeUnknown);
+  await assert.rejects(clientOf(reloaded).post("/a", {}, { key: "k", keyTime: 8_000_000 }), OutcomeUnknown);
+
+  assert.deepEqual([fresh, repeated, reloaded].map(keyTimesAt), [[9_000_000, 1000], [9_000_000, 9_000_000], [8_000_000]]);
 });
 
 test("a key or a path that would be changed on its way is refused before it is sent", async (t) => {
@@ -429,14 +438,4 @@ test("a watch without a WebSocket says at once what to do", (t) => {
   globalThis.WebSocket = undefined;
 
   assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
-});
-
-test("an open call is not repeated after a sleep that sets the clock back", async (t) => {
-  const one = await node(t, HANG_UP, [201, {}]);
-  const start = Date.now();
-  t.mock.method(Date, "now", () => start - one.seen.length * 24 * 60 * 60_000);
-
-  await assert.rejects(clientOf(one).post("/a", {}, { key: "k" }), OutcomeUnknown);
-
-  assert.equal(one.seen.length, 1);
 });

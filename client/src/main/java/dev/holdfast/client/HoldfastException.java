@@ -70,7 +70,8 @@ public abstract sealed class HoldfastException extends RuntimeException {
   /**
    * The call may have taken effect, or may yet. To find out, send it with its {@link Call#key}. If
    * the cause is a {@code key_reused}, the key was first sent with other bytes or by another
-   * caller: repeat the call exactly as it was then, or else read the object.
+   * caller: repeat the call exactly as it was then, or else read the object. If it is a {@code
+   * key_expired}, only reading the object can tell.
    */
   public static final class OutcomeUnknown extends HoldfastException {
     private final String key;

@@ -14,7 +14,9 @@ import dev.holdfast.client.HoldfastException.OutcomeUnknown;
 import dev.holdfast.client.HoldfastException.Refused;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -24,6 +26,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.MessageDigest;
@@ -31,12 +34,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +69,7 @@ class HoldfastTest {
   private static final Call<String, Integer> CALL =
       Route.post("/things/{id}", String.class, Integer.class).at("a").with("x");
   private static final String HANG_UP = "000";
+  private static final String NODES_TIME = "1000";
 
   private final List<Headers> seen = new CopyOnWriteArrayList<>();
   private final List<String> targets = new CopyOnWriteArrayList<>();
@@ -246,16 +253,6 @@ class HoldfastTest {
   }
 
   @Test
-  void norIfTheKeyMayHaveExpiredMeanwhile() throws IOException {
-    client = node("201 7").build();
-    var hours = new AtomicInteger();
-    var wire = new Wire(HttpClient.newHttpClient(), () -> Map.of("Hour", "" + hours.addAndGet(2)));
-
-    assertThatThrownBy(delivery(wire, hours::get)::run).isInstanceOf(NotRun.class);
-    wire.close();
-  }
-
-  @Test
   void aChangeThatNeverLeftWasNotRunUnlessItsKeyMayHaveBeenUsedBefore() throws IOException {
     var attempts = new AtomicInteger();
     client =
@@ -298,22 +295,31 @@ class HoldfastTest {
     assertThatThrownBy(() -> client.send(route.at("a"))).isInstanceOf(OutcomeUnknown.class);
   }
 
-  @Test
-  void aChangeIsNotRepeatedOnceItsKeyMayHaveExpiredAsAfterALaptopsSleep() throws IOException {
-    client = node(HANG_UP, "201 7").build();
+  @ParameterizedTest
+  @ValueSource(ints = {2, 0, -24})
+  void everyAttemptHasItsKeysFirstTimeUntilANodeSaysThatTheKeyHasExpired(int stepHours)
+      throws IOException {
+    client = node(HANG_UP, "412{\"code\":\"key_expired\"}", "201 7").build();
     var wire = new Wire(HttpClient.newHttpClient(), Map::of);
 
-    assertThatThrownBy(delivery(wire, () -> 2 * seen.size())::run)
-        .isInstanceOf(OutcomeUnknown.class);
+    assertThatThrownBy(delivery(wire, () -> 1 + stepHours * seen.size())::run)
+        .isInstanceOf(OutcomeUnknown.class)
+        .hasMessageContaining("key_expired");
+
+    assertThat(keyTimes()).containsExactly("3600000", "3600000");
     wire.close();
   }
 
   @Test
-  void norOnceTheClockHasGoneBack() throws IOException {
-    client = node(HANG_UP, "201 7").build();
+  void aClientWhoseClockIsAheadTakesTheNodesTimeUnlessItsKeyMayHaveBeenSent() throws IOException {
+    String ahead = "412{\"code\":\"clock_ahead\"}";
+    client = node(ahead, "2017", HANG_UP, ahead, "2017").build();
     var wire = new Wire(HttpClient.newHttpClient(), Map::of);
 
-    assertThatThrownBy(delivery(wire, () -> -seen.size())::run).isInstanceOf(OutcomeUnknown.class);
+    assertThat(delivery(wire, () -> 1).run()).asString(UTF_8).isEqualTo("7");
+    assertThatThrownBy(delivery(wire, () -> 2)::run).isInstanceOf(OutcomeUnknown.class);
+
+    assertThat(keyTimes()).containsExactly("3600000", NODES_TIME, "7200000", "7200000");
     wire.close();
   }
 
@@ -422,6 +428,44 @@ class HoldfastTest {
           assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
         }
       }
+    }
+  }
+
+  /** The JDK's selector thread is held up whenever it hands work on, as on a busy machine. */
+  @Test
+  @Timeout(60)
+  void aLargeFirstViewArrivesWholeThoughTheThreadThatReadsSocketsIsSlow() throws Exception {
+    Executor holdsUpSelector =
+        task -> {
+          Thread.startVirtualThread(task);
+          if (Thread.currentThread().getName().contains("Selector")) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+          }
+        };
+    var view = new byte[40_000];
+    new Random(1).nextBytes(view);
+    var frames = ByteBuffer.allocate(2 * (4 + view.length));
+    while (frames.hasRemaining()) {
+      frames.put((byte) 0x82).put((byte) 126).putShort((short) view.length).put(view);
+    }
+    var heard = new LinkedBlockingQueue<byte[]>();
+    var wire = new Wire(HttpClient.newBuilder().executor(holdsUpSelector).build(), Map::of);
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var uri = URI.create("http://127.0.0.1:" + node.getLocalPort());
+      try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", heard::add);
+          Socket socket = node.accept()) {
+        var out = new BufferedOutputStream(socket.getOutputStream(), 1 << 20);
+        if (upgrade(socket, out).contains("Holdfast-Speaks-First: true")) {
+          out.flush();
+          assertThat(socket.getInputStream().read()).isNotNegative();
+        }
+        out.write(frames.array());
+        out.flush();
+
+        assertThat(Arrays.mismatch(heard.take(), view)).as("the first wrong byte").isEqualTo(-1);
+      }
+    } finally {
+      wire.close();
     }
   }
 
@@ -540,11 +584,15 @@ class HoldfastTest {
     return serve(HttpServer.create(ANY_PORT, 0), "http", answers);
   }
 
+  private List<String> keyTimes() {
+    return seen.stream().map(it -> it.getFirst("Holdfast-Key-Time")).toList();
+  }
+
   private Delivery delivery(Wire wire, IntSupplier wallClockHours) {
     var node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     InstantSource wallClock = () -> Instant.EPOCH.plus(Duration.ofHours(wallClockHours.getAsInt()));
     var guide = new Guide(wire, List.of(node), false);
-    return new Delivery(CALL, wire, guide, Duration.ofSeconds(30), wallClock);
+    return new Delivery(CALL, wire, guide, Duration.ofSeconds(30), new ClusterClock(wallClock));
   }
 
   /** Ends a call before its second attempt. The exception comes through if nothing is in doubt. */
@@ -574,7 +622,9 @@ class HoldfastTest {
       turns.add(wire.handshakes.awaitTurn(node, Duration.ZERO));
     }
 
-    var hasty = new Delivery(CALL, wire, guide, Duration.ofSeconds(3), InstantSource.system());
+    var hasty =
+        new Delivery(
+            CALL, wire, guide, Duration.ofSeconds(3), new ClusterClock(InstantSource.system()));
     assertThatThrownBy(hasty::run).isInstanceOf(NotRun.class);
 
     turns.getFirst().end();
@@ -595,7 +645,9 @@ class HoldfastTest {
             throw new IOException(e);
           }
         });
-    new Delivery(CALL, wire, guide, Duration.ofSeconds(100), InstantSource.system()).run();
+    new Delivery(
+            CALL, wire, guide, Duration.ofSeconds(100), new ClusterClock(InstantSource.system()))
+        .run();
 
     assertThat(turnsMeanwhile).startsWith(true, false);
     wire.close();
@@ -716,7 +768,17 @@ class HoldfastTest {
 
   /** Completes a WebSocket's handshake, and sends a message of one byte. */
   private static void sendOneMessage(Socket socket, byte... message) throws Exception {
-    var head = new Scanner(socket.getInputStream(), UTF_8);
+    upgrade(socket, socket.getOutputStream());
+    send(socket, message);
+  }
+
+  /**
+   * Reads a request for a WebSocket, writes its acceptance to {@code out}, and returns its head.
+   */
+  private static String upgrade(Socket socket, OutputStream out) throws Exception {
+    String request =
+        new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("(?s).*?\r\n\r\n", 0);
+    var head = new Scanner(request);
     head.findWithinHorizon("Sec-WebSocket-Key: ", 0);
     byte[] proof =
         MessageDigest.getInstance("SHA-1")
@@ -724,8 +786,8 @@ class HoldfastTest {
     String accepted =
         "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
             + (Base64.getEncoder().encodeToString(proof) + "\r\n\r\n");
-    socket.getOutputStream().write(accepted.getBytes(UTF_8));
-    send(socket, message);
+    out.write(accepted.getBytes(UTF_8));
+    return request;
   }
 
   private static void send(Socket socket, byte[] message) throws IOException {
@@ -746,6 +808,7 @@ class HoldfastTest {
             String answer = answers[Math.min(seen.size(), answers.length - 1)];
             seen.add(exchange.getRequestHeaders());
             targets.add(exchange.getRequestURI().toString());
+            exchange.getResponseHeaders().set("Holdfast-Time", NODES_TIME);
             if (answer.contains("!")) {
               exchange.getResponseHeaders().set("Holdfast-Refusal", "final");
             }

@@ -44,7 +44,7 @@ class SeatMapIT {
 
     browser.clickCentreOfMap();
     browser.awaitText("#orders strong", "14C");
-    browser.awaitText("#orders span", "Held, paying…");
+    browser.awaitText("#orders span", "Held, waiting for payment…");
     browser.awaitColourAtCentre("held");
     assertThat(door.ask(Call.get("/shows/gala/seats/" + SEAT_14C)).text("state")).isEqualTo("held");
 
@@ -57,6 +57,28 @@ class SeatMapIT {
     browser.element("#orders button").click();
     browser.awaitText("#orders span", "Released");
     browser.awaitText("#free", "60,000");
+  }
+
+  @Test
+  void anUnansweredOrderWhoseKeyHasExpiredFindsItsOwnHoldAfterAReload() {
+    visit("revival");
+    browser.find("14C");
+    browser.element("#buy").click();
+    browser.awaitText("#orders span", "Paid. It’s yours.");
+    browser.driver.get(door.http().address() + "/?show=elsewhere");
+
+    // A key that the show has never seen stands for one that it has forgotten.
+    browser.driver.executeScript(
+        """
+        const saved = JSON.parse(sessionStorage.getItem("/shows/revival"));
+        const { seat, sentAt } = saved.all[0];
+        saved.all = [{ seat, key: "old", sentAt: sentAt - 51 * 60_000, state: "holding", version: 0 }];
+        sessionStorage.setItem("/shows/revival", JSON.stringify(saved));
+        """);
+    browser.driver.get(door.http().address() + "/?show=revival");
+
+    browser.awaitText("#orders span", "Paid. It’s yours.");
+    browser.awaitText("#version", "2");
   }
 
   @Test

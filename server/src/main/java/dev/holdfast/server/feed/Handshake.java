@@ -26,11 +26,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param proof the digest of the client's key. The key is not kept, as it may be of any length.
  * @param wantsHeartbeats whether its query has {@code heartbeat=true}
+ * @param speaksFirst whether it wants no frame until it has sent one. The JDK's WebSocket can lose
+ *     bytes that arrive with the 101, and then fills their message up from the next.
  * @param offersProtocol whether it offers ours, to tell a node from any other server
  * @param signer the cluster that a refusal is to name, if any
  */
 record Handshake(
-    String proof, boolean wantsHeartbeats, boolean offersProtocol, @Nullable String signer) {
+    String proof,
+    boolean wantsHeartbeats,
+    boolean speaksFirst,
+    boolean offersProtocol,
+    @Nullable String signer) {
   static final Response REQUIRED =
       Problems.badRequest("This path is watched over a WebSocket, version 13.");
 
@@ -51,6 +57,7 @@ record Handshake(
             new Handshake(
                 proofOf(key),
                 HEARTBEAT.matcher(request.uri()).find(),
+                headers.contains("holdfast-speaks-first", "true", true),
                 headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, PROTOCOL, false),
                 exchange.signer()));
   }

@@ -101,14 +101,19 @@ final class Pusher implements AutoCloseable {
 
   private void admit(Channel channel, Handshake handshake, Watch watch) {
     long now = System.nanoTime();
-    var watcher = new Watcher(handshake.accept(channel), watch, handshake.wantsHeartbeats(), now);
+    var watcher = new Watcher(handshake.accept(channel), watch, handshake, now);
     if (!channel.isOpen()) {
       watch.close();
       places.release();
       return;
     }
     watcher.open();
-    queueForWholeView(watcher, now);
+    if (handshake.speaksFirst()) {
+      ring.add(
+          watcher); // Blocked watchers wait in the ring, which also lets go of those that stall.
+    } else {
+      queueForWholeView(watcher, now);
+    }
     if (!running) {
       running = true;
       lastSliceNanos = now;

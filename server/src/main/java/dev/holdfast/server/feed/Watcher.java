@@ -67,15 +67,17 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private long progressNanos;
   private long allReadByNanos;
   private long pongDueNanos;
+  private boolean owesFirstFrame;
   private boolean owesPong;
   private byte @Nullable [] unansweredPing;
 
-  Watcher(ChannelFuture accepted, Watch watch, boolean wantsHeartbeats, long nowNanos) {
+  Watcher(ChannelFuture accepted, Watch watch, Handshake handshake, long nowNanos) {
     channel = accepted.channel();
     socket = Spool.socketOf(channel);
     encrypted = channel.pipeline().get(SslHandler.class) != null;
     this.watch = watch;
-    this.wantsHeartbeats = wantsHeartbeats;
+    wantsHeartbeats = handshake.wantsHeartbeats();
+    owesFirstFrame = handshake.speaksFirst();
     lastWrite = accepted;
     lastMessageNanos = nowNanos;
     lastWriteNanos = nowNanos;
@@ -94,9 +96,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     return channel.isOpen();
   }
 
-  /** Returns whether the kernel has yet to take all of the last frame. */
+  /** Returns whether the kernel has yet to take all of the last frame, or the watcher to speak. */
   boolean isBlocked() {
-    return !lastWrite.isDone();
+    return owesFirstFrame || !lastWrite.isDone();
   }
 
   long nanosSinceLastWrite(long nowNanos) {
@@ -211,6 +213,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    owesFirstFrame = false;
     owesPong = false;
     if (frame instanceof PingWebSocketFrame) {
       unansweredPing = ByteBufUtil.getBytes(frame.content());

@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns away what must not reach the application at all: requests that are meant for another
- * cluster, and those that another site's page makes in a visitor's name.
+ * cluster, those whose keys may have expired, and those that another site's page makes in a
+ * visitor's name.
  */
 public record Doorstep(String cluster, Origins origins) {
   private static final Logger log = LoggerFactory.getLogger(Doorstep.class);
@@ -47,6 +48,6 @@ public record Doorstep(String cluster, Origins origins) {
       log.warn("Refused another origin's page. If it is yours, name it in --allow-origin");
       return FOREIGN_ORIGIN;
     }
-    return null;
+    return KeyTime.refusalOf(headers);
   }
 }

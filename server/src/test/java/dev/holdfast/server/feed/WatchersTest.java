@@ -319,6 +319,23 @@ class WatchersTest {
   }
 
   @Test
+  void aWatcherThatAsksToSpeakFirstGetsNothingUntilItHas() throws Exception {
+    start();
+    Client plain = watching();
+    var asking = new Client(UPGRADE + "Holdfast-Speaks-First: true\r\n");
+    write("a");
+    plain.read(Frames.TEXT);
+    assertThat(new Client(UPGRADE).read(Frames.TEXT)).contains("view");
+    assertThat(asking.in.available()).isZero();
+
+    asking.send(0x80 | Frames.TEXT, 0x80, 0, 0, 0, 0);
+
+    assertThat(asking.read(Frames.TEXT)).contains("view");
+    write("b");
+    assertThat(asking.read(Frames.TEXT)).contains("changes");
+  }
+
+  @Test
   void aPingIsAnsweredAndSoIsAClose() throws Exception {
     start();
     Client client = watching();

@@ -60,6 +60,37 @@ class GatewayTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"-51, key_expired", "-100000, key_expired", "15, clock_ahead"})
+  void aChangeWhoseKeyMayBeForgottenIsNeitherRunNorSettled(long minutesAhead, String code)
+      throws IOException {
+    long before = System.currentTimeMillis();
+
+    RawClient.Reply reply =
+        ask("POST /things/200", "Holdfast-Key-Time: " + (before + minutesAhead * 60_000));
+
+    assertThat(reply.status()).isEqualTo(412);
+    assertThat(reply.body()).contains(code);
+    assertThat(reply.headers()).doesNotContainKeys("holdfast-refusal", "holdfast-success");
+    assertThat(Long.parseLong(reply.headers().get("holdfast-time")))
+        .isBetween(before, System.currentTimeMillis());
+    assertThat(reached).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-40", "0", "4"})
+  void aChangeWhoseKeyIsStillKeptRuns(long minutesAhead) throws IOException {
+    long time = System.currentTimeMillis() + minutesAhead * 60_000;
+
+    assertThat(ask("POST /things/200", "Holdfast-Key-Time: " + time).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"noon", "1.5", "99999999999999999999"})
+  void aKeysTimeThatIsNoWholeNumberIsABadRequest(String time) throws IOException {
+    assertThat(ask("POST /things/200", "Holdfast-Key-Time: " + time).status()).isEqualTo(400);
+  }
+
   @Test
   void aRequestForAnotherClusterIsNeitherRunNorSettled() throws IOException {
     RawClient.Reply reply = ask("POST /things/200", "Holdfast-Cluster: theirs");

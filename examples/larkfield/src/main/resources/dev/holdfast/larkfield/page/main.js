@@ -9,7 +9,8 @@ import { Venue, nameOf } from "./venue.js";
 
 const ORDER_TEXTS = {
   holding: "Holding…",
-  held: "Held, paying…",
+  // Only the show says when a hold has expired: one whose charge is in doubt stays held past its time.
+  held: "Held, waiting for payment…",
   paid: "Paid. It’s yours.",
   releasing: "Releasing…",
   released: "Released",

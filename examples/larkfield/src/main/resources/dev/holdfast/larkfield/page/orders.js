@@ -5,12 +5,6 @@ import { OutcomeUnknown, newKey } from "./holdfast.js";
 
 const OPEN = new Set(["holding", "unknown", "held", "paid", "releasing"]);
 
-/** Keys are kept for an hour. A later repeat could be told "taken" by the buyer's own hold. */
-const KEY_LIFE_MILLIS = 55 * 60_000;
-
-/** A clock is often corrected by so little, which the key's last five minutes allow for. */
-const CLOCK_STEP_MILLIS = 60_000;
-
 export class Orders {
   onChange = () => {};
 
@@ -34,7 +28,7 @@ export class Orders {
 
   buy(seat) {
     if (this.openBySeat.has(seat)) return;
-    const order = { seat, key: newKey(), sentAt: Date.now(), state: "holding", version: 0 };
+    const order = { seat, key: newKey(), sentAt: this.#holdfast.now(), state: "holding", version: 0 };
     this.all = [order, ...this.all.filter((old) => OPEN.has(old.state))];
     this.#changed();
     this.#hold(order);
@@ -63,22 +57,30 @@ export class Orders {
   }
 
   async #hold(order) {
-    const deadline = order.sentAt + KEY_LIFE_MILLIS;
-    // A clock that has been set back no longer tells the key's age.
-    if (Date.now() >= deadline || Date.now() < order.sentAt - CLOCK_STEP_MILLIS) {
-      order.state = "unanswered";
-      return this.#changed();
-    }
     const body = { buyer: this.#buyer, seats: [order.seat] };
     try {
-      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, deadline });
+      const { hold, version } = await this.#holdfast.post(`${this.#path}/holds`, body, { key: order.key, keyTime: order.sentAt });
       Object.assign(order, { state: "held", hold, version });
       this.refresh(order); // The feed may have run ahead of this answer.
     } catch (error) {
-      if (error instanceof OutcomeUnknown) order.state = "unknown";
+      if (error.cause?.code === "key_expired") await this.#findHold(order);
+      else if (error instanceof OutcomeUnknown) order.state = "unknown";
       else order.state = error.code === "seat_taken" ? "taken" : "failed";
     }
     this.#changed();
+  }
+
+  /** It is too late to repeat the order, but the seat still names its hold, unless that has ended. */
+  async #findHold(order) {
+    try {
+      const { hold } = await this.#holdfast.get(`${this.#path}/seats/${order.seat}`);
+      const record = hold && (await this.#holdfast.get(this.#holdPath({ hold })));
+      if (record?.buyer === this.#buyer) Object.assign(order, { hold, state: record.state, version: record.version });
+      else order.state = "unanswered";
+      this.refresh(order); // The feed may have run ahead of this answer.
+    } catch {
+      order.state = "unknown";
+    }
   }
 
   #learn(order, { state, version }) {

@@ -1,0 +1,58 @@
+package dev.holdfast.server.http;
+
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a change from running again after its idempotency key has been forgotten. Every attempt
+ * names the same time in {@code Holdfast-Key-Time}, and runs only while that is near this node's.
+ * So any two attempts that run are at most 55 minutes apart, however wrong the client's clock is.
+ * The rest of a key's hour allows for the nodes' clocks to differ.
+ */
+final class KeyTime {
+  private static final AsciiString HEADER = AsciiString.cached("holdfast-key-time");
+  private static final long BEHIND_MILLIS_MAX = TimeUnit.MINUTES.toMillis(50);
+  private static final long AHEAD_MILLIS_MAX = TimeUnit.MINUTES.toMillis(5);
+
+  private static final Response EXPIRED =
+      Problems.of(
+          412,
+          "key_expired",
+          "Holdfast-Key-Time is over 50 minutes behind this node's clock, so an earlier attempt may"
+              + " have run and been forgotten. Read the object to find out.");
+
+  private static final Response AHEAD =
+      Problems.of(
+          412,
+          "clock_ahead",
+          "Holdfast-Key-Time is over 5 minutes ahead of this node's clock, which is in"
+              + " Holdfast-Time.");
+
+  private static final Response MALFORMED =
+      Problems.badRequest("Holdfast-Key-Time must be a whole number of milliseconds since 1970.");
+
+  private KeyTime() {}
+
+  /** Returns null if the request may run, as one without the header always may. */
+  static @Nullable Response refusalOf(HttpHeaders headers) {
+    String text = headers.get(HEADER);
+    if (text == null) {
+      return null;
+    }
+    long millis;
+    try {
+      millis = Long.parseLong(text);
+    } catch (NumberFormatException _) {
+      return MALFORMED;
+    }
+    long now = System.currentTimeMillis();
+    if (millis < now - BEHIND_MILLIS_MAX) {
+      return EXPIRED;
+    }
+    return millis > now + AHEAD_MILLIS_MAX ? AHEAD : null;
+  }
+}
