@@ -44,6 +44,7 @@ class SimulatorTest {
     for (String seed : List.of("1", "2", "3")) {
       String java = ProcessHandle.current().info().command().orElseThrow();
       var command = new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path")));
+      command.add("-Dholdfast.salt=" + System.getProperty("holdfast.salt", "0"));
       command.addAll(List.of(Main.class.getName(), "--seed", seed, "--frames"));
       Process other = new ProcessBuilder(command).redirectErrorStream(true).start();
 
