@@ -674,7 +674,7 @@ class HoldfastTest {
 
       // A slow machine can only make this longer.
       assertThat(Duration.ofNanos(System.nanoTime() - start))
-          .isGreaterThanOrEqualTo(Duration.ofMillis(rounds * 500));
+          .isGreaterThanOrEqualTo(Duration.ofMillis(rounds * 500L));
     } finally {
       for (Socket socket : accepted) {
         socket.close();

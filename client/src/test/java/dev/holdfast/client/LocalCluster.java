@@ -45,7 +45,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   static ConditionFactory eventually() {
-    return await().atMost(Duration.ofSeconds(120)).ignoreExceptionsInstanceOf(IOException.class);
+    return await().atMost(Duration.ofMinutes(2)).ignoreExceptionsInstanceOf(IOException.class);
   }
 
   double total(String metric) throws IOException {

@@ -106,7 +106,9 @@ class StableOrderTest {
   }
 
   static final class Hidden {
-    @JsonAnyGetter private final Map<String, String> more = Map.of("a", "b");
+    @SuppressWarnings("UnusedVariable") // Jackson reads it.
+    @JsonAnyGetter
+    private final Map<String, String> more = Map.of("a", "b");
   }
 
   @Test

@@ -126,7 +126,7 @@ class DecoderFuzzTest {
   private void fuzz(Method decoder) throws IOException {
     decoder.setAccessible(true);
     boolean raw = decoder.getParameterTypes()[0] == byte[].class;
-    Target target = bytes -> decoder.invoke(null, raw ? bytes : new Decoder(bytes));
+    Target target = bytes -> decoder.invoke(null, new Object[] {raw ? bytes : new Decoder(bytes)});
     var accepted = new ArrayList<byte[]>();
     byte[] input = {};
     // A format with many fields is seldom completed by chance, so it gets more steps, of

@@ -194,6 +194,7 @@ class PaceStoriesTest extends Stories {
   }
 
   /** Each reader asks again as soon as it is answered, so the mailbox is never empty. */
+  @SuppressWarnings("ModifiedButNotUsed") // The function given to replaceAll reads the list.
   private void keepAQueueAt(BoxOffice office, long until) {
     var readers =
         new ArrayList<>(Stream.generate(() -> office.readSeat(0).sendTo(a)).limit(300).toList());

@@ -86,6 +86,7 @@ class PlantsTest {
     return "not caught in " + SEEDS_MAX + " seeds";
   }
 
+  @SuppressWarnings("JUnitMethodInvoked") // The story is told again in the planted program.
   static String figureEight(boolean omniscient) {
     var story = new TakeoverStoriesTest();
     story.omniscient = omniscient;

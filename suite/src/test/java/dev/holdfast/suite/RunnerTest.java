@@ -97,6 +97,7 @@ class RunnerTest {
 
   static class CannotStart extends Mixed {
     @BeforeAll
+    @SuppressWarnings("DoNotCallSuggester") // JUnit is meant to call it.
     static void start() {
       throw new IllegalStateException("no cluster");
     }

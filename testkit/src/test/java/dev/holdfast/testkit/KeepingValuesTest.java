@@ -282,7 +282,6 @@ class KeepingValuesTest {
 
   /** Each box is the one action that its constructor returns. */
   private static Application boxes(Function<Context, Supplier<Object>> constructor) {
-    return app ->
-        app.type("box", constructor::apply).post("/boxes/{id}", (box, _) -> Reply.ok(box.get()));
+    return app -> app.type("box", constructor).post("/boxes/{id}", (box, _) -> Reply.ok(box.get()));
   }
 }

@@ -33,7 +33,7 @@ class ReportTest {
     var total = new Findings();
     for (int worker = 0; worker < 2; worker++) {
       var findings = new Findings();
-      for (long due = worker * 10_000; due < 7_000_000; due += 20_000) {
+      for (long due = worker * 10_000L; due < 7_000_000; due += 20_000) {
         boolean stalled = due >= 3_500_000 && due < 3_800_000;
         long answered = due < 1_000_000 ? due + 5000 : stalled ? 3_800_000 : due + 200;
         findings.finished(Traffic.HOT, Measure.GRANTED, due, answered);

@@ -30,6 +30,7 @@ class HttpContractIT {
   private final String path = "/shows/" + show;
 
   /** Asserts that an answer has at least these fields, written with single quotes. */
+  @SuppressWarnings("AnnotateFormatMethod") // That annotation is not on the class path.
   static void expectFields(JsonNode answer, String fields, Object... values) {
     assertThat(answer.properties())
         .containsAll(Json.parse(fields.formatted(values).replace('\'', '"')).properties());

@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Site implements AutoCloseable {
   /** Only tells "never" from "slowly". No test asserts a speed that the contract does not give. */
-  static final Duration LIMIT = Duration.ofSeconds(120);
+  static final Duration LIMIT = Duration.ofMinutes(2);
 
   /** How long a test listens for an answer that must not come. */
   static final Duration SILENCE = Duration.ofSeconds(3);

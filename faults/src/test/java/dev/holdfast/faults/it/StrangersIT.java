@@ -37,6 +37,8 @@ class StrangersIT {
 
   private static final Duration TIME_TO_TAKE_EFFECT = Duration.ofSeconds(2);
   private static final String SMALL_GET = "GET /books/a/1 HTTP/1.1\r\n";
+
+  @SuppressWarnings("StringConcatToTextBlock") // HTTP ends its lines with CRLF.
   private static final String UPGRADE =
       "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
           + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";

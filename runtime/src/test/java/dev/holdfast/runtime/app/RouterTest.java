@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
   private record Order(String buyer, int count, int[] seats) {
+    @SuppressWarnings("UnusedMethod") // Jackson calls it.
     Order {
       if (count > 16) {
         throw new IllegalArgumentException("At most 16.");

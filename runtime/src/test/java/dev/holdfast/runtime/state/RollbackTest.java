@@ -817,7 +817,10 @@ class RollbackTest {
 
     run(
         CashBuyer.class,
-        shop -> LARGE.forEach(key -> catchThrowable(() -> shop.queue.remove(key))));
+        shop ->
+            LARGE.forEach(key -> {
+              var _ = catchThrowable(() -> shop.queue.remove(key));
+            }));
 
     assertLargeBuyersAreKeptOnce();
   }

@@ -140,6 +140,7 @@ class StackOverflowTest {
   }
 
   /** Fills the stack, and then tries the action with one more frame free, until it returns. */
+  @SuppressWarnings("InfiniteRecursion") // It is meant to overflow the stack.
   private void atEveryDepth(LongConsumer action) {
     try {
       atEveryDepth(action);

@@ -130,7 +130,7 @@ class TimersTest {
     rig.passMillis(10);
     for (int i = 0; i < 200; i++) {
       String name = "t" + i;
-      Duration delay = Duration.ofSeconds(60).plusMillis(i * 100);
+      Duration delay = Duration.ofSeconds(60).plusMillis(i * 100L);
       rig.turn("x", thing -> thing.timers.set(name, delay));
     }
     for (int i = 0; i < 100; i++) {

@@ -340,8 +340,15 @@ class SchemaHistoryTest {
           self.timers("t", _ -> {});
         }));
 
-    start(shop(self -> self.cell("it", Grown.class).get().orElseThrow()));
-    assertRefused(shop(self -> self.cell("it", Retyped.class).get().orElseThrow()), "cents");
+    start(
+        shop(self -> {
+          var _ = self.cell("it", Grown.class).get().orElseThrow();
+        }));
+    assertRefused(
+        shop(self -> {
+          var _ = self.cell("it", Retyped.class).get().orElseThrow();
+        }),
+        "cents");
   }
 
   private static void amountAndCents(Context self) {

@@ -13,10 +13,11 @@ import javax.net.ssl.TrustManagerFactory;
 record Certificate(KeyManagerFactory keys, TrustManagerFactory trust) {
   static Certificate forHost(String host, Path folder) throws Exception {
     Path file = folder.resolve(host + ".p12");
-    String options = "-genkeypair -keyalg EC -storepass secret -dname CN=%s -ext san=dns:%<s";
+    String options =
+        "-genkeypair -keyalg EC -storepass secret -dname CN=%s -ext san=dns:%<s".formatted(host);
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    command.addAll(List.of(options.formatted(host).split(" ")));
+    command.addAll(List.of(options.split(" ")));
     command.addAll(List.of("-keystore", file.toString()));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
 

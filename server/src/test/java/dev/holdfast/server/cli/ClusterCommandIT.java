@@ -205,6 +205,6 @@ class ClusterCommandIT {
   }
 
   private static ConditionFactory eventually() {
-    return await().atMost(Duration.ofSeconds(120));
+    return await().atMost(Duration.ofMinutes(2));
   }
 }

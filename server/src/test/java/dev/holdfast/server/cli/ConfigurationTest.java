@@ -108,6 +108,7 @@ class ConfigurationTest {
     return Files.writeString(folder.resolve("node.conf"), lines.replace(';', '\n')).toString();
   }
 
+  @SuppressWarnings("TypeParameterUnusedInFormals") // Each caller knows which command it names.
   private static <T> T parse(Map<String, String> environment, String... arguments) {
     var parsed = Commands.commandLine(environment).parseArgs(arguments);
     return parsed.subcommand().commandSpec().commandLine().getCommand();

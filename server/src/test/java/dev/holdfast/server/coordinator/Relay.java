@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.ZooDefs.OpCode;
 
 /** Stands between clients and a ZooKeeper server, to count their traffic and to lose some. */
+@SuppressWarnings("ByteBufferBackingArray") // Each frame has a whole array of its own.
 final class Relay implements AutoCloseable {
   enum Loss {
     REQUEST,

@@ -150,7 +150,7 @@ class DataFolderFuzzTest {
   private static Path pick(Path data, Random random) throws IOException {
     List<Path> files = new ArrayList<>();
     Segment.list(data.resolve("wal")).stream()
-        .sorted(Comparator.comparing(segment -> segment.header() == null ? -1 : order(segment)))
+        .sorted(Comparator.comparingLong(segment -> segment.header() == null ? -1 : order(segment)))
         .forEach(segment -> files.add(segment.file()));
     Damage.files(data, "").stream().filter(file -> !files.contains(file)).forEach(files::add);
     return files.get(random.nextInt(files.size()));

@@ -41,7 +41,8 @@ class RoomTest {
   void aSlowReaderStaysThoughOthersWaitForRoom(int bytesASecond) {
     long stepNanos = STEP * SECOND / bytesASecond;
     for (int steps = 0; steps < VIEW / STEP; steps++) {
-      assertThat(full().evicts(steps * STEP, (steps + 1) * stepNanos, stepNanos, true)).isFalse();
+      assertThat(full().evicts((long) steps * STEP, (steps + 1) * stepNanos, stepNanos, true))
+          .isFalse();
     }
   }
 

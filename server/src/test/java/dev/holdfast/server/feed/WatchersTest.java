@@ -58,6 +58,8 @@ class WatchersTest {
 
   private static final ObjectAddress OBJECT = new ObjectAddress("sign", "s");
   private static final Duration LONG = Duration.ofMinutes(5);
+
+  @SuppressWarnings("StringConcatToTextBlock") // HTTP ends its lines with CRLF.
   private static final String UPGRADE =
       "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\n"
           + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n";
@@ -419,7 +421,12 @@ class WatchersTest {
   }
 
   private void write(String text) {
-    loop.ask(() -> sign.publish(shown = text)).join();
+    loop.ask(
+            () -> {
+              shown = text;
+              return sign.publish(text);
+            })
+        .join();
   }
 
   private Client watching() throws IOException {

@@ -93,6 +93,7 @@ class LogsTest {
   }
 
   /** Fills the stack, and then tries to log with one more frame free, until that returns. */
+  @SuppressWarnings("InfiniteRecursion") // It is meant to overflow the stack.
   private static void logAtEveryDepth(Logger log) {
     try {
       logAtEveryDepth(log);

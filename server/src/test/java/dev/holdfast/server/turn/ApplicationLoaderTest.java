@@ -824,7 +824,7 @@ class ApplicationLoaderTest {
     }
 
     @Override
-    public byte[] readAllBytes() {
+    public synchronized byte[] readAllBytes() {
       return Arrays.copyOf(super.readAllBytes(), 1);
     }
   }
@@ -895,6 +895,7 @@ class ApplicationLoaderTest {
       }
     }
 
+    @SuppressWarnings("UnnecessaryStringBuilder") // Its allocation is what is tested.
     private static Object makeThroughTheJdk(String what) {
       return switch (what) {
         case "buffer" -> ByteBuffer.allocate(8_000);
