@@ -26,14 +26,6 @@ public interface CallTransport {
   default void flush() {}
 
   /**
-   * For the loop: returns how long ago the oldest attempt that is still unwritten was started, or 0
-   * if there is none. It waits for a connection, or for the transport's thread.
-   */
-  default long unwrittenNanos(Destination destination) {
-    return 0;
-  }
-
-  /**
    * For the loop, at each tick: returns for how long a response may have been on this machine
    * without being reported.
    */

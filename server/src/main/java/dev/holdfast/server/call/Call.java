@@ -23,12 +23,10 @@ final class Call {
 
   private final Attempt attempt;
   private final Consumer<Outcome> done;
-  private final long startedAtNanos = System.nanoTime();
   private final Consumer<Call> onEnd;
   private final ResponseBody body;
   private @Nullable Runnable abort;
-  private volatile boolean awaitsConnection = true;
-  private long timedFromNanos = startedAtNanos;
+  private long timedFromNanos = System.nanoTime();
   private @Nullable InetAddress address;
   private int status;
   private @Nullable CharSequence coding;
@@ -75,17 +73,8 @@ final class Call {
     return attempt;
   }
 
-  long startedAtNanos() {
-    return startedAtNanos;
-  }
-
   long deadlineNanos() {
     return timedFromNanos + attempt.destination().timeout().toNanos();
-  }
-
-  /** For any thread. */
-  boolean awaitsConnection() {
-    return awaitsConnection;
   }
 
   /**
@@ -100,7 +89,6 @@ final class Call {
   /** Notes that a connection carries the call, and how to free that connection of it. */
   void sent(Runnable abort) {
     this.abort = abort;
-    awaitsConnection = false;
   }
 
   void goesTo(InetAddress where) {
@@ -193,7 +181,8 @@ final class Call {
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
   void fail(String reason) {
-    fail(awaitsConnection ? Failure.UNSENT : Failure.BROKEN, reason);
+    boolean neverCarried = abort == null;
+    fail(neverCarried ? Failure.UNSENT : Failure.BROKEN, reason);
   }
 
   void fail(Throwable cause) {
@@ -258,7 +247,6 @@ final class Call {
       return false;
     }
     outcome = how;
-    awaitsConnection = false;
     body.clear();
     onEnd.accept(this);
     return true;

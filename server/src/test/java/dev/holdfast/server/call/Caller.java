@@ -89,10 +89,6 @@ final class Caller implements AutoCloseable {
     return told.orTimeout(60, SECONDS);
   }
 
-  boolean isConnecting(Destination destination) {
-    return CompletableFuture.supplyAsync(() -> calls.unwrittenNanos(destination) > 0, loop).join();
-  }
-
   long unreadNanos(Destination destination) {
     return CompletableFuture.supplyAsync(() -> calls.unreadNanos(destination), loop).join();
   }

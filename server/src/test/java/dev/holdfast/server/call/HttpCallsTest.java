@@ -462,47 +462,6 @@ class HttpCallsTest {
 
   @ParameterizedTest
   @EnumSource
-  void theLoopIsToldWhileACallWaitsForItsFirstConnection(Wire wire) throws Exception {
-    var addresses = new CompletableFuture<InetAddress[]>();
-    var tls = new OutsideTls(certificate.trust());
-    try (var provider = new Provider(wire, certificate);
-        var caller = new Caller(2, 100, _ -> addresses.join(), tls)) {
-      Destination destination = provider.destination().withTimeout(PATIENCE);
-      assertThat(caller.isConnecting(destination)).isFalse();
-      var calls = startHeld(caller, destination, 1);
-      assertThat(caller.isConnecting(destination)).isTrue();
-
-      addresses.complete(Caller.LOOPBACK.resolve(Provider.HOST));
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
-
-      assertThat(caller.isConnecting(destination)).isFalse();
-      provider.release();
-      assertEachEchoes(calls);
-    } finally {
-      addresses.cancel(false);
-    }
-  }
-
-  @Test
-  void andWhileOneWaitsForAFurtherConnection() throws Exception {
-    try (var provider = new Provider(Wire.HTTP_1, certificate);
-        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
-      Destination destination = provider.destination().withTimeout(PATIENCE);
-      var calls = startHeld(caller, destination, 2);
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
-      assertThat(caller.isConnecting(destination)).isTrue();
-
-      provider.held.remove().run();
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
-
-      assertThat(caller.isConnecting(destination)).isFalse();
-      provider.release();
-      assertEachEchoes(calls);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource
   void theLoopIsToldForHowLongAnAnswerMayHaveGoneUnread(Wire wire) throws Exception {
     var stalledAtNanos = new CompletableFuture<Long>();
     var wake = new CompletableFuture<Boolean>();
