@@ -150,6 +150,14 @@ groups:
           summary: "Most calls to an outside service fail."
           runbook: docs/runbook.md#holdfastcallsfailing
 
+      - alert: HoldfastCallsInDoubt
+        expr: sum by (job) (holdfast_calls_in_doubt) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} outside calls are in doubt, and the timers that guard them wait."
+          runbook: docs/runbook.md#holdfastcallsindoubt
+
       - alert: HoldfastOutOfSockets
         expr: process_open_fds{job="holdfast"} / process_max_fds > 0.85
         for: 5m

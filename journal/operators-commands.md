@@ -19,3 +19,10 @@ that wakes up stops itself when it next hears from the coordinator. Neither is a
 **A full disk went unnoticed.** The test expected an owner with a full disk to give its shard up, and waited two
 minutes in vain: the log overwrites files that it made earlier, so a quiet node needs no new block for a long time.
 It would have found out at the next on-sale. A node now writes a small file each second, and stops if it cannot.
+
+## `calls`
+
+Doubt has no time limit, so an operator needs a way to see such calls and to end one. The list is gathered over the links, as that of `parked` is.
+The orders of `parked` do not wait for the owner, and so a mistyped id would look like success. An order about a call therefore waits for the owner's outcome (`CallOrders`).
+Having the command ask the owner's own admin port would have needed no new frame, but every other order works through one reachable node. We did not build that.
+The alert is on a count, so a service that breaks a few attempts all the time raises it too, although each of its doubts is short.

@@ -112,6 +112,9 @@ class SecurityIT {
     "GET, /metrics",
     "GET, /objects/show/a",
     "GET, /health/ready/../../cluster",
+    "GET, /calls",
+    "POST, /calls/show/a/retry",
+    "POST, /calls/show/a/end",
     "PUT, /nodes/n2/drain",
     "POST, /accept-loss"
   })

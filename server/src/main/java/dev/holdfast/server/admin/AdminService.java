@@ -117,6 +117,10 @@ public final class AdminService implements Service {
     remedy("PUT", "/objects" + NAME + NAME + "/suspended", Remedy.SUSPEND);
     remedy("DELETE", "/objects" + NAME + NAME + "/suspended", Remedy.RETRY);
 
+    route("GET", "/calls", (at, _) -> at.inspector.calls());
+    callOrder("/calls" + NAME + NAME + "/retry", CallOrders.Order.RETRY);
+    callOrder("/calls" + NAME + NAME + "/end", CallOrders.Order.END);
+
     String node = "/nodes" + NAME;
     route("PUT", node + "/drain", (at, it) -> at.orders.drain(it.name(1)));
     route("DELETE", node + "/drain", (at, it) -> at.orders.undrain(it.name(1)));
@@ -197,6 +201,12 @@ public final class AdminService implements Service {
   /** The path names an object, and the body an event, if the remedy needs one. */
   private void remedy(String method, String path, Remedy remedy) {
     route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2), it.text()));
+  }
+
+  /** The path names an object, and the body one of its calls. */
+  private void callOrder(String path, CallOrders.Order order) {
+    route(
+        "POST", path, (at, it) -> at.inspector.orderCall(order, it.name(1), it.name(2), it.text()));
   }
 
   private void run(Exchange exchange, MatchResult path, Task task, Semaphore room) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inspector {
   private static final int COORDINATOR_PATIENCE_MILLIS = 500;
+  private static final int CALL_ID_LENGTH_MAX = 1024;
   private static final Response NO_OWNER =
       Problems.of(503, "unavailable", "The object's shard has no known owner yet.");
 
@@ -87,19 +89,33 @@ public final class Inspector {
   }
 
   CompletableFuture<Response> order(Remedy remedy, String type, String id, String event) {
-    return withObject(
+    return withOwner(
         type,
         id,
-        object ->
-            newestRecord(object)
-                .thenApply(record -> {
-                  Peer owner = record == null ? null : record.owner();
-                  if (owner == null) {
-                    return NO_OWNER;
-                  }
-                  lookout.order(owner.node(), remedy, object, event);
-                  return ok(Map.of("asked", owner.node().name()));
-                }));
+        (object, owner) -> {
+          lookout.order(owner, remedy, object, event);
+          return CompletableFuture.completedFuture(ok(Map.of("asked", owner.name())));
+        });
+  }
+
+  CompletableFuture<TroubledCalls> calls() {
+    return lookout.calls();
+  }
+
+  CompletableFuture<Response> orderCall(
+      CallOrders.Order order, String type, String id, String call) {
+    if (call.isEmpty() || call.length() > CALL_ID_LENGTH_MAX) {
+      return CompletableFuture.completedFuture(
+          Problems.badRequest("The body must be a call's id, as holdfast calls lists it."));
+    }
+    return withOwner(
+        type,
+        id,
+        (object, owner) ->
+            lookout
+                .callOrders()
+                .give(owner, order, object, call)
+                .thenApply(it -> tell(it, object)));
   }
 
   CompletableFuture<Response> expect(String type, String id, int writesPerSecond, int minutes) {
@@ -120,6 +136,42 @@ public final class Inspector {
         .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
         .<@Nullable ShardRecord>handle(
             (fresh, failure) -> failure == null ? fresh : map.record(shard));
+  }
+
+  private static Response tell(CallOrders.Outcome outcome, ObjectAddress object) {
+    return switch (outcome) {
+      case DONE -> Orders.DONE;
+      case NO_SUCH_CALL ->
+          Problems.of(
+              404,
+              "not_found",
+              object
+                  + " has no such open call. It may have been answered or ended. See holdfast"
+                  + " calls, and holdfast parked for an answer that is parked.");
+      case UNKNOWN ->
+          Problems.of(
+              503,
+              "unavailable",
+              "The object's owner has not confirmed the order, which may or may not take effect."
+                  + " Repeat it.");
+    };
+  }
+
+  private CompletableFuture<Response> withOwner(
+      String type,
+      String id,
+      BiFunction<ObjectAddress, NodeId, CompletableFuture<Response>> action) {
+    return withObject(
+        type,
+        id,
+        object ->
+            newestRecord(object)
+                .thenCompose(record -> {
+                  Peer owner = record == null ? null : record.owner();
+                  return owner == null
+                      ? CompletableFuture.completedFuture(NO_OWNER)
+                      : action.apply(object, owner.node());
+                }));
   }
 
   private CompletableFuture<Response> withObject(

@@ -21,6 +21,7 @@ public final class Lookout {
   private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
   private static final byte REMEDY = (byte) 252;
+  private static final byte CALLS = (byte) 250;
   private static final int ASKINGS_MAX = 6;
   private static final Duration OUT_OF_MEMORY_SHOWN_FOR = Duration.ofMinutes(10);
 
@@ -28,6 +29,8 @@ public final class Lookout {
   private final Node node;
   private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
+  private final Canvass<TroubledCalls> calls;
+  private final CallOrders callOrders;
   private final long startedAtNanos = System.nanoTime();
 
   public Lookout(
@@ -44,11 +47,20 @@ public final class Lookout {
             reach,
             new Canvass.Question<>(
                 PARKED, ASKINGS_MAX, this::listParked, Parked::write, Parked::read));
+    calls =
+        new Canvass<>(
+            reach,
+            new Canvass.Question<>(
+                CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
+    callOrders = new CallOrders(reach, node);
   }
 
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
-    return protocol >= REMEDY && protocol <= VITALS;
+    return switch (protocol) {
+      case VITALS, PARKED, REMEDY, CALLS, CallOrders.PROTOCOL -> true;
+      default -> false;
+    };
   }
 
   /** Call it on the loop. */
@@ -56,6 +68,8 @@ public final class Lookout {
     switch (frame[0]) {
       case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
+      case CALLS -> calls.onFrame(from, frame);
+      case CallOrders.PROTOCOL -> callOrders.onFrame(from, frame);
       default -> {
         var in = new Decoder(frame);
         in.tag();
@@ -71,6 +85,7 @@ public final class Lookout {
   public void onLinkClosed(NodeId peer) {
     vitals.onLinkClosed(peer);
     parked.onLinkClosed(peer);
+    calls.onLinkClosed(peer);
   }
 
   /** Whether the node has lately shed a crowd, or stalled. */
@@ -88,6 +103,14 @@ public final class Lookout {
     return parked.take().thenApply(Parked::ofAll);
   }
 
+  CompletableFuture<TroubledCalls> calls() {
+    return calls.take().thenApply(TroubledCalls::ofAll);
+  }
+
+  CallOrders callOrders() {
+    return callOrders;
+  }
+
   /** Tells the balancer of a load that is yet to come. */
   void expect(int shard, long writesPerSecond, Duration time) {
     reach.loop().execute(() -> node.replicator().expect(shard, writesPerSecond, time.toNanos()));
@@ -99,6 +122,11 @@ public final class Lookout {
     object.write(frame);
     frame.text(event);
     reach.loop().execute(() -> reach.network().send(owner, Network.Lane.LIVE, frame.toBytes()));
+  }
+
+  private void listCalls(Consumer<TroubledCalls> done) {
+    done.accept(
+        TroubledCalls.ofOneNode(node.shards().troubledCalls(), node.shards().callsInDoubt()));
   }
 
   private void listParked(Consumer<Parked> done) {

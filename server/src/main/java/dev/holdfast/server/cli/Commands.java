@@ -2,6 +2,7 @@ package dev.holdfast.server.cli;
 
 import dev.holdfast.server.cli.operate.AcceptLossCommand;
 import dev.holdfast.server.cli.operate.BackupCommand;
+import dev.holdfast.server.cli.operate.CallsCommand;
 import dev.holdfast.server.cli.operate.DeclareLostCommand;
 import dev.holdfast.server.cli.operate.DrainCommand;
 import dev.holdfast.server.cli.operate.ExpectCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.TypeConversionException;
       InspectCommand.class,
       TopCommand.class,
       ParkedCommand.class,
+      CallsCommand.class,
       SuspendCommand.class,
       ResumeCommand.class,
       ExpectCommand.class,
