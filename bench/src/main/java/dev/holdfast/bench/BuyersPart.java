@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.audit.Auditor;
+import dev.holdfast.bench.audit.EpochWatch;
 import dev.holdfast.bench.load.Buyers;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.record.Findings;
@@ -17,6 +18,7 @@ final class BuyersPart implements Part {
   private final Team team;
   private final Buyers buyers;
   private final Auditor auditor;
+  private final EpochWatch epochs;
   private long callsMissing = Long.MAX_VALUE;
   private long deadlineMicros;
 
@@ -24,6 +26,7 @@ final class BuyersPart implements Part {
     this.team = team;
     this.buyers = new Buyers(setup);
     this.auditor = new Auditor(setup);
+    this.epochs = new EpochWatch(setup);
   }
 
   @Override
@@ -37,6 +40,11 @@ final class BuyersPart implements Part {
   }
 
   @Override
+  public void joinShows() {
+    epochs.start(team.briefing().admins().values());
+  }
+
+  @Override
   public void run() {
     buyers.run();
   }
@@ -45,6 +53,7 @@ final class BuyersPart implements Part {
   public long list() {
     Child.letHeapGrow();
     auditor.begin(team.takeFacts());
+    auditor.accept(epochs.stop());
     return auditor.hotVersion();
   }
 

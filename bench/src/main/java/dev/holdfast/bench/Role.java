@@ -36,7 +36,8 @@ enum Role {
     long preloaded = plan.others().shows() * (plan.others().objectKb() * 200L) / plan.workers();
     long needed =
         switch (this) {
-          case BUYERS, PROVIDER -> rate * (12_000 + 50L * plan.totalSeconds()) + preloaded;
+          case BUYERS -> rate * (12_000 + 50L * plan.totalSeconds()) + preloaded;
+          case PROVIDER -> rate * (12_000 + 90L * plan.totalSeconds()) + preloaded;
           case WATCHERS ->
               Math.min(plan.hot().watchers(), 12_500) * (30_000 + 80L * plan.totalSeconds());
         };

@@ -10,31 +10,26 @@ import java.util.List;
  * version proves that it came earlier.
  */
 final class Chronology {
-  /** A show whose version has not risen for this long may have had no owner meanwhile. */
-  private static final long STALL_MICROS = 200_000;
-
   /** The versions of all moments in ascending order, and two bounds for each. */
   private final long[] versions;
 
   private final long[] latestStartUpTo;
   private final long[] earliestEndFrom;
 
-  /** For each moment, how long the show had been served by its {@link #earliestEndFrom}. */
-  private final long[] servedMicros;
+  /** Each moment's own end. */
+  private final long[] ends;
 
   Chronology(List<Fact.Moment> moments) {
     var sorted = moments.stream().sorted(Comparator.comparingLong(Fact.Moment::version)).toList();
     int count = sorted.size();
     versions = sorted.stream().mapToLong(Fact.Moment::version).toArray();
     latestStartUpTo = sorted.stream().mapToLong(Fact.Moment::fromMicros).toArray();
-    earliestEndFrom = sorted.stream().mapToLong(Fact.Moment::toMicros).toArray();
-    servedMicros = new long[count];
+    ends = sorted.stream().mapToLong(Fact.Moment::toMicros).toArray();
+    earliestEndFrom = ends.clone();
     for (int i = count - 2; i >= 0; i--)
       earliestEndFrom[i] = Math.min(earliestEndFrom[i], earliestEndFrom[i + 1]);
     for (int i = 1; i < count; i++) {
       latestStartUpTo[i] = Math.max(latestStartUpTo[i], latestStartUpTo[i - 1]);
-      long gap = earliestEndFrom[i] - earliestEndFrom[i - 1];
-      servedMicros[i] = servedMicros[i - 1] + (gap < STALL_MICROS ? gap : 0);
     }
   }
 
@@ -50,11 +45,9 @@ final class Chronology {
     return first == versions.length ? Long.MAX_VALUE : earliestEndFrom[first];
   }
 
-  /** How much of the time between two moments the show certainly had an owner. */
-  long servedBetween(long fromMicros, long toMicros) {
-    int first = firstAtLeast(earliestEndFrom, fromMicros);
-    int last = firstAtLeast(earliestEndFrom, toMicros) - 1;
-    return first < last ? servedMicros[last] - servedMicros[first] : 0;
+  /** Of the requests sent after a time, when the one that saw the oldest version was answered. */
+  long answeredAfter(long sentMicros) {
+    return ends[firstAtLeast(latestStartUpTo, sentMicros + 1)];
   }
 
   private static int firstAtLeast(long[] ascending, long value) {

@@ -13,6 +13,13 @@ record Complaints(Findings findings, String object) implements Consumer<String> 
     }
   }
 
+  /** Counts, for the report, something that would be wrong but for its cause. */
+  void excuse(String kind) {
+    synchronized (findings) {
+      findings.count(kind, 1);
+    }
+  }
+
   void accept(Check check, String what) {
     synchronized (findings) {
       findings.wrong(check, object + ": " + what);

@@ -5,31 +5,58 @@ import dev.holdfast.bench.record.Check;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.HoldState;
 
-/** Checks that no hold expired early, nor stayed held more than a second too long. */
-record ExpiryAudit(Chronology chronology, long holdMicros, Complaints wrong) {
+/**
+ * Checks that no hold expired early or after a timely 200, and that none was found held over a
+ * second late without a cause of doubt of its own.
+ */
+record ExpiryAudit(Chronology chronology, Doubts doubts, long holdMicros, Complaints wrong) {
   /** The owner's clock and the benchmark's may disagree by this much over one hold's time. */
   private static final long CLOCK_SLACK_MICROS = 20_000;
+
+  /** A 200 that left the provider later than this before a hold's time may not have arrived. */
+  private static final long IN_TIME_MICROS = 100_000;
 
   private static final long LATENESS_MAX_MICROS = RunClock.SECOND_MICROS;
 
   void check(ListedHold hold) {
     if (hold.buyer == Buyer.STRANGER || Buyer.isPreloaded(hold.buyer)) return;
-    if (hold.state == HoldState.EXPIRED) {
-      long made = Math.max(Buyer.dueMicros(hold.buyer), chronology.notBefore(hold.heldAt));
-      long lasted = chronology.notAfter(hold.endedAt) - made;
-      if (lasted < holdMicros - CLOCK_SLACK_MICROS) {
-        wrong.accept(Check.EARLY_EXPIRY, hold + " lasted at most " + lasted / 1000 + " ms");
-      }
+    long madeAfter = Math.max(Buyer.dueMicros(hold.buyer), chronology.notBefore(hold.heldAt));
+    if (hold.state == HoldState.EXPIRED) checkExpiry(hold, madeAfter);
+    checkLateness(hold, madeAfter);
+  }
+
+  private void checkExpiry(ListedHold hold, long madeAfter) {
+    long lasted = chronology.notAfter(hold.endedAt) - madeAfter;
+    if (lasted < holdMicros - CLOCK_SLACK_MICROS) {
+      wrong.accept(Check.EARLY_EXPIRY, hold + " lasted at most " + lasted / 1000 + " ms");
     }
-    // A hold that was paid or released after its time is an expiry that came too late as well.
-    long settled = hold.paidAt != 0 ? hold.paidAt : hold.endedAt;
-    long made = chronology.notAfter(hold.heldAt);
-    if (settled == 0 || made == Long.MAX_VALUE) return;
-    long late = chronology.servedBetween(made + holdMicros, chronology.notBefore(settled));
-    if (late > LATENESS_MAX_MICROS + CLOCK_SLACK_MICROS) {
+    long spare = madeAfter + holdMicros - hold.answeredMicros();
+    if (spare > IN_TIME_MICROS) {
       wrong.accept(
-          Check.LATE_EXPIRY,
-          hold + " was still held " + late / 1000 + " ms of service after its time");
+          Check.EXPIRY_AFTER_A_TIMELY_200,
+          hold + " was answered " + spare / 1000 + " ms before its time");
     }
+  }
+
+  /** A hold that was paid or released after its time is an expiry that came too late as well. */
+  private void checkLateness(ListedHold hold, long madeAfter) {
+    long settled = hold.paidAt != 0 ? hold.paidAt : hold.endedAt;
+    long madeBy = chronology.notAfter(hold.heldAt);
+    if (settled == 0 || madeBy == Long.MAX_VALUE) return;
+    long due = madeBy + holdMicros;
+    long lateAfter = due + LATENESS_MAX_MICROS + CLOCK_SLACK_MICROS;
+    long stillHeld = chronology.notBefore(settled);
+    if (stillHeld <= lateAfter) return;
+    var late = hold + " was still held " + (stillHeld - due) / 1000 + " ms after its time";
+    if (hold.state == HoldState.EXPIRED) {
+      // Only a hold in doubt may be late, and only one in no doubt may expire.
+      wrong.accept(Check.LATE_EXPIRY, late);
+      return;
+    }
+    doubts
+        .causeFor(hold, madeAfter, chronology.answeredAfter(lateAfter))
+        .ifPresentOrElse(
+            cause -> wrong.excuse("holds late in doubt, after " + cause),
+            () -> wrong.accept(Check.LATE_EXPIRY, late + ", with no cause of doubt"));
   }
 }

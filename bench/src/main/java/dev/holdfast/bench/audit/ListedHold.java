@@ -1,8 +1,12 @@
 package dev.holdfast.bench.audit;
 
 import dev.holdfast.bench.plan.Block;
+import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.wire.HoldState;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** A hold as the show lists it in the end, and what the audit has met that speaks of it. */
 final class ListedHold {
@@ -22,6 +26,9 @@ final class ListedHold {
   long chargeKey;
   long refundKey;
 
+  /** The attempts at its charge, in the order in which they came. */
+  List<Fact.Attempt> attempts = List.of();
+
   ListedHold(
       long id, long buyer, long seats, HoldState state, long heldAt, long paidAt, long endedAt) {
     this.id = id;
@@ -31,6 +38,24 @@ final class ListedHold {
     this.heldAt = heldAt;
     this.paidAt = paidAt;
     this.endedAt = endedAt;
+  }
+
+  void add(Fact.Attempt attempt) {
+    attempts =
+        attempts.isEmpty()
+            ? List.of(attempt)
+            : Stream.concat(attempts.stream(), Stream.of(attempt))
+                .sorted(Comparator.comparingLong(Fact.Attempt::cameMicros))
+                .toList();
+  }
+
+  /** By when its charge's first 200 had left the provider, or {@link Long#MAX_VALUE}. */
+  long answeredMicros() {
+    return attempts.stream()
+        .filter(it -> it.status() == 200)
+        .mapToLong(Fact.Attempt::endedMicros)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** How many of the show's versions are this hold's. */

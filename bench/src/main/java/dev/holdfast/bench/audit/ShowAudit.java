@@ -25,6 +25,7 @@ final class ShowAudit {
   private final long holdMicros;
   private final Complaints wrong;
   private final List<Fact.Moment> moments = new ArrayList<>();
+  private final Doubts doubts = new Doubts();
   private Chronology chronology = new Chronology(List.of());
   private final List<Fact.Sighting> sightings = new ArrayList<>();
   private final Set<Long> unansweredBuyers = new HashSet<>();
@@ -55,6 +56,11 @@ final class ShowAudit {
       }
       case Fact.HoldRead read -> acceptRead(read);
       case Fact.Charge charge -> acceptCharge(charge);
+      case Fact.Attempt attempt -> {
+        var hold = history.heldAt(attempt.version());
+        if (hold != null) hold.add(attempt);
+      }
+      case Fact.Mishap mishap -> doubts.accept(mishap);
       case Fact.Refund refund -> acceptRefund(refund);
       case Fact.Arrival arrival -> {
         if (arrival.version() > history.lastVersion()) {
@@ -181,7 +187,8 @@ final class ShowAudit {
   /** To be called once every fact is in. {@code listedMicros} is when the listing had been read. */
   void conclude(long listedMicros) {
     chronology = new Chronology(moments);
-    var expiries = new ExpiryAudit(chronology, holdMicros, wrong);
+    moments.stream().mapToLong(Fact.Moment::toMicros).sorted().forEach(doubts::answered);
+    var expiries = new ExpiryAudit(chronology, doubts, holdMicros, wrong);
     for (var hold : history.holds()) {
       expiries.check(hold);
       // Removed, so that one unanswered request cannot explain two holds.

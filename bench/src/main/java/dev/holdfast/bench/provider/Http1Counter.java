@@ -56,12 +56,13 @@ final class Http1Counter extends SimpleChannelInboundHandler<HttpObject> impleme
   }
 
   @Override
-  public void write(int stream, Till.Verdict verdict) {
-    if (channel == null || !channel.isActive()) return;
+  public boolean write(int stream, Till.Verdict verdict) {
+    if (channel == null || !channel.isActive()) return false;
     ready.put(stream, verdict);
     for (var next = ready.remove(answered); next != null; next = ready.remove(++answered)) {
       channel.write(Unpooled.wrappedBuffer(RESPONSES.get(next.ordinal())), channel.voidPromise());
     }
+    return true;
   }
 
   @Override

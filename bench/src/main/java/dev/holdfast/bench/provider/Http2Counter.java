@@ -104,13 +104,14 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
   }
 
   @Override
-  public void write(int stream, Till.Verdict verdict) {
-    if (context == null || connection.stream(stream) == null) return; // The caller has gone.
+  public boolean write(int stream, Till.Verdict verdict) {
+    if (context == null || connection.stream(stream) == null) return false; // The caller has gone.
     var encoder = ((Http2ConnectionHandler) context.handler()).encoder();
     encoder.writeHeaders(
         context, stream, verdict.status() == 200 ? OK : FAILED, 0, false, context.newPromise());
     var body = ByteBufUtil.writeAscii(context.alloc(), verdict.json());
     encoder.writeData(context, stream, body, 0, true, context.newPromise());
+    return true;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.holdfast.bench.provider;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.bench.load.Setup;
+import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
@@ -58,6 +59,10 @@ public final class Provider implements AutoCloseable {
       listeners.forEach(listener -> listener.close().syncUninterruptibly());
       listeners.clear();
       connections.forEach(Channel::close);
+      for (int i = 0; i < loops.size(); i++) {
+        var till = tills.get(i);
+        loops.get(i).thread().execute(() -> till.noteMishap(Fact.Outage::new));
+      }
       clock.sleepUntil(outage.toMicros());
       listen();
     }
@@ -76,6 +81,7 @@ public final class Provider implements AutoCloseable {
     if (connections.size() >= settings.connectionsMax()) {
       loop.recorder().findings().count("connections that the provider turned away", 1);
       channel.close();
+      till.noteMishap(Fact.TurnedAway::new);
       return;
     }
     connections.add(channel);

@@ -3,6 +3,7 @@ package dev.holdfast.bench.provider;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
+import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Fact;
@@ -11,13 +12,16 @@ import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +51,19 @@ final class Till {
 
   /** A connection, in either protocol. */
   interface Counter {
-    void write(int stream, Verdict verdict);
+    /** Returns false if the caller has gone. */
+    boolean write(int stream, Verdict verdict);
 
     void flush();
   }
 
-  private record Pending(long dueMicros, Counter counter, int stream, Verdict verdict) {}
+  /** An attempt at a charge, by the run's clock. */
+  private record Arrival(int show, long version, long micros) {}
+
+  private record Pending(
+      long dueMicros, Counter counter, int stream, Verdict verdict, @Nullable Arrival charge) {}
+
+  private record Ended(Arrival charge, int status) {}
 
   private final Setup setup;
   private final Loop loop;
@@ -101,6 +112,7 @@ final class Till {
     boolean refund = path.endsWith("/refunds");
     var verdict = refund ? Verdict.REFUNDED : Verdict.APPROVED;
     long delayMicros = settings.drawDelayMicros(random);
+    Arrival charge = null;
     if (key == null
         || body.show == null
         || body.hold == null
@@ -115,13 +127,15 @@ final class Till {
     } else {
       long buyer = Buyer.parse(show, body.buyer);
       noteCharge(show, buyer, body, key);
+      if (!Buyer.isPreloaded(buyer))
+        charge = new Arrival(show, body.version, setup.clock().micros());
       if (Buyer.isDeclined(buyer)) verdict = Verdict.DECLINED;
       else if (Buyer.abandons(buyer))
         delayMicros = Math.max(delayMicros, untilAbandoned(show, buyer));
     }
     if (random.nextDouble() < settings.failures()) verdict = Verdict.FAILED;
     long dueMicros = micros() + delayMicros;
-    pending.add(new Pending(dueMicros, counter, stream, verdict));
+    pending.add(new Pending(dueMicros, counter, stream, verdict, charge));
     wakeBy(dueMicros);
   }
 
@@ -161,14 +175,37 @@ final class Till {
     long now = micros();
     if (now < wakeMicros) return; // An earlier wake-up took this one's place.
     var written = new HashSet<Counter>();
+    var ended = new ArrayList<Ended>();
     while (!pending.isEmpty() && pending.element().dueMicros() <= now) {
       var answer = pending.remove();
-      answer.counter().write(answer.stream(), answer.verdict());
+      boolean open = answer.counter().write(answer.stream(), answer.verdict());
+      var charge = answer.charge();
+      if (charge != null) ended.add(new Ended(charge, open ? answer.verdict().status() : 0));
       written.add(answer.counter());
     }
     written.forEach(Counter::flush);
+    noteAttempts(ended);
     wakeMicros = Long.MAX_VALUE;
     if (!pending.isEmpty()) wakeBy(Math.max(pending.element().dueMicros(), now + TICK_MICROS));
+  }
+
+  /** The time is read after the flush, so that no 200 is taken for earlier than it was. */
+  private void noteAttempts(List<Ended> attempts) {
+    long now = setup.clock().micros();
+    for (var attempt : attempts) {
+      var charge = attempt.charge();
+      loop.recorder()
+          .note(
+              charge.show(),
+              new Fact.Attempt(charge.version(), charge.micros(), now, attempt.status()));
+    }
+  }
+
+  /** Notes a broken connection, for the audit of the hot show's late holds. */
+  void noteMishap(LongFunction<Fact.Mishap> atMicros) {
+    if (setup.plan().hot().rate() > 0) {
+      loop.recorder().note(Plan.HOT_SHOW, atMicros.apply(setup.clock().micros()));
+    }
   }
 
   /** The run's clock will not do here, since it is set back when the load begins. */

@@ -8,6 +8,7 @@ public enum Check {
   PAGE,
   TICKET,
   EARLY_EXPIRY,
+  EXPIRY_AFTER_A_TIMELY_200,
   LATE_EXPIRY;
 
   public String label() {

@@ -24,6 +24,24 @@ public sealed interface Fact {
 
   record Charge(long version, long buyer, long seats, long hold, long key) implements Fact {}
 
+  /**
+   * An attempt at the charge of the hold made at a version: when it came, and by when its answer
+   * had left. The status is 0 if its connection or stream had closed by then.
+   */
+  record Attempt(long version, long cameMicros, long endedMicros, long status) implements Fact {}
+
+  /** Something that may put charges in doubt. The provider's are filed under the first date. */
+  sealed interface Mishap extends Fact {}
+
+  /** The show's epoch changed between two times. */
+  record NewEpoch(long fromMicros, long toMicros) implements Mishap {}
+
+  /** The provider closed its connections as it went down. */
+  record Outage(long atMicros) implements Mishap {}
+
+  /** The provider closed a new connection unread, because it had too many. */
+  record TurnedAway(long atMicros) implements Mishap {}
+
   record Refund(long version, long hold, long key) implements Fact {}
 
   /** A version was the show's at some moment between two times. The first is 0 if it is unknown. */

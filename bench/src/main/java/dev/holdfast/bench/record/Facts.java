@@ -43,6 +43,11 @@ public final class Facts {
       case Fact.PageRead f -> put(begin(12, show), f.version(), f.after(), f.holds(), f.digest());
       case Fact.AccountRead f ->
           put(begin(13, show), f.account(), f.tickets(), f.digest(), f.sentMicros());
+      case Fact.Attempt f ->
+          put(begin(14, show), f.version(), f.cameMicros(), f.endedMicros(), f.status());
+      case Fact.NewEpoch f -> put(begin(15, show), f.fromMicros(), f.toMicros());
+      case Fact.Outage f -> put(begin(16, show), f.atMicros());
+      case Fact.TurnedAway f -> put(begin(17, show), f.atMicros());
     }
   }
 
@@ -82,6 +87,10 @@ public final class Facts {
       case 11 -> new Fact.Moment(in.next(), in.next(), in.next());
       case 12 -> new Fact.PageRead(in.next(), in.next(), in.next(), in.next());
       case 13 -> new Fact.AccountRead(in.next(), in.next(), in.next(), in.next());
+      case 14 -> new Fact.Attempt(in.next(), in.next(), in.next(), in.next());
+      case 15 -> new Fact.NewEpoch(in.next(), in.next());
+      case 16 -> new Fact.Outage(in.next());
+      case 17 -> new Fact.TurnedAway(in.next());
       default -> throw new IllegalArgumentException("unknown kind of fact: " + kind);
     };
   }

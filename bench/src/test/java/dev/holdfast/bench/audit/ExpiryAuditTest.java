@@ -16,6 +16,8 @@ class ExpiryAuditTest {
   private static final int HELD_AT = 1000;
   private static final int HOLD_MILLIS = 2000;
 
+  private Findings findings;
+
   @Test
   void anExpiryWithinASecondOfItsTimeIsRight() {
     assertThat(audit(expiredAfter(HOLD_MILLIS), 0)).isEmpty();
@@ -45,9 +47,74 @@ class ExpiryAuditTest {
   }
 
   @Test
-  void timeWithoutAnOwnerDoesNotMakeAnExpiryLate() {
-    assertThat(audit(expiredAfter(HOLD_MILLIS + 500), 5000)).isEmpty();
-    assertThat(audit(expiredAfter(HOLD_MILLIS + 1500), 5000)).hasSize(1);
+  void aHoldThatIsOverdueAfterAnOutageMustExpireBeforeTheFirstAnswer() {
+    assertThat(audit(expiredAfter(HOLD_MILLIS + 1), 5000)).isEmpty();
+    assertThat(audit(expiredAfter(HOLD_MILLIS + 2), 5000)).hasSize(1);
+  }
+
+  @Test
+  void noMishapExcusesAnExpiryAfterATimely200() {
+    var hold = attempted(expiredAfter(HOLD_MILLIS), 1001, 2890, 200);
+    assertThat(audit(hold, 5000, newEpoch(2900), new Fact.Outage(2_900_000)))
+        .singleElement()
+        .asString()
+        .startsWith("expiry after a timely 200");
+  }
+
+  @Test
+  void aHoldExpiresAfterARefusalATimeOutOrALate200() {
+    var hold = attempted(expiredAfter(HOLD_MILLIS), 1001, 1100, 500);
+    assertThat(audit(attempted(attempted(hold, 1200, 2000, 0), 2100, 3001, 200), 0)).isEmpty();
+  }
+
+  @Test
+  void aNewEpochExcusesOnlyTheHoldsThatItMetAndIsCounted() {
+    assertThat(audit(paidLate(), 0, newEpoch(2000))).isEmpty();
+    assertThat(findings.counts()).containsEntry("holds late in doubt, after a new epoch", 1L);
+    assertThat(audit(paidLate(), 0, newEpoch(300))).hasSize(1);
+    assertThat(audit(paidLate(), 0, newEpoch(4100))).hasSize(1);
+  }
+
+  @Test
+  void aHoldThatWasFoundLateMayNotExpireWhateverItsCauseOfDoubt() {
+    assertThat(audit(expiredAfter(HOLD_MILLIS + 1500), 0, newEpoch(2000))).hasSize(1);
+  }
+
+  @Test
+  void anOutageExcusesOnlyTheChargesThatWereStillUnanswered() {
+    var outage = new Fact.Outage(2_000_000);
+    assertThat(audit(attempted(paidLate(), 1001, 2500, 0), 0, outage)).isEmpty();
+    assertThat(audit(attempted(paidLate(), 1001, 1100, 200), 0, outage)).hasSize(1);
+    assertThat(audit(paidLate(), 0, new Fact.Outage(900_000))).hasSize(1);
+  }
+
+  @Test
+  void aConnectionThatIsTurnedAwayExcusesNoChargeThatWasOnAnother() {
+    var turnedAway = new Fact.TurnedAway(1_500_000);
+    assertThat(audit(attempted(paidLate(), 1600, 5000, 200), 0, turnedAway)).isEmpty();
+    assertThat(audit(attempted(paidLate(), 1001, 5000, 200), 0, turnedAway)).hasSize(1);
+  }
+
+  @Test
+  void aStallExcusesOnlyTheChargesThatHadAnAttemptUnderWay() {
+    assertThat(audit(attempted(paidLate(), 1001, 5000, 200), 300)).isEmpty();
+    assertThat(audit(attempted(paidLate(), 1001, 5000, 200), 200)).hasSize(1);
+    assertThat(audit(attempted(attempted(paidLate(), 1001, 1100, 500), 4900, 5000, 200), 300))
+        .hasSize(1);
+  }
+
+  private static Fact.NewEpoch newEpoch(long millis) {
+    return new Fact.NewEpoch(millis * 1000, (millis + 100) * 1000);
+  }
+
+  private static ListedHold attempted(
+      ListedHold hold, long cameMillis, long endedMillis, int status) {
+    hold.add(new Fact.Attempt(HELD_AT, cameMillis * 1000, endedMillis * 1000, status));
+    return hold;
+  }
+
+  private static ListedHold paidLate() {
+    return hold(HoldState.PAID, HELD_AT + HOLD_MILLIS + 2000, 0);
   }
 
   private static ListedHold expiredAfter(int versions) {
@@ -66,14 +133,18 @@ class ExpiryAuditTest {
   }
 
   /** The show stalls for {@code stallMillis} just as the hold's time is up. */
-  private static List<String> audit(ListedHold hold, int stallMillis) {
+  private List<String> audit(ListedHold hold, int stallMillis, Fact.Mishap... mishaps) {
     var moments = new ArrayList<Fact.Moment>();
     for (long version = 1; version < 10_000; version++) {
       long micros = (version + (version > HELD_AT + HOLD_MILLIS ? stallMillis : 0)) * 1000;
       moments.add(new Fact.Moment(version, micros - 500, micros + 500));
     }
-    var findings = new Findings();
-    new ExpiryAudit(new Chronology(moments), HOLD_MILLIS * 1000L, new Complaints(findings, "show"))
+    var doubts = new Doubts();
+    List.of(mishaps).forEach(doubts::accept);
+    moments.forEach(moment -> doubts.answered(moment.toMicros()));
+    findings = new Findings();
+    new ExpiryAudit(
+            new Chronology(moments), doubts, HOLD_MILLIS * 1000L, new Complaints(findings, "show"))
         .check(hold);
     return findings.wrongExamples();
   }

@@ -47,13 +47,12 @@ class ProviderTest {
     assertThat(charge(Buyer.of(5, 0, false), "Idempotency-Key")).contains("approved");
     assertThat(charge(Buyer.of(6, 0, true), "Idempotency-Key")).contains("declined");
     assertThat(System.nanoTime() - start).isGreaterThan(2 * DELAY_MICROS * 1000);
-    var facts = new ArrayList<Fact>();
-    for (var loop : provider.loops()) {
-      loop.ask(() -> loop.recorder().takeFacts(0))
-          .forEach(block -> Facts.read(block, (_, fact) -> facts.add(fact)));
-    }
+    var facts = takeFacts();
     assertThat(facts)
-        .hasSize(2)
+        .filteredOn(fact -> fact instanceof Fact.Attempt it && it.status() == 200 && it.endedMicros() > it.cameMicros())
+        .hasSize(2);
+    assertThat(facts)
+        .hasSize(4)
         .contains(
             new Fact.Charge(
                 7, Buyer.of(5, 0, false), Block.of(3, 1), Hashes.of("h"), Hashes.of("k")));
@@ -98,6 +97,16 @@ class ProviderTest {
         assertThat(second.getInputStream().read()).isEqualTo(-1);
       }
     }
+    assertThat(takeFacts()).hasExactlyElementsOfTypes(Fact.TurnedAway.class);
+  }
+
+  private List<Fact> takeFacts() {
+    var facts = new ArrayList<Fact>();
+    for (var loop : provider.loops()) {
+      loop.ask(() -> loop.recorder().takeFacts(0))
+          .forEach(block -> Facts.read(block, (_, fact) -> facts.add(fact)));
+    }
+    return facts;
   }
 
   private void restart(ProviderSettings settings) throws IOException {
