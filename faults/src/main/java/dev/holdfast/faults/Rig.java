@@ -55,6 +55,7 @@ public final class Rig implements AutoCloseable {
           plan.harms().stream().anyMatch(it -> it.needsShim()) ? cluster.installShim() : null;
       Load load = application.startLoad(cluster, provider, recorder);
       closers.push(load::close);
+      closers.push(new EpochWatch(cluster, load, recorder)::close);
       scene = new Scene(cluster, shim, provider, load, recorder);
       nemesis = new Nemesis(scene, plan);
     } catch (RuntimeException e) {

@@ -64,6 +64,11 @@ final class Case {
     return attempts.stream().map(Asked::exchange).min((a, b) -> Long.compare(a.start(), b.start()));
   }
 
+  boolean hadWrongClock(long from, long to) {
+    return faults.stream()
+        .anyMatch(it -> it.kind().equals(Fault.CLOCK_JUMP) && it.overlaps(from, to));
+  }
+
   /** Returns whether a version is in the ledger, and reports it as lost if not. */
   boolean survives(int version, Promise promise, Event witness) {
     if (version < 0 || version > ledger.version()) {

@@ -11,6 +11,7 @@ import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Misconduct;
+import dev.holdfast.faults.history.Event.NewEpoch;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
@@ -30,6 +31,7 @@ public final class Judge {
   private final List<Fault> faults = new ArrayList<>();
   private final List<Silence> silences = new ArrayList<>();
   private final List<Shut> shutTimes = new ArrayList<>();
+  private final List<NewEpoch> epochs = new ArrayList<>();
   private final Findings findings = new Findings();
   private final Upgrades upgrades = new Upgrades();
 
@@ -40,6 +42,7 @@ public final class Judge {
         case Fault fault -> faults.add(fault);
         case Silence silence -> silences.add(silence);
         case Shut shut -> shutTimes.add(shut);
+        case NewEpoch epoch -> epochs.add(epoch);
         case Upgraded it -> upgrades.upgraded(it.start());
         case RollingBack it -> upgrades.rollingBack(it.start());
         case Misconduct it -> findings.add(Promise.SERVICE, it.process() + " " + it.what(), it);
@@ -140,8 +143,9 @@ public final class Judge {
     private void judge(Case show) {
       new AnswerCheck(show).run();
       new RequestCheck(show).run();
-      new PaymentCheck(show, callsByKey).run();
-      new TimerCheck(show).run();
+      var payments = new PaymentCheck(show, callsByKey);
+      payments.run();
+      new TimerCheck(show, new Doubts(show, epochs, payments::chargesOf)).run();
       new WatcherCheck(show, silences).run();
       tickets.add(show);
     }

@@ -5,14 +5,12 @@ import static dev.holdfast.faults.check.Promise.PAYMENTS;
 import dev.holdfast.faults.Json;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.history.Event.Exchange;
-import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Payment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** The provider must get exactly the calls that the ledger owes it, and be obeyed. */
@@ -51,6 +49,11 @@ final class PaymentCheck {
         show.report(PAYMENTS, "nothing ever became of " + hold, show.ledger.source());
       }
     }
+  }
+
+  /** Returns the attempts at a hold's charge, once this check has run. */
+  List<Payment> chargesOf(Hold hold) {
+    return attemptsByVersion.getOrDefault(hold.heldAt(), List.of());
   }
 
   private void checkAttempt(Payment payment) {
@@ -97,39 +100,23 @@ final class PaymentCheck {
   }
 
   private void requireSilence(Hold hold, Exchange request) {
-    long expired =
-        show.frontier
-            .firstOf(hold.endedAt())
-            .map(Frontier.Sighting::time)
-            .orElse(show.ledger.source().end());
-    attemptsByVersion.getOrDefault(hold.heldAt(), List.of()).stream()
-        .filter(it -> it.status() == 200)
-        .filter(it -> it.end() < request.start() + show.holdMicros - IN_GOOD_TIME)
-        .filter(it -> !couldNotBeKnown(it, request.start(), expired))
+    chargesOf(hold).stream()
+        .filter(it -> it.status() == 200 && wasInTime(it, request.start()))
         .findFirst()
         .ifPresent(it -> show.report(PAYMENTS, hold + " was answered in time", it, request));
   }
 
-  /**
-   * An answer that is lost with its owner can be learnt only by asking again. So it takes two
-   * faults to excuse an expiry: one of a node that could have lost this answer, and one of the
-   * provider after it. A clock that is wrong excuses it too.
-   */
-  private boolean couldNotBeKnown(Payment answer, long asked, long expired) {
-    return hadFault(it -> it.kind().equals(Fault.CLOCK_JUMP), asked, expired)
-        || (hadFault(it -> !it.struck(Fault.PROVIDER), answer.start(), expired)
-            && hadFault(it -> it.struck(Fault.PROVIDER), answer.end(), expired));
-  }
-
-  private boolean hadFault(Predicate<Fault> kind, long from, long to) {
-    return show.faults.stream().anyMatch(it -> kind.test(it) && it.overlaps(from, to));
+  /** A hold's time goes by its owner's clock, so it is unknown if a clock was wrong by then. */
+  private boolean wasInTime(Payment answer, long asked) {
+    long arrived = answer.end() + IN_GOOD_TIME;
+    return arrived < asked + show.holdMicros && !show.hadWrongClock(asked, arrived);
   }
 
   private void requireWord(Hold hold, String word) {
     show.frontier
         .firstOf(hold.decidedAt())
         .filter(seen ->
-            attemptsByVersion.getOrDefault(hold.heldAt(), List.of()).stream()
+            chargesOf(hold).stream()
                 .noneMatch(it -> it.end() <= seen.time() && it.response().contains(word)))
         .ifPresent(seen ->
             show.report(PAYMENTS, "the provider had not " + word + " " + hold, seen.event()));

@@ -10,7 +10,7 @@ public enum Promise {
   AT_MOST_ONCE("a request takes effect at most once, and a repeat gets the first answer"),
   PAYMENTS("every charge and refund arrives, under one key, and the provider's word decides"),
   TICKETS("an account gets each ticket once, and one show's tickets in order"),
-  TIMERS("a hold expires no earlier than its time, and at most a second later"),
+  TIMERS("a hold expires no earlier than its time, and at most a second later unless in doubt"),
   WATCHERS("a watcher's map is the show's, never goes back, and reaches the newest version"),
   OUTCOMES("a client's Refused, NotRun and OutcomeUnknown mean what they say"),
   DELETED_MEANS_GONE("nothing of a deleted object is seen again, or reaches its successor"),

@@ -3,43 +3,38 @@ package dev.holdfast.faults.check;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.check.Frontier.Sighting;
 import dev.holdfast.faults.history.Event.Exchange;
-import dev.holdfast.faults.history.Event.Fault;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Holds must expire on time. The promise is by the owner's clock and while there is an owner, so a
- * hold counts as late only if the show kept answering all through a second after its deadline, and
- * no clock was wrong.
+ * Holds must expire on time, unless a clock was wrong. No read that is sent over a second after a
+ * hold's time may find it held, unless that hold has a cause of doubt, and then it never expires.
  */
 final class TimerCheck {
-  private static final long TICK = Time.SECOND / 5;
-
-  /** The first and last answers in a row of this many ticks are more than a second apart. */
-  private static final int TICKS_LATE = 7;
-
   /** Clocks keep milliseconds, and are slewed. */
   private static final long CLOCK_GRAIN = 2000;
 
   private final Case show;
+  private final Doubts doubts;
 
-  /** For each tick, the lowest version given to a read that began and ended within it. */
-  private final Map<Long, Sighting> served = new HashMap<>();
+  /** The show's reads, in the order in which they were sent. */
+  private final List<Sighting> reads;
 
-  TimerCheck(Case show) {
+  TimerCheck(Case show, Doubts doubts) {
     this.show = show;
+    this.doubts = doubts;
+    reads =
+        show.dossier.sightings().stream()
+            .filter(seen ->
+                seen.event() instanceof Exchange read
+                    && read.method().equals("GET")
+                    && read.path().startsWith("/shows/"))
+            .sorted(Comparator.comparingLong(seen -> seen.event().start()))
+            .toList();
   }
 
   void run() {
-    for (Sighting seen : show.dossier.sightings()) {
-      if (seen.event() instanceof Exchange read
-          && read.method().equals("GET")
-          && read.path().startsWith("/shows/")
-          && read.start() / TICK == read.end() / TICK) {
-        served.merge(read.start() / TICK, seen, (a, b) -> a.version() <= b.version() ? a : b);
-      }
-    }
     for (Hold hold : show.ledger.holds()) {
       Case.earliest(show.attemptsOf(hold.buyer()))
           .ifPresent(request -> {
@@ -68,23 +63,26 @@ final class TimerCheck {
             .firstOf(hold.decidedAt())
             .map(Sighting::time)
             .orElse(show.ledger.source().end());
-    int row = 0;
-    for (long tick = (made.get().time() + show.holdMicros) / TICK + 1; tick <= end / TICK; tick++) {
-      Sighting read = served.get(tick);
-      row = read != null && read.version() < hold.decidedAt() ? row + 1 : 0;
-      if (read != null && row == TICKS_LATE) {
-        report(hold + " was still held over a second after its time", read, request);
-        return;
-      }
+    long lateAfter = made.get().time() + show.holdMicros + Time.SECOND + CLOCK_GRAIN;
+    int timely = Search.count(reads.size(), i -> reads.get(i).event().start() <= lateAfter);
+    reads.subList(timely, reads.size()).stream()
+        .takeWhile(read -> read.event().start() <= end)
+        .filter(read -> read.version() < hold.decidedAt())
+        .findFirst()
+        .ifPresent(read -> requireDoubt(hold, request, read));
+  }
+
+  private void requireDoubt(Hold hold, Exchange request, Sighting read) {
+    String late = hold + " was still held over a second after its time";
+    if (hold.state().equals("expired")) {
+      report(late + ", and expired after that", read, request);
+    } else if (!doubts.hadCause(hold, request.start(), read.time())) {
+      report(late + ", with no cause of doubt", read, request);
     }
   }
 
   private void report(String explanation, Sighting seen, Exchange request) {
-    boolean clockWasWrong =
-        show.faults.stream()
-            .anyMatch(it ->
-                it.kind().equals(Fault.CLOCK_JUMP) && it.overlaps(request.start(), seen.time()));
-    if (!clockWasWrong) {
+    if (!show.hadWrongClock(request.start(), seen.time())) {
       show.report(Promise.TIMERS, explanation, seen.event(), request);
     }
   }

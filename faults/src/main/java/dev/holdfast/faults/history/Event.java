@@ -98,6 +98,8 @@ public sealed interface Event {
   record Fault(long start, long end, String kind, String victims, String episode) implements Event {
     public static final String CLOCK_JUMP = "clock jump";
 
+    public static final String PROVIDER_DOWN = "provider down";
+
     /** The victim of a fault of the payment provider. */
     public static final String PROVIDER = "provider";
 
@@ -125,6 +127,9 @@ public sealed interface Event {
       return start <= instant && instant <= end && List.of(towards.split(",")).contains(listener);
     }
   }
+
+  /** A show's epoch began between two times, by the first node to tell of it. */
+  record NewEpoch(long start, long end, String show, long epoch) implements Event {}
 
   /** A time in which a show had no majority that could be trusted, and so had to stay silent. */
   record Shut(long start, long end, String show, String why) implements Event {}

@@ -21,6 +21,11 @@ public interface Load extends AutoCloseable {
   /** Makes a show for a rush, if the application sells seats. */
   Optional<Rush> openRush();
 
+  /** Returns the shows whose holds are brief enough to expire in a run. */
+  default List<Target> showsWithBriefHolds() {
+    return List.of();
+  }
+
   /** Returns whether an object answers a request for a change through any of these nodes. */
   boolean isServed(Target target, List<String> nodes);
 

@@ -98,6 +98,14 @@ public final class Workload implements Load {
   }
 
   @Override
+  public List<Target> showsWithBriefHolds() {
+    return showsByName.values().stream()
+        .filter(show -> show.kind() == Show.Kind.BRIEF || show.kind() == Show.Kind.RUSH)
+        .map(show -> new Target("show", show.name()))
+        .toList();
+  }
+
+  @Override
   public boolean isServed(Target target, List<String> nodes) {
     Show show = requireNonNull(showsByName.get(target.name()));
     var attempts =

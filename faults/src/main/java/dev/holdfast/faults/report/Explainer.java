@@ -8,6 +8,7 @@ import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Invocation;
 import dev.holdfast.faults.history.Event.Misconduct;
+import dev.holdfast.faults.history.Event.NewEpoch;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
@@ -89,6 +90,8 @@ final class Explainer {
           case Silence it ->
               " to %s %s was not heard by %s"
                   .formatted(timeOfDay(it.end()), it.node(), it.towards());
+          case NewEpoch it ->
+              " to %s %s entered epoch %d".formatted(timeOfDay(it.end()), it.show(), it.epoch());
           case Shut it -> " to %s %s had to be silent".formatted(timeOfDay(it.end()), it.show());
           case Recovery it -> " to %s the check waited".formatted(timeOfDay(it.end()));
           case Misconduct it -> " the check noticed it of " + it.process();

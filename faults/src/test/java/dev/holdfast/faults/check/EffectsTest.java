@@ -16,7 +16,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
+import dev.holdfast.faults.history.Event.NewEpoch;
+import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Silence;
+import dev.holdfast.faults.http.Answer;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,22 +77,21 @@ class EffectsTest {
   }
 
   @Test
-  void anExpiryAfterATimelyAnswerIsCaughtUnlessBothANodeAndTheProviderFailed() {
+  void anExpiryAfterATimelyAnswerIsCaughtWhateverFailed() {
     var kill = new Fault(300_000, 2_000_000, "kill", "n1", "");
-    var outage = new Fault(300_000, 2_000_000, "provider down", Fault.PROVIDER, "");
+    var outage = new Fault(300_000, 2_000_000, Fault.PROVIDER_DOWN, Fault.PROVIDER, "");
 
     assertThat(approvedInTime().broken()).containsExactly(PAYMENTS);
-    assertThat(approvedInTime().note(kill).broken()).containsExactly(PAYMENTS);
-    assertThat(approvedInTime().note(outage).broken()).containsExactly(PAYMENTS);
-    assertThat(approvedInTime().note(kill).note(outage).broken()).isEmpty();
+    assertThat(approvedInTime().note(kill).note(outage).broken()).containsExactly(PAYMENTS);
   }
 
   @Test
-  void aNodesFaultThatWasOverBeforeTheCallIsNoExcuse() {
-    var kill = new Fault(0, 224_000, "kill", "n1", "");
-    var outage = new Fault(300_000, 2_000_000, "provider down", Fault.PROVIDER, "");
+  void aClockJumpExcusesAnExpiryOnlyIfTheAnswerMayNotHaveArrivedBeforeIt() {
+    var early = new Fault(220_000, 2_000_000, Fault.CLOCK_JUMP, "n1", "");
+    var late = new Fault(800_000, 2_000_000, Fault.CLOCK_JUMP, "n1", "");
 
-    assertThat(approvedInTime().note(kill).note(outage).broken()).containsExactly(PAYMENTS);
+    assertThat(approvedInTime().note(early).broken()).isEmpty();
+    assertThat(approvedInTime().note(late).broken()).containsExactly(PAYMENTS);
   }
 
   private static Story approvedInTime() {
@@ -120,13 +123,59 @@ class EffectsTest {
   }
 
   @Test
-  void aLateExpiryIsCaughtOnlyWhileTheShowIsServed() {
-    story.read(1450, "/shows/s", summary(1, 2, 5)).read(4050, "/shows/s", summary(1, 2, 5));
-    assertThat(story.broken()).isEmpty();
-    for (long at = 1650; at <= 2650; at += 200) {
-      story.read(at, "/shows/s", summary(1, 2, 5));
+  void anExpiryAfterAHoldWasFoundLateIsCaughtWhateverItsCauseOfDoubt() {
+    story.note(new NewEpoch(300_000, 400_000, "s", 2));
+    assertThat(story.read(2200, "/shows/s", summary(1, 2, 5)).broken()).isEmpty();
+    assertThat(story.read(2250, "/shows/s", summary(1, 2, 5)).broken()).containsExactly(TIMERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s, 300000, true", "other, 300000, false", "s, -500000, false", "s, 2400000, false"})
+  void aNewEpochExcusesOnlyALateHoldThatItMet(String show, long start, boolean excused) {
+    Story late = declinedLate(100).note(new NewEpoch(start, start + 100_000, show, 2));
+
+    assertThat(late.broken()).isEqualTo(excused ? Set.of() : Set.of(TIMERS));
+  }
+
+  @Test
+  void aBrokenAttemptExcusesItsOwnLateHoldAndARefusalDoesNot() {
+    String own = charge("h3", "b3", 4, 5);
+
+    assertThat(declinedLate(100).add(dropped("c3", own)).broken()).isEmpty();
+    assertThat(declinedLate(100).add(dropped("c1", FIRST_CHARGE)).broken()).containsExactly(TIMERS);
+    assertThat(declinedLate(100).pay(225, "/charges", "c3", own, "").broken())
+        .containsExactly(TIMERS);
+  }
+
+  @Test
+  void anOutageExcusesALateHoldOnlyIfItBeganWhileThatWasHeld() {
+    var during = new Fault(300_000, 4_000_000, Fault.PROVIDER_DOWN, Fault.PROVIDER, "");
+    var before = new Fault(-400_000, 4_000_000, Fault.PROVIDER_DOWN, Fault.PROVIDER, "");
+
+    assertThat(declinedLate(100).note(during).broken()).isEmpty();
+    assertThat(declinedLate(100).note(before).broken()).containsExactly(TIMERS);
+  }
+
+  @Test
+  void aSilenceOfItsShowExcusesALateHoldOnlyDuringAnAttempt() {
+    assertThat(declinedLate(300).broken()).containsExactly(TIMERS);
+    assertThat(declinedLate(300).pay(225, "/charges", "c3", charge("h3", "b3", 4, 5), "").broken())
+        .isEmpty();
+  }
+
+  /** The hold h3 is due at 1,210 ms, and is read at this pace until it is declined at 5,001. */
+  private static Story declinedLate(long gapMillis) {
+    Story late = new Story().without(5000).without(5001);
+    for (long at = 300; at < 5000; at += gapMillis) {
+      late.read(at, "/shows/s", summary(1, 2, 5));
     }
-    assertThat(story.broken()).containsExactly(TIMERS);
+    return late.pay(5001, "/charges", "c3", charge("h3", "b3", 4, 5), "declined")
+        .endWith(9, Story.H1, Story.H2, Story.H3.replace("expired", "declined"), Story.H4);
+  }
+
+  private static Payment dropped(String key, String charge) {
+    return new Payment(
+        225_000, 225_000, "/charges", key, charge.replace('\'', '"'), Answer.SILENCE, "");
   }
 
   @Test

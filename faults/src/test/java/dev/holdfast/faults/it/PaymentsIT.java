@@ -104,39 +104,51 @@ class PaymentsIT {
 
   @Test
   void anUnansweredHoldExpiresOnTime() {
-    String show = SITE.newShow(10, 1500);
-    long sent = Time.now();
-    String hold = SITE.hold(node, show, "unlucky", 1);
-
-    expectExpiryBetween(node, show, hold, sent + 1_500_000, Time.now() + 1_500_000);
+    expectTimelyExpiry(node, SITE.newShow(10, 1500), 1500);
   }
 
   @Test
-  void aNewOwnerExpiresTheHoldOnTimeAndSendsItsChargeUnderTheSameKey() {
+  void aNewOwnerKeepsTheHoldThatItInheritsUntilItsVerdictAndExpiresItsOwnOnTime() {
     String show = SITE.newShow(10, 4000);
     Placement placement = SITE.placement(show);
     Node survivor = placement.followers().getFirst();
-    long sent = Time.now();
-    String hold = SITE.hold(survivor, show, "unlucky", 1);
-    long due = Time.now() + 4_000_000;
+    String inherited = SITE.hold(survivor, show, "unlucky", 1);
     await("the first owner has called", () -> !SITE.calls("/charges", show).isEmpty());
 
     placement.owner().kill();
 
     read(survivor, "/shows/" + show);
-    expectExpiryBetween(survivor, show, hold, sent + 4_000_000, Math.max(due, Time.now()));
+    expectTimelyExpiry(survivor, show, 4000);
+    Time.sleep(Duration.ofSeconds(1));
+    expectFields(
+        read(survivor, "/shows/" + show + "/holds/" + inherited).json(), "{'state':'held'}");
     SITE.provider.setPolicy((path, _) -> Verdict.of(path, true, 0));
-    awaitCall("/charges", show);
-    assertThat(SITE.calls("/charges", show).stream().map(Payment::key).distinct()).hasSize(1);
+    awaitState(survivor, show, inherited, "paid");
+    assertThat(SITE.calls("/charges", show).stream().map(Payment::key).distinct()).hasSize(2);
   }
 
   @Test
-  void aHoldExpiresAfterATakeoverThoughNobodyAsksAboutItsShow() {
+  void aHoldIsPaidAfterATakeoverThoughNobodyAsksAboutItsShow() {
     String show = SITE.newShow(10, 2000);
-    Node owner = SITE.placement(show).owner();
-    SITE.hold(owner, show, "unlucky", 1);
+    Placement placement = SITE.placement(show);
+    expect(201, insist(placement.owner(), Call.holdOnAccount(show, "unlucky", show, 1)));
 
-    owner.kill();
+    placement.owner().kill();
+    Time.sleep(Duration.ofSeconds(4));
+    SITE.provider.setPolicy((path, _) -> Verdict.of(path, true, 0));
+
+    Node survivor = placement.followers().getFirst();
+    await(
+        "the ticket has come",
+        () -> !read(survivor, "/accounts/" + show).json().required("tickets").isEmpty());
+    assertThat(SITE.calls("/refunds", show)).isEmpty();
+  }
+
+  @Test
+  void aHoldExpiresThoughNobodyAsksAboutItsShow() {
+    String show = SITE.newShow(10, 2000);
+
+    SITE.hold(node, show, "unlucky", 1);
 
     expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
   }
@@ -189,22 +201,30 @@ class PaymentsIT {
     SITE.buy(survivor, show, 999);
   }
 
-  /** The deadline lies somewhere between two times, and the contract allows a second after it. */
-  private static void expectExpiryBetween(
-      Node node, String show, String hold, long earliest, long latest) {
+  /** Makes a hold that gets no verdict. The contract allows it a second after its deadline. */
+  private static void expectTimelyExpiry(Node node, String show, long holdMillis) {
+    Answer before = read(node, "/shows/" + show);
+    int ended = before.integer("version") + 2;
+    long earliest = Time.now() + holdMillis * 1000;
+    String hold = SITE.hold(node, show, "unlucky", 2);
+    long latest = Time.now() + holdMillis * 1000;
     while (true) {
       long began = Time.now();
       Answer record = read(node, "/shows/" + show + "/holds/" + hold);
       if (!record.text("state").equals("held")) {
         assertThat(Time.now()).as("when it was seen to have expired").isGreaterThan(earliest);
-        expectFields(record.json(), "{'state':'expired','paidAt':null,'endedAt':2}");
+        expectFields(record.json(), "{'state':'expired','paidAt':null,'endedAt':%d}", ended);
         break;
       }
       assertThat(began).as("when it was still held").isLessThan(latest + Time.SECOND);
       Time.sleep(Duration.ofMillis(20));
     }
-    expectFields(read(node, "/shows/" + show).json(), "{'free':10,'version':2}");
-    expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+    expectFields(
+        read(node, "/shows/" + show).json(),
+        "{'free':%d,'version':%d}",
+        before.integer("free"),
+        ended);
+    expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':%d}", ended);
   }
 
   /** Returns the first call about a show that the provider answered with a 200. */
