@@ -67,26 +67,12 @@ final class Reckoning {
         () -> "a copy was never told that its log is durable:" + world.cluster.describe());
   }
 
-  /** Times an expiry at once, whatever backlog there is, and then another with none. */
+  /** Times an expiry at once, beside any backlog and holds in doubt, and then another with none. */
   void timeExpiries(BoxOffice office) {
-    requireNoLateHoldIsSeen(office);
-    // Timers may wait for an inherited backlog for over a second, which is a known bug.
+    requireTimelyExpiry(office);
     awaitNoHolds();
     awaitCalls(world.offices.stream().map(this::list).toList());
     requireTimelyExpiry(office);
-  }
-
-  private void requireNoLateHoldIsSeen(BoxOffice office) {
-    String hold = holdUndecided(office);
-    long deadline = world.scheduler.now() + seconds(1);
-    while (true) {
-      long askedAt = world.scheduler.now();
-      if (!isOpen(answer(office.readHold(hold)))) {
-        return;
-      }
-      HOLDS_EXPIRE_ON_TIME.check(askedAt < deadline, () -> hold + " is over a second late");
-      world.scheduler.runFor(POLL);
-    }
   }
 
   /** A read waits for a late timer (A3), so here it is the answer that must come in time. */
@@ -116,11 +102,25 @@ final class Reckoning {
     return hold.json().required("endedAt").isNull();
   }
 
+  /**
+   * Undecided charges get their verdicts only once a read has found their holds over a second late.
+   * So each of those holds must either have expired, or show its cause of doubt in the audit.
+   */
   private void awaitNoHolds() {
     for (BoxOffice office : world.offices) {
+      long version = answer(office.readCounts()).json().required("version").longValue();
+      long lateAfter =
+          world.scheduler.now() + millis(office.show().holdMillis()) + Expiries.LATENESS_MAX;
       await(
           HOLDS_EXPIRE_ON_TIME,
-          () -> answer(office.readCounts()).json().required("held").intValue() == 0,
+          () -> {
+            boolean late = world.scheduler.now() > lateAfter;
+            int held = answer(office.readCounts()).json().required("held").intValue();
+            if (late) {
+              world.provider.decide(office.show().id(), version);
+            }
+            return held == 0;
+          },
           () -> "some holds of " + office.show().id() + " are neither answered nor expired");
     }
   }
@@ -172,6 +172,7 @@ final class Reckoning {
     office.show().audit(holds, show.version());
     office.audit(holds, world.clocks);
     world.provider.audit(show.id(), holds);
+    holds.forEach(new Expiries(world, office)::judge);
   }
 
   Answer answer(Errand errand) {

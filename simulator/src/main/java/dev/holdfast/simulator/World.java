@@ -45,6 +45,7 @@ final class World {
   final Cluster cluster;
   final Internet internet;
   final Clocks clocks;
+  final Insight insight;
   final Optional<Guest> guest;
   final List<BoxOffice> offices = new ArrayList<>();
   final List<Account> accounts = new ArrayList<>();
@@ -52,7 +53,6 @@ final class World {
 
   private final Map<String, ShowHistory> shows = new HashMap<>();
   private final Dice dice;
-  private final Insight insight;
 
   World(Layout layout, Dice dice, Options options) {
     this(layout, dice, options, false);

@@ -2,22 +2,30 @@ package dev.holdfast.simulator;
 
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
+import static dev.holdfast.simulator.users.Provider.Treatment.ANSWER;
+import static dev.holdfast.simulator.users.Provider.Treatment.REFUSE_BY_STATUS;
+import static dev.holdfast.simulator.users.Provider.Treatment.STAY_SILENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.replication.port.Network.Lane;
-import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.users.Provider.Treatment;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The provider approves a charge at once, and the owner dies before it has the answer. */
+/** An owner may have missed the provider's answer, so a charge is in doubt; or it cannot have. */
 class LostAnswerStoriesTest extends Stories {
   private BoxOffice brief;
   private String hold;
@@ -25,7 +33,7 @@ class LostAnswerStoriesTest extends Stories {
   @Test
   void theHoldIsPaidThoughItsTimePassesWithNoOwner() {
     givenAnApprovalThatNoNodeHas();
-    world.provider.setSteadyDelay(millis(700)); // After 800 ms it would be the known bug below.
+    world.provider.setSteadyDelay(millis(700));
     loseCoordinator(b, c);
     pass(seconds(5));
 
@@ -36,31 +44,125 @@ class LostAnswerStoriesTest extends Stories {
     itEndsWell();
   }
 
-  @Test
-  @KnownBug("001-approved-hold-expires")
-  void andAlsoIfTheProviderDoesNotSayItAgainInTime() {
+  @ParameterizedTest
+  @EnumSource(mode = EXCLUDE, names = "ANSWER")
+  void aHoldWhoseApprovalDiedWithItsOwnerIsKeptHoweverRepeatsAreTreated(Treatment repeats) {
     givenAnApprovalThatNoNodeHas();
-    world.provider.setFailureRate(1);
-    pass(seconds(10));
 
+    world.provider.treat(ANSWER, repeats);
+
+    assertThatTheHoldIsKeptUntilItsVerdict();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESET_CONNECTION", "CUT_ANSWER", "GARBLE_ANSWER"})
+  void aHoldWhoseFirstAttemptBrokeIsKeptWhileRepeatsAreRefused(Treatment first) {
+    givenAHold(first, REFUSE_BY_STATUS);
+
+    assertThatTheHoldIsKeptUntilItsVerdict();
+  }
+
+  @Test
+  void aHoldIsKeptHoweverManyOfItsApprovalsCannotBeRead() {
+    givenAHold(Treatment.GARBLE_ANSWER, Treatment.GARBLE_ANSWER);
+
+    assertThatTheHoldIsKeptUntilItsVerdict();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSE_CONNECTION", "REFUSE_BY_STATUS", "STAY_SILENT"})
+  void refusalsAndSilenceCauseNoDoubtEvenBesideAHoldThatIsInDoubt(Treatment treatment) {
+    givenAnApprovalThatNoNodeHas();
+    world.provider.treat(treatment, treatment);
+    awaitOwnerOtherThan(a);
+
+    new Reckoning(world).requireTimelyExpiry(brief);
+
+    assertThatTheHoldIsKeptUntilItsVerdict();
+  }
+
+  @Test
+  void attemptsThatTimedOutCauseNoDoubt() {
+    givenReplicas(3);
+    brief = world.addShow("brief", 10, 0, 45_000);
+    answer(brief.create(() -> {}).persist());
+    world.provider.treat(STAY_SILENT, STAY_SILENT);
+
+    new Reckoning(world).requireTimelyExpiry(brief);
+
+    assertThat(world.story.countOf(Moment.CALL_REPEATED)).isPositive();
+  }
+
+  /** The approval arrives just before the hold's time, and the owner wakes just after that. */
+  @ParameterizedTest
+  @ValueSource(longs = {60, 280, 320, 5_000})
+  void anApprovalThatArrivesDuringAStallIsReadBeforeTheTimerFires(long stallMillis) {
+    givenABriefShow();
+    world.provider.setSteadyDelay(millis(2_980));
+    holdASeat(ANSWER, REFUSE_BY_STATUS);
+    pass(millis(2_960));
+
+    machines().forEach(Machine::pause);
+    pass(millis(stallMillis));
+    machines().forEach(Machine::resume);
+
+    pass(seconds(1));
     assertThat(state()).isEqualTo("paid");
   }
 
   @Test
-  void aBuyerWhoLosesTheHoldThatWayIsRefunded() {
+  void aHoldInNoDoubtExpiresUnaskedBesideOneThatIs() {
+    givenAHold(Treatment.CUT_ANSWER, REFUSE_BY_STATUS);
+    var watcher = world.addWatcher(brief, c);
+    pass(seconds(5));
+    world.provider.treat(REFUSE_BY_STATUS, REFUSE_BY_STATUS);
+
+    answer(brief.hold(Provider.APPROVED + "bob", List.of(2), null, true).sendTo(b));
+    pass(seconds(4));
+
+    assertThat(watcher.version()).as("two holds and one expiry").isEqualTo(3);
+    assertThatTheHoldIsKeptUntilItsVerdict();
+  }
+
+  @Test
+  void aBuyerWhoReleasesAHoldInDoubtIsRefunded() {
     givenAnApprovalThatNoNodeHas();
     world.provider.setFailureRate(1);
     pass(seconds(10));
 
+    answer(brief.release(hold).sendTo(b));
     world.provider.setFailureRate(0);
 
-    // The provider's books must show a refund for each hold that has expired.
+    // The provider's books must show a refund for each hold that was released.
     itEndsWell();
+    assertThat(state()).isEqualTo("released");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moreHoldsInDoubtThanFitInMemoryAreAllKeptAndDelayNoOtherExpiry(boolean ownerDies) {
+    limits = Tuning.with(limits, "windowBytes", 8L << 10);
+    givenABriefShow();
+    world.provider.treat(Treatment.CUT_ANSWER, REFUSE_BY_STATUS);
+    for (int seat = 0; seat < 300; seat++) {
+      answer(brief.hold(Provider.APPROVED + seat, List.of(seat), null, true).sendTo(b));
+    }
+    if (ownerDies) {
+      a.kill();
+    }
+    pass(seconds(60));
+    world.provider.treat(REFUSE_BY_STATUS, REFUSE_BY_STATUS);
+
+    new Reckoning(world).requireTimelyExpiry(brief);
+
+    world.provider.treat(ANSWER, ANSWER);
+    itEndsWell();
+    assertThat(world.story.countOf(Moment.HOLD_KEPT_IN_DOUBT)).isPositive();
   }
 
   @Test
-  void theSearchForSuchApprovalsMakesNoOtherHoldExpireLate() {
-    limits = withSmallWindows(limits);
+  void anInheritedBacklogMakesNoOtherHoldExpireLate() {
+    limits = Tuning.with(limits, "windowBytes", 8L << 10);
     givenReplicas(3);
     brief = world.addShow("brief", 10, 0, 100);
     answer(brief.create(() -> {}).persist());
@@ -75,52 +177,42 @@ class LostAnswerStoriesTest extends Stories {
     new Reckoning(world).requireTimelyExpiry(brief);
   }
 
-  @Test
-  void theBalancerDoesNotMoveAShardWhoseTimerIsWaitingForAnInheritedCall() {
-    givenReplicas(3);
-    brief = world.addShow("brief", 10, 0, 100);
-    answer(brief.create(() -> {}).persist());
-    world.provider.setFailureRate(1);
-    var request = brief.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(b);
-    hold = answer(request).json().required("hold").stringValue();
-    long due = world.scheduler.now() + millis(100);
-    proposeHandoverTo(b);
-    awaitOwnerOtherThan(a);
-    pass(millis(600));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldInDoubtOutlastsASecondChangeOfOwnerAndDelaysNoOtherExpiry(boolean heirDies) {
+    givenAnApprovalThatNoNodeHas();
+    world.provider.treat(REFUSE_BY_STATUS, REFUSE_BY_STATUS);
+    Machine heir = awaitOwnerOtherThan(a);
+    restart(a);
+    new Reckoning(world).awaitFullStrength();
+    pass(seconds(4));
 
-    proposeHandoverTo(c);
+    if (heirDies) {
+      heir.kill();
+    } else {
+      proposeHandoverTo(a);
+    }
+    awaitOwnerOtherThan(heir);
+    restart(heir);
 
-    pass(due + millis(850) - world.scheduler.now());
-    assertThat(state()).isEqualTo("expired");
-    proposeHandoverTo(c);
-    assertThat(awaitOwnerOtherThan(b)).isSameAs(c);
+    new Reckoning(world).requireTimelyExpiry(brief);
+    assertThatTheHoldIsKeptUntilItsVerdict();
   }
 
-  @Test
-  @KnownBug("a-second-handover-made-a-timer-late")
-  void norDoesThatTimersWaitBeginAgainWhenTheHeirDies() {
-    givenReplicas(3);
-    brief = world.addShow("brief", 10, 0, 100);
-    answer(brief.create(() -> {}).persist());
-    world.provider.setFailureRate(1);
-    var request = brief.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(b);
-    hold = answer(request).json().required("hold").stringValue();
-    long due = world.scheduler.now() + millis(100);
-    proposeHandoverTo(c);
-    awaitOwnerOtherThan(a);
-    pass(millis(600));
-
-    c.kill();
-    long killed = world.scheduler.now();
-    awaitOwnerOtherThan(c);
-    long ownerless = world.scheduler.now() - killed;
-
-    pass(due + ownerless + seconds(1) - world.scheduler.now());
-    var read = brief.readHold(hold).sendTo(b);
-    pass(millis(50));
-    assertThat(read.outcome().map(it -> it.json().required("state").stringValue()))
-        .as("the hold, after a second with an owner")
-        .contains("expired");
+  private void assertThatTheHoldIsKeptUntilItsVerdict() {
+    pass(seconds(5));
+    for (int i = 0; i < 100; i++) {
+      var read = brief.readHold(hold).sendTo(b);
+      pass(millis(50));
+      assertThat(read.outcome().map(it -> it.json().required("state").stringValue()))
+          .as("the answer to a read, after 50 ms")
+          .contains("held");
+      pass(seconds(3));
+    }
+    world.provider.treat(ANSWER, ANSWER);
+    pass(seconds(25));
+    assertThat(state()).isEqualTo("paid");
+    itEndsWell();
   }
 
   /** As the balancer would, if it ran on the successor's node. */
@@ -133,32 +225,30 @@ class LostAnswerStoriesTest extends Stories {
         .deliver(new Frame(from, owner().id(), Lane.LIVE, proposal, world.scheduler.now()));
   }
 
-  private void givenAnApprovalThatNoNodeHas() {
+  private void givenABriefShow() {
     givenReplicas(3);
-    brief = world.addShow("brief", 10, 0, 3_000);
+    brief = world.addShow("brief", 400, 0, 3_000);
     answer(brief.create(() -> {}).persist());
+  }
+
+  private void givenAHold(Treatment first, Treatment repeats) {
+    givenABriefShow();
+    world.provider.setSteadyDelay(millis(100));
+    holdASeat(first, repeats);
+  }
+
+  private void holdASeat(Treatment first, Treatment repeats) {
+    world.provider.treat(first, repeats);
+    var request = brief.hold(Provider.APPROVED + "ann", List.of(1), null, true).sendTo(b);
+    hold = answer(request).json().required("hold").stringValue();
+  }
+
+  private void givenAnApprovalThatNoNodeHas() {
+    givenABriefShow();
     var request = brief.hold(Provider.APPROVED + "ann", List.of(1), null, true).sendTo(b);
     await(() -> world.provider.hasCharged("brief", "h1"));
     a.kill();
     hold = answer(request).json().required("hold").stringValue();
-  }
-
-  private static Limits withSmallWindows(Limits usual) {
-    return new Limits(
-        usual.deadlineNanos(),
-        usual.burstNanos(),
-        usual.queueDelayNanos(),
-        usual.objectWaitingBytes(),
-        usual.nodeWaitingBytes(),
-        usual.objectCacheBytes(),
-        usual.nodeCacheBytes(),
-        usual.idleNanos(),
-        8 << 10,
-        usual.nodeWindowBytes(),
-        usual.nodeViewBytes(),
-        usual.feedFanOut(),
-        usual.messageBacklog(),
-        usual.keyLifeNanos());
   }
 
   private String state() {

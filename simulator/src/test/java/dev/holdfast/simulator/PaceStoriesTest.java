@@ -5,6 +5,8 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.larkfield.Larkfield;
+import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
@@ -13,6 +15,7 @@ import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,7 +127,7 @@ class PaceStoriesTest extends Stories {
   @ValueSource(longs = {8_000, 30_000})
   void holdsExpireOnTimeAfterManyBriefTenures(long holdMillis) {
     limits = Limits.DEFAULTS;
-    givenReplicas(3);
+    givenReplicasWithPaymentsOff();
     int seats = 300;
     BoxOffice rush = world.addShow("rush", seats, 0, holdMillis);
     answer(rush.create(() -> {}).persist());
@@ -148,7 +151,7 @@ class PaceStoriesTest extends Stories {
   @KnownBug("careful-turns-made-expiries-late")
   void overdueHoldsExpireWithinASecondAfterManyBriefTenures() {
     limits = Limits.DEFAULTS;
-    givenReplicas(3);
+    givenReplicasWithPaymentsOff();
     BoxOffice rush = world.addShow("rush", 300, 0, 8_000);
     answer(rush.create(() -> {}).persist());
     IntStream.range(0, 300)
@@ -180,6 +183,15 @@ class PaceStoriesTest extends Stories {
     pass(seconds(1));
 
     assertThat(reads).allMatch(read -> read.latest().isPresent());
+  }
+
+  /** With no charge to be in doubt, a hold must expire on time under any later owner too. */
+  private void givenReplicasWithPaymentsOff() {
+    givenMachines(3, 3, 0);
+    world.cluster.install(Blueprint.of(new Larkfield(), Map.of("payments", "off")));
+    machines().forEach(Machine::start);
+    givenTheShow();
+    assertThat(owner()).isSameAs(a);
   }
 
   /** After so many brief tenures, hundreds of turns are accused before they run. */

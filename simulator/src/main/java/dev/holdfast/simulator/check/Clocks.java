@@ -5,42 +5,53 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 
 /** Sets the machines' wall clocks, and remembers how wrong they were: a timer goes by them. */
 public final class Clocks {
-  private record Errors(long since, long leastMillis, long mostMillis) {}
+  private record Jump(Machine machine, long time, long fromErrorMillis) {}
 
   private final Cluster cluster;
-  private final List<Errors> history = new ArrayList<>(List.of(new Errors(0, 0, 0)));
+  private final List<Jump> jumps = new ArrayList<>();
 
   public Clocks(Cluster cluster) {
     this.cluster = cluster;
   }
 
   public void set(Machine machine, long errorMillis) {
+    jumps.add(new Jump(machine, cluster.scheduler().now(), machine.clockErrorMillis()));
     machine.setClockError(errorMillis);
-    LongSummaryStatistics errors =
-        cluster.machines().stream().mapToLong(Machine::clockErrorMillis).summaryStatistics();
-    history.add(new Errors(cluster.scheduler().now(), errors.getMin(), errors.getMax()));
   }
 
   /** Sets every clock to the fastest there has been, so that no timer is left far in the future. */
   public void agree() {
-    long fastest = history.stream().mapToLong(Errors::mostMillis).max().orElseThrow();
+    long fastest = errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMax();
     cluster.machines().forEach(machine -> set(machine, fastest));
   }
 
   /** The most by which two readings of any clocks, from {@code time} on, can overstate a span. */
   public long spreadMillisSince(long time) {
-    long least = Long.MAX_VALUE;
-    long most = Long.MIN_VALUE;
-    for (Errors errors : history.reversed()) {
-      least = Math.min(least, errors.leastMillis());
-      most = Math.max(most, errors.mostMillis());
-      if (errors.since() < time) {
-        break;
+    LongSummaryStatistics errors = errorsMillis(_ -> true, time, Long.MAX_VALUE);
+    return errors.getMax() - errors.getMin();
+  }
+
+  /** Every error that the clocks of some machines had between two times. */
+  public LongSummaryStatistics errorsMillis(Predicate<Machine> which, long from, long to) {
+    var errors = new LongSummaryStatistics();
+    for (Machine machine : cluster.machines().stream().filter(which).toList()) {
+      long since = 0;
+      for (Jump jump : jumps) {
+        if (jump.machine() == machine) {
+          if (since <= to && from <= jump.time()) {
+            errors.accept(jump.fromErrorMillis());
+          }
+          since = jump.time();
+        }
+      }
+      if (since <= to) {
+        errors.accept(machine.clockErrorMillis());
       }
     }
-    return most - least;
+    return errors;
   }
 }

@@ -17,8 +17,17 @@ public record Hold(
     return new Hold(id, buyer, seats, "held", version, null, null);
   }
 
+  public boolean isExpired() {
+    return state.equals("expired");
+  }
+
+  /** The version at which it stopped being held, or the highest possible if it still is. */
+  public long decidedAt() {
+    return paidAt != null ? paidAt : endedAt != null ? endedAt : Long.MAX_VALUE;
+  }
+
   public boolean isRefunded() {
-    return state.equals("expired") || state.equals("released");
+    return isExpired() || state.equals("released");
   }
 
   /** The record as it stood at an earlier version, which is not before {@link #heldAt}. */

@@ -1,5 +1,6 @@
 package dev.holdfast.simulator.check;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.world.Witness;
 
@@ -22,4 +23,14 @@ public interface Insight extends Witness {
 
   /** The object has answered a request that was sent at {@code sentAt}. */
   default void answered(ObjectAddress object, long sentAt) {}
+
+  /** Whether, by some time, a show may have had an owner that did not make this version itself. */
+  default boolean mayHaveInherited(ObjectAddress show, long version, long time) {
+    return true;
+  }
+
+  /** Whether a node may have served the object between two times, or been the last to before. */
+  default boolean mayHaveOwned(NodeId node, ObjectAddress object, long from, long to) {
+    return true;
+  }
 }

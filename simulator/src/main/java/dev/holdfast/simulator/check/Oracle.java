@@ -38,11 +38,17 @@ public final class Oracle implements Insight {
   private static final class Reign {
     final NodeId owner;
     final long epoch;
+    final long beganAt;
+
+    /** The version at which it took over each show that anyone had seen by then. */
+    final Map<ObjectAddress, Long> inherited = new HashMap<>();
+
     long endedAt = Long.MAX_VALUE;
 
-    Reign(NodeId owner, long epoch) {
+    Reign(NodeId owner, long epoch, long beganAt) {
       this.owner = owner;
       this.epoch = epoch;
+      this.beganAt = beganAt;
     }
   }
 
@@ -52,6 +58,7 @@ public final class Oracle implements Insight {
   private final List<AgreedLog> logs = new ArrayList<>();
   private final List<List<Reign>> reigns = new ArrayList<>();
   private final Map<Route, Long> newestHeard = new HashMap<>();
+  private final Map<ObjectAddress, String> feeds = new HashMap<>();
 
   public Oracle(Cluster cluster) {
     this.cluster = cluster;
@@ -92,8 +99,14 @@ public final class Oracle implements Insight {
         logs.get(shard).wasShipped(durable),
         () ->
             "shard " + shard + " is served before an entry of epoch " + epoch + " is durable (T4)");
-    reigns.get(shard).add(new Reign(owner.node(), epoch));
     durable(shard, durable, recordsOf(shard, e -> e == epoch));
+    var reign = new Reign(owner.node(), epoch, cluster.scheduler().now());
+    feeds.forEach((object, feed) -> {
+      if (cluster.shardOf(object) == shard) {
+        reign.inherited.put(object, durableValue(object, feedVersionsOf(object), feed));
+      }
+    });
+    reigns.get(shard).add(reign);
   }
 
   @Override
@@ -132,13 +145,41 @@ public final class Oracle implements Insight {
 
   @Override
   public void releasedVersion(ObjectAddress object, String feed, long version) {
-    requireDurable(object, new Life(object, 0, 0).feedVersions(), feed, version);
+    feeds.put(object, feed);
+    requireDurable(object, feedVersionsOf(object), feed, version);
+  }
+
+  @Override
+  public boolean mayHaveInherited(ObjectAddress show, long version, long time) {
+    return reigns.get(cluster.shardOf(show)).stream()
+        .anyMatch(it -> it.beganAt <= time && it.inherited.getOrDefault(show, 0L) >= version);
+  }
+
+  @Override
+  public boolean mayHaveOwned(NodeId node, ObjectAddress object, long from, long to) {
+    boolean superseded = false;
+    for (Reign reign : reigns.get(cluster.shardOf(object)).reversed()) {
+      if (reign.owner.equals(node)
+          && reign.beganAt <= to
+          && (!superseded || reign.endedAt >= from)) {
+        return true;
+      }
+      superseded |= reign.beganAt <= from;
+    }
+    return false;
+  }
+
+  private static Key feedVersionsOf(ObjectAddress object) {
+    return new Life(object, 0, 0).feedVersions();
+  }
+
+  private long durableValue(ObjectAddress object, Key prefix, String counter) {
+    byte[] stored = logs.get(cluster.shardOf(object)).state().get(prefix.name(counter).bytes());
+    return stored == null ? 0 : StoredCounter.valueOf(stored);
   }
 
   private void requireDurable(ObjectAddress object, Key prefix, String counter, long value) {
-    byte[] key = prefix.name(counter).bytes();
-    byte[] stored = logs.get(cluster.shardOf(object)).state().get(key);
-    long durable = stored == null ? 0 : StoredCounter.valueOf(stored);
+    long durable = durableValue(object, prefix, counter);
     RELEASED_MEANS_SYNCED.check(
         value <= durable,
         () ->

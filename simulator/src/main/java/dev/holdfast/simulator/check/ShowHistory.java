@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * All that anyone has been told of one show. Each sighting is checked at once against the earlier
@@ -34,6 +37,9 @@ public final class ShowHistory {
   /** When a request was sent, and the newest version that anyone had seen by then. */
   public record Start(long time, long version) {}
 
+  /** A request that was answered from some version. */
+  public record Exchange(long sentAt, long answeredAt, long version) {}
+
   private record Seen(Observer by, long time, long version, Sighting sighting) {
     @Override
     public String toString() {
@@ -52,6 +58,8 @@ public final class ShowHistory {
   private final Map<Long, Seen> changes = new HashMap<>();
   private final Map<String, Long> firstSeenEnded = new HashMap<>();
   private final List<String> holdIds = new ArrayList<>();
+  private final NavigableMap<Long, Long> timesOfNewest = new TreeMap<>();
+  private final NavigableMap<Long, List<Exchange>> exchangesBySending = new TreeMap<>();
   private long newest;
 
   public ShowHistory(
@@ -108,11 +116,15 @@ public final class ShowHistory {
                 .formatted(
                     address, start.version(), Time.describe(start.time()), version, sighting));
     insight.answered(address, start.time());
+    exchangesBySending
+        .computeIfAbsent(start.time(), _ -> new ArrayList<>())
+        .add(new Exchange(start.time(), scheduler.now(), version));
   }
 
   public void saw(Observer by, long version, Sighting sighting) {
     sightings.add(new Seen(by, scheduler.now(), version, sighting));
     newest = Math.max(newest, version);
+    timesOfNewest.putIfAbsent(newest, scheduler.now());
     forEachChange(
         version, sighting, (at, change) -> learn(new Seen(by, scheduler.now(), at, change)));
     if (sighting instanceof Sighting.NoSuchHold(String id) && holdIds.contains(id)) {
@@ -121,6 +133,21 @@ public final class ShowHistory {
           .forEach(seen -> failLost(seen, "at version " + version + " there is no such hold"));
     }
     insight.releasedVersion(address, FEED_NAME, version);
+  }
+
+  /** When anyone first saw this version or a later one, or the present if nobody has. */
+  public long firstSeen(long version) {
+    var first = timesOfNewest.ceilingEntry(version);
+    return first == null ? scheduler.now() : first.getValue();
+  }
+
+  /** The requests sent after a time that were answered from below a version, as they were sent. */
+  public Stream<Exchange> exchangesBelow(long version, long sentAfter) {
+    // Any that was sent later than this has been checked to be as fresh as that version.
+    long sentBy = Math.max(sentAfter, firstSeen(version));
+    return exchangesBySending.subMap(sentAfter, false, sentBy, true).values().stream()
+        .flatMap(List::stream)
+        .filter(exchange -> exchange.version() < version);
   }
 
   /** When anyone first knew that the hold had ended. */

@@ -29,7 +29,9 @@ public enum Promise {
   CHARGED_ONCE,
   /** Each paid hold reaches its account exactly once, and one show's in order. */
   TICKETS_ONCE_IN_ORDER,
-  /** A hold without an answer expires, and never early. */
+  /** A hold whose charge got a 200 in time never expires, whatever becomes of that 200. */
+  ANSWERED_HOLDS_NEVER_EXPIRE,
+  /** Any other expires: never early, and at most a second late unless its charge is in doubt. */
   HOLDS_EXPIRE_ON_TIME,
   /** A watcher's map equals the show's at each version, and reaches the newest. */
   WATCHERS_FOLLOW,

@@ -11,6 +11,7 @@ import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.users.Provider.Treatment;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
@@ -102,6 +103,11 @@ final class Saboteur {
       case FAILING_PROVIDER -> {
         provider.setFailureRate(dice.pick(List.of(0.3, 0.7, 1.0)));
         yield () -> provider.setFailureRate(0);
+      }
+      case ERRATIC_PROVIDER -> {
+        List<Treatment> all = List.of(Treatment.values());
+        provider.treat(dice.chance(0.3) ? Treatment.ANSWER : dice.pick(all), dice.pick(all));
+        yield () -> provider.treat(Treatment.ANSWER, Treatment.ANSWER);
       }
     };
   }

@@ -145,6 +145,11 @@ public final class BoxOffice {
     return page.required("holds").valueStream().map(Answer::hold).toList();
   }
 
+  /** When the hold's buyer first asked for it. */
+  public long askedAt(Hold hold) {
+    return orderOf(hold).sentAt();
+  }
+
   @Nullable String accountOf(Hold hold) {
     return orderOf(hold).account();
   }
@@ -161,7 +166,7 @@ public final class BoxOffice {
           order.seats().equals(hold.seats())
               && (isReleased(hold.id()) || !hold.state().equals("released")),
           () -> "nobody asked for " + hold);
-      if (hold.state().equals("expired")) {
+      if (hold.isExpired()) {
         story.count(Moment.HOLD_EXPIRED);
         // The extra millisecond is what a clock's rounding can hide.
         long lived = show.firstSeenEnded(hold.id()) - order.sentAt();

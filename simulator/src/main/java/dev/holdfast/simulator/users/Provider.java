@@ -13,9 +13,11 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.core.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -27,8 +29,29 @@ public final class Provider implements CallTransport {
 
   public static final String DECLINED = "declined-";
 
-  /** Such a buyer's charge gets no verdict until it is refunded, so their hold has to expire. */
+  /** Such a buyer's charge gets no verdict until it is refunded, or {@link #decide} is called. */
   public static final String UNDECIDED = "undecided-";
+
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final String NO_VERDICT = "undecided";
+
+  /** What becomes of an attempt. */
+  public enum Treatment {
+    ANSWER,
+    REFUSE_CONNECTION,
+    REFUSE_BY_STATUS,
+    STAY_SILENT,
+    RESET_CONNECTION,
+    CUT_ANSWER,
+    GARBLE_ANSWER
+  }
+
+  /**
+   * A charge's key, when its first 200 was sent, and when the first that could not be used was. A
+   * 200 counts whoever was left to read it, unless its attempt had timed out.
+   */
+  public record Charge(String key, long answeredAt, long garbledAt) {}
 
   private record Subject(String path, String show, String hold) {}
 
@@ -41,6 +64,11 @@ public final class Provider implements CallTransport {
   private final long delayNanos;
   private final Map<String, Call> callsByKey = new HashMap<>();
   private final Map<Subject, String> keys = new HashMap<>();
+  private final Map<Subject, Long> answeredAt = new HashMap<>();
+  private final Map<Subject, Long> garbledAt = new HashMap<>();
+  private final Map<String, Long> decidedVersions = new HashMap<>();
+  private Treatment firstAttempts = Treatment.ANSWER;
+  private Treatment repeats = Treatment.ANSWER;
   private long extraDelayNanos;
   private OptionalLong steadyDelayNanos = OptionalLong.empty();
   private double failureRate;
@@ -67,21 +95,29 @@ public final class Provider implements CallTransport {
     failureRate = rate;
   }
 
+  /** Sets what becomes of a call that the provider has yet to hear of, and of one that it has. */
+  public void treat(Treatment firstAttempts, Treatment repeats) {
+    story.tell("provider", () -> "first attempts: " + firstAttempts + "; repeats: " + repeats);
+    this.firstAttempts = firstAttempts;
+    this.repeats = repeats;
+  }
+
+  /** From now on, even the undecided charges of a show's holds up to this version get a verdict. */
+  public void decide(String show, long version) {
+    decidedVersions.put(show, version);
+  }
+
   @Override
   public void send(Attempt attempt, Consumer<Outcome> done) {
-    scheduler.after(
-        0,
-        () -> {
-          Outcome outcome = handle(attempt);
-          long delay =
-              steadyDelayNanos.orElseGet(
-                  () -> dice.around(delayNanos) + dice.between(0, extraDelayNanos));
-          long timeout = attempt.destination().timeout().toNanos();
-          scheduler.after(
-              Math.min(delay, timeout),
-              () ->
-                  done.accept(delay < timeout ? outcome : new Failed(Failure.SILENT, "timed out")));
-        });
+    scheduler.after(0, () -> handle(attempt, done));
+  }
+
+  public Charge chargeOf(String show, String hold) {
+    var subject = new Subject("/charges", show, hold);
+    return new Charge(
+        Objects.requireNonNull(keys.get(subject)),
+        answeredAt.getOrDefault(subject, NEVER),
+        garbledAt.getOrDefault(subject, NEVER));
   }
 
   public boolean hasCharged(String show, String hold) {
@@ -109,10 +145,7 @@ public final class Provider implements CallTransport {
     return keys.containsKey(new Subject("/refunds", show, hold));
   }
 
-  private Outcome handle(Attempt attempt) {
-    if (dice.chance(failureRate / 2)) {
-      return new Failed(Failure.UNSENT, "connection refused");
-    }
+  private void handle(Attempt attempt, Consumer<Outcome> done) {
     String body = new String(attempt.body(), UTF_8);
     JsonNode json = Answer.parse(body);
     var subject =
@@ -120,18 +153,64 @@ public final class Provider implements CallTransport {
             attempt.path(),
             json.required("show").stringValue(),
             json.required("hold").stringValue());
-    story.tell("provider", () -> attempt.path() + " " + body + " key " + attempt.idempotencyKey());
-    String status =
-        attempt.path().equals("/charges") ? charge(subject, json) : refund(subject, json);
-    remember(attempt.idempotencyKey(), new Call(subject, body));
-    if (dice.chance(failureRate)) {
-      return dice.chance(0.5)
-          ? new Failed(Failure.BROKEN, "connection reset")
-          : new Answered(500, new byte[0]);
+    Treatment treatment = drawTreatment(subject);
+    String status = NO_VERDICT;
+    if (treatment != Treatment.REFUSE_CONNECTION) {
+      status = attempt.path().equals("/charges") ? charge(subject, json) : refund(subject, json);
+      remember(attempt.idempotencyKey(), new Call(subject, body));
     }
-    return new Answered(
-        status.equals("undecided") ? 503 : 200,
-        ("{\"status\":\"" + status + "\"}").getBytes(UTF_8));
+    long timeout = attempt.destination().timeout().toNanos();
+    long delay = treatment == Treatment.STAY_SILENT ? timeout : Math.min(drawDelay(), timeout);
+    Treatment result = delay < timeout ? treatment : Treatment.STAY_SILENT;
+    story.tell(
+        "provider",
+        () ->
+            "%s %s key %s: %s after %s"
+                .formatted(
+                    attempt.path(), body, attempt.idempotencyKey(), result, Time.describe(delay)));
+    if (!status.equals(NO_VERDICT)) {
+      recordVerdict(subject, result, scheduler.now() + delay);
+    }
+    Outcome outcome = outcomeOf(result, status);
+    scheduler.after(delay, () -> done.accept(outcome));
+  }
+
+  private Treatment drawTreatment(Subject subject) {
+    if (dice.chance(failureRate / 2)) {
+      return Treatment.REFUSE_CONNECTION;
+    }
+    if (dice.chance(failureRate)) {
+      return dice.chance(0.5) ? Treatment.RESET_CONNECTION : Treatment.REFUSE_BY_STATUS;
+    }
+    return keys.containsKey(subject) ? repeats : firstAttempts;
+  }
+
+  private long drawDelay() {
+    return steadyDelayNanos.orElseGet(
+        () -> dice.around(delayNanos) + dice.between(0, extraDelayNanos));
+  }
+
+  private void recordVerdict(Subject subject, Treatment treatment, long time) {
+    switch (treatment) {
+      case ANSWER, CUT_ANSWER -> answeredAt.merge(subject, time, Math::min);
+      case GARBLE_ANSWER -> {
+        answeredAt.merge(subject, time, Math::min);
+        garbledAt.merge(subject, time, Math::min);
+      }
+      default -> {}
+    }
+  }
+
+  private static Outcome outcomeOf(Treatment treatment, String status) {
+    int code = status.equals(NO_VERDICT) ? 503 : 200;
+    return switch (treatment) {
+      case ANSWER -> new Answered(code, ("{\"status\":\"" + status + "\"}").getBytes(UTF_8));
+      case REFUSE_CONNECTION -> new Failed(Failure.UNSENT, "connection refused");
+      case REFUSE_BY_STATUS -> new Answered(500, new byte[0]);
+      case STAY_SILENT -> new Failed(Failure.SILENT, "timed out");
+      case RESET_CONNECTION, CUT_ANSWER -> new Failed(Failure.BROKEN, "connection reset");
+      case GARBLE_ANSWER -> new Answered(code, "<html>Please log in</html>".getBytes(UTF_8));
+    };
   }
 
   private String charge(Subject subject, JsonNode json) {
@@ -139,8 +218,10 @@ public final class Provider implements CallTransport {
     long version = Answer.version(json);
     Hold hold = Hold.granted(subject.hold(), buyer, Answer.seats(json), version);
     showOf(subject).saw(PROVIDER, version, new Sighting.OfHold(hold));
-    if (buyer.startsWith(UNDECIDED) && !hasRefunded(subject.show(), subject.hold())) {
-      return "undecided";
+    if (buyer.startsWith(UNDECIDED)
+        && !hasRefunded(subject.show(), subject.hold())
+        && version > decidedVersions.getOrDefault(subject.show(), 0L)) {
+      return NO_VERDICT;
     }
     return buyer.startsWith(APPROVED) ? "approved" : "declined";
   }

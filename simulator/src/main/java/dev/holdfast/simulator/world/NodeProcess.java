@@ -13,7 +13,6 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -47,6 +46,8 @@ public final class NodeProcess {
   private final Dice dice;
   private final long origin;
   private final Workers workers;
+  private final Executor toLoop;
+  private final FakeCalls calls;
   private final Node node;
   private final Reporter reporter;
   private final Loop.Source ticks;
@@ -74,6 +75,8 @@ public final class NodeProcess {
     origin = dice.between(-Time.seconds(1_000_000), Time.seconds(1_000_000));
     workers = new Workers(cluster, machine, loop, dice.fork());
     ticks = loop.newSource();
+    toLoop = loop.newSource()::post;
+    calls = new FakeCalls(cluster, machine, loop, toLoop);
     node =
         new Node(
             registration,
@@ -181,12 +184,6 @@ public final class NodeProcess {
             return cluster.wallMillis() + machine.clockErrorMillis();
           }
         };
-    Executor toLoop = loop.newSource()::post;
-    CallTransport calls =
-        (attempt, done) ->
-            cluster.outside.send(
-                attempt,
-                outcome -> loop.offLoop(0, () -> toLoop.execute(() -> done.accept(outcome))));
     return new RuntimePorts(
         toLoop,
         workers,
@@ -205,6 +202,7 @@ public final class NodeProcess {
         Settings.TICK_NANOS,
         () ->
             ticks.post(() -> {
+              calls.tick();
               tickUnlessResting();
               scheduleTick();
             }));
