@@ -49,7 +49,10 @@ class ProviderTest {
     assertThat(System.nanoTime() - start).isGreaterThan(2 * DELAY_MICROS * 1000);
     var facts = takeFacts();
     assertThat(facts)
-        .filteredOn(fact -> fact instanceof Fact.Attempt it && it.status() == 200 && it.endedMicros() > it.cameMicros())
+        .filteredOn(fact ->
+            fact instanceof Fact.Attempt it
+                && it.status() == 200
+                && it.endedMicros() > it.cameMicros())
         .hasSize(2);
     assertThat(facts)
         .hasSize(4)

@@ -15,9 +15,12 @@ import dev.holdfast.faults.cluster.Placement;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.http.Answer;
 import dev.holdfast.faults.http.Call;
+import dev.holdfast.faults.http.MapMessage;
 import dev.holdfast.faults.http.Provider.Verdict;
+import dev.holdfast.faults.http.Watcher;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
@@ -28,9 +31,13 @@ import org.junit.jupiter.api.Test;
 class PaymentsIT {
   private static final int BACKLOG = 50;
 
+  /** The balancer is off, because a move would put the charge of a hold under test in doubt. */
   @AutoClose
   private static final Site SITE =
-      new Site("payments", "h2c", List.of("--nodes=3", "--set=payments.backlog=" + BACKLOG));
+      new Site(
+          "payments",
+          "h2c",
+          List.of("--nodes=3", Site.NO_BALANCER, "--set=payments.backlog=" + BACKLOG));
 
   private final Node node = SITE.node(0);
 
@@ -151,6 +158,34 @@ class PaymentsIT {
     SITE.hold(node, show, "unlucky", 1);
 
     expectFields(Json.parse(awaitCall("/refunds", show).request()), "{'version':2}");
+  }
+
+  @Test
+  void aNewOwnerExpiresAHoldWithNoChargeOnTimeThoughNobodyAsks() {
+    try (var site = new Site("no-payments", "--nodes=3", Site.NO_PAYMENTS)) {
+      String show = site.newShow(10, 4000);
+      Placement placement = site.placement(show);
+      Node survivor = placement.followers().getFirst();
+      var arrivals = new ConcurrentHashMap<Integer, Long>();
+      try (var _ =
+          new Watcher(
+              survivor.http(),
+              show,
+              message -> arrivals.putIfAbsent(MapMessage.decode(message).version(), Time.now()))) {
+        await("the watcher has a map", () -> arrivals.containsKey(0));
+        long sent = Time.now();
+        String hold = site.hold(survivor, show, "buyer", 1);
+        long due = Time.now() + 4_000_000;
+
+        placement.owner().kill();
+
+        read(survivor, "/shows/" + show);
+        long latest = Math.max(due, Time.now()) + Time.SECOND;
+        await("the watcher has heard of the expiry", () -> arrivals.containsKey(2));
+        assertThat(arrivals.get(2)).isBetween(sent + 4_000_000, latest);
+        awaitState(survivor, show, hold, "expired");
+      }
+    }
   }
 
   @Test

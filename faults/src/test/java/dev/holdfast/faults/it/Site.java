@@ -47,6 +47,8 @@ final class Site implements AutoCloseable {
    */
   static final String NO_BALANCER = "--node-option=--repair-grace=1h";
 
+  static final String NO_PAYMENTS = "--payments=off";
+
   final PortBlock ports = PortBlock.reserve();
   final Provider provider;
   final Cluster cluster;
@@ -64,7 +66,9 @@ final class Site implements AutoCloseable {
     provider.setPolicy(Site::decide);
     var command = new ArrayList<>(options);
     command.add(NO_REHEARSAL);
-    command.add("--payments=" + provider.address());
+    if (!options.contains(NO_PAYMENTS)) {
+      command.add("--payments=" + provider.address());
+    }
     cluster = Cluster.start(Cluster.checkout(), freshFolder(name), ports.base(), command);
   }
 
