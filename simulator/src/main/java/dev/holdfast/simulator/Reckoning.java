@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import java.util.Optional;
 import static dev.holdfast.simulator.core.Promise.CHARGED_ONCE;
 import static dev.holdfast.simulator.core.Promise.HOLDS_EXPIRE_ON_TIME;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
@@ -75,17 +76,40 @@ final class Reckoning {
     requireTimelyExpiry(office);
   }
 
-  /** A read waits for a late timer (A3), so here it is the answer that must come in time. */
+  /** A handover that was already under way may put one hold in doubt, so then another is timed. */
   void requireTimelyExpiry(BoxOffice office) {
+    Optional<Long> epoch = servedEpochOf(office);
     String hold = holdUndecided(office);
+    if (expiresWithinASecond(office, hold)) {
+      return;
+    }
+    HOLDS_EXPIRE_ON_TIME.check(
+        !servedEpochOf(office).equals(epoch), () -> hold + " took over a second to expire");
+    // Once a read has found the hold late, the audit demands that it really was inherited.
+    world.scheduler.runFor(POLL);
+    HOLDS_EXPIRE_ON_TIME.check(
+        isOpen(answer(office.readHold(hold))), () -> hold + " was in no doubt, and expired late");
+    answer(office.release(hold));
+    requireTimelyExpiry(office);
+  }
+
+  /** A read waits for a late timer (A3), so here it is the answer that must come in time. */
+  private boolean expiresWithinASecond(BoxOffice office, String hold) {
     long deadline = world.scheduler.now() + seconds(1);
     var reads = new ArrayList<Errand>();
     while (reads.stream().flatMap(read -> read.outcome().stream()).allMatch(Reckoning::isOpen)) {
-      HOLDS_EXPIRE_ON_TIME.check(
-          world.scheduler.now() < deadline, () -> hold + " took over a second to expire");
+      if (world.scheduler.now() >= deadline) {
+        return false;
+      }
       world.cluster.machines().forEach(node -> reads.add(office.readHold(hold).sendTo(node)));
       world.scheduler.runFor(POLL);
     }
+    return true;
+  }
+
+  private Optional<Long> servedEpochOf(BoxOffice office) {
+    int shard = world.cluster.shardOf(office.show().address());
+    return world.cluster.service(shard).map(status -> status.record().epoch());
   }
 
   /** Takes the show's last seat with a card that gets no verdict, and lets the hold's time pass. */

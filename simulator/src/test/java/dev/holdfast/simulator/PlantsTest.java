@@ -42,6 +42,16 @@ class PlantsTest {
   }
 
   @Test
+  void theProviderAndBuyersNoticeATimerThatIgnoresDoubt() throws Exception {
+    assertThat(with("ignored-doubt", "huntAnsweredExpiry", false)).startsWith("seed ");
+  }
+
+  @Test
+  void randomSeedsCatchATimerThatWaitsForAnotherHoldsCharge() throws Exception {
+    assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
+  }
+
+  @Test
   void withNoBarrierFigureEightChargesACardForAHoldThatIsLost() throws Exception {
     assertThat(with("no-barrier", "figureEight", false)).startsWith("NOBODY_SEES_A_LOST_WRITE");
   }
@@ -71,6 +81,14 @@ class PlantsTest {
 
   static String huntIdempotency(boolean omniscient) throws InterruptedException {
     return hunt(omniscient, Set.of(Promise.IDEMPOTENCY));
+  }
+
+  static String huntAnsweredExpiry(boolean omniscient) throws InterruptedException {
+    return hunt(omniscient, Set.of(Promise.ANSWERED_HOLDS_NEVER_EXPIRE));
+  }
+
+  static String huntLateExpiry(boolean omniscient) throws InterruptedException {
+    return hunt(omniscient, Set.of(Promise.HOLDS_EXPIRE_ON_TIME));
   }
 
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {

@@ -135,10 +135,19 @@ public final class Provider implements CallTransport {
     for (Hold hold : holds) {
       CHARGED_ONCE.check(
           (hold.paidAt() == null || hold.buyer().startsWith(APPROVED))
-              && (!hold.state().equals("declined") || hold.buyer().startsWith(DECLINED))
+              && (!hold.state().equals("declined") || mayDecline(show, hold))
               && hold.isRefunded() == hasRefunded(show, hold.id()),
           () -> "the provider's books do not agree with " + hold);
     }
+  }
+
+  private boolean mayDecline(String show, Hold hold) {
+    return hold.buyer().startsWith(DECLINED)
+        || (hold.buyer().startsWith(UNDECIDED) && isDecided(show, hold.heldAt()));
+  }
+
+  private boolean isDecided(String show, long heldAt) {
+    return heldAt <= decidedVersions.getOrDefault(show, 0L);
   }
 
   private boolean hasRefunded(String show, String hold) {
@@ -220,7 +229,7 @@ public final class Provider implements CallTransport {
     showOf(subject).saw(PROVIDER, version, new Sighting.OfHold(hold));
     if (buyer.startsWith(UNDECIDED)
         && !hasRefunded(subject.show(), subject.hold())
-        && version > decidedVersions.getOrDefault(subject.show(), 0L)) {
+        && !isDecided(subject.show(), version)) {
       return NO_VERDICT;
     }
     return buyer.startsWith(APPROVED) ? "approved" : "declined";
