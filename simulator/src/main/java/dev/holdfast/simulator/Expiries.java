@@ -65,8 +65,8 @@ final class Expiries {
   private void requireDoubt(Hold hold, Provider.Charge charge, Exchange found) {
     world.story.count(Moment.HOLD_KEPT_IN_DOUBT);
     String late =
-        "%s of %s was over a second late, yet held, for a request sent at %s"
-            .formatted(hold, show.id(), describe(found.sentAt()));
+        "%s of %s was over a second late, yet held at version %d, for a request from %s to %s"
+            .formatted(hold, show.id(), found.version(), describe(found.sentAt()), describe(found.answeredAt()));
     HOLDS_EXPIRE_ON_TIME.check(
         world.insight.mayHaveInherited(show.address(), hold.heldAt(), found.answeredAt())
             || world.cluster.mishaps().hadStruck(charge.key(), found.answeredAt())

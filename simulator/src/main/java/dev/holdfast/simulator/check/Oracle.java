@@ -40,7 +40,7 @@ public final class Oracle implements Insight {
     final long epoch;
     final long beganAt;
 
-    /** The version at which it took over each show that anyone had seen by then. */
+    /** The version at which it took over each show. */
     final Map<ObjectAddress, Long> inherited = new HashMap<>();
 
     long endedAt = Long.MAX_VALUE;

@@ -70,6 +70,8 @@ public final class ShowHistory {
     this.holdMillis = holdMillis;
     this.scheduler = scheduler;
     this.insight = insight;
+    // An owner may inherit a hold before anyone has seen a version of its show.
+    insight.releasedVersion(address, FEED_NAME, 0);
   }
 
   public ObjectAddress address() {
