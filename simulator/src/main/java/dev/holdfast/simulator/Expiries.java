@@ -66,7 +66,12 @@ final class Expiries {
     world.story.count(Moment.HOLD_KEPT_IN_DOUBT);
     String late =
         "%s of %s was over a second late, yet held at version %d, for a request from %s to %s"
-            .formatted(hold, show.id(), found.version(), describe(found.sentAt()), describe(found.answeredAt()));
+            .formatted(
+                hold,
+                show.id(),
+                found.version(),
+                describe(found.sentAt()),
+                describe(found.answeredAt()));
     HOLDS_EXPIRE_ON_TIME.check(
         world.insight.mayHaveInherited(show.address(), hold.heldAt(), found.answeredAt())
             || world.cluster.mishaps().hadStruck(charge.key(), found.answeredAt())

@@ -1,6 +1,5 @@
 package dev.holdfast.simulator;
 
-import java.util.Optional;
 import static dev.holdfast.simulator.core.Promise.CHARGED_ONCE;
 import static dev.holdfast.simulator.core.Promise.HOLDS_EXPIRE_ON_TIME;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
@@ -20,6 +19,7 @@ import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.users.Watcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

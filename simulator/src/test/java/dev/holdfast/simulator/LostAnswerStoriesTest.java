@@ -40,6 +40,8 @@ class LostAnswerStoriesTest extends Stories {
     heal();
     awaitOwnerOtherThan(a);
 
+    assertThat(state()).as("a read, which must not wait for the provider").isEqualTo("held");
+    pass(millis(750));
     assertThat(state()).isEqualTo("paid");
     itEndsWell();
   }

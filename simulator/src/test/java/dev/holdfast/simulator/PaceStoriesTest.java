@@ -172,6 +172,26 @@ class PaceStoriesTest extends Stories {
   }
 
   @Test
+  @KnownBug("a-first-map-passes-overdue-timers")
+  void aWatchersFirstMapAfterAnOutageShowsNoOverdueHold() {
+    givenReplicasWithPaymentsOff();
+    BoxOffice rush = world.addShow("rush", HOLDS, 0, 8_000);
+    answer(rush.create(() -> {}).persist());
+    for (int seat = 0; seat < HOLDS; seat++) {
+      answer(rush.hold(Provider.UNDECIDED + seat, List.of(seat), null, true).sendTo(a));
+    }
+    machines().forEach(Machine::kill);
+    pass(seconds(10));
+    machines().forEach(machine -> machine.drive().slowSyncs(millis(100)));
+    machines().forEach(Machine::start);
+
+    var watcher = world.addWatcher(rush, awaitOwnerOtherThan(null));
+    await(() -> watcher.version() >= 0);
+
+    assertThat(watcher.version()).as("each hold and its expiry").isEqualTo(2 * HOLDS);
+  }
+
+  @Test
   void turnsNoLongerWaitForTheLogOnceATenureHasLasted() {
     givenReplicas(3);
     handOverAgainAndAgain();
