@@ -13,13 +13,14 @@ let waits = [];
 let parkedShown;
 let worst = 0;
 
+/** @param {string | Node | (string | Node)[]} content */
 function element(tag, content = [], className = "") {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...[content].flat());
   return made;
 }
 
-function fill(table, rows, classOf = () => "") {
+function fill(table, rows, classOf = (_at) => "") {
   const headings = $(`${table} thead tr`).children;
   const cells = (row) => row.map((cell, column) => element("td", cell, headings[column].className));
   $(`${table} tbody`).replaceChildren(...rows.map((row, at) => element("tr", cells(row), classOf(at))));
@@ -166,7 +167,7 @@ function retryButton({ object }) {
 }
 
 // Each question costs every node a little, so a hidden tab asks none.
-async function follow(path, pauseMillis, show, onFailure = () => {}) {
+async function follow(path, pauseMillis, show, onFailure = (_failure) => {}) {
   for (;;) {
     if (!document.hidden) await ask(path).then(show, onFailure);
     await new Promise((resume) => setTimeout(resume, pauseMillis));

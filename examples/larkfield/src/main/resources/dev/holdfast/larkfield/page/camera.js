@@ -8,8 +8,8 @@ export class Camera {
   scale = 24;
   onMove = () => {};
   /** Called with a point of the venue, or null when the pointer leaves. */
-  onPoint = () => {};
-  onClick = () => {};
+  onPoint = (_point) => {};
+  onClick = (_point) => {};
 
   #canvas;
   #venue;

@@ -22,6 +22,7 @@ const ORDER_TEXTS = {
   failed: "Something went wrong",
 };
 
+/** @type {(id: string) => any} Only index.html knows what kind of element each is. */
 const element = (id) => document.getElementById(id);
 const numbers = new Intl.NumberFormat("en");
 

@@ -22,7 +22,12 @@ export class Painter {
   #bitmapIsStale = true;
 
   constructor({ map, overview, venue, camera, feed, orders }) {
-    Object.assign(this, { map, overview, venue, camera, feed, orders });
+    this.map = map;
+    this.overview = overview;
+    this.venue = venue;
+    this.camera = camera;
+    this.feed = feed;
+    this.orders = orders;
     this.#bitmap = new OffscreenCanvas(venue.width, venue.height);
     this.#image = new ImageData(venue.width, venue.height);
     this.#pixels = new Uint32Array(this.#image.data.buffer);

@@ -8,9 +8,9 @@ const [LISTED, PACKED, TOUCHED] = [0, 1, 2];
 export class SeatFeed {
   version = 0;
   /** Called with each seat that a message of changes lists. */
-  onSeat = () => {};
+  onSeat = (_seat) => {};
   /** Called after each message, with whether it was a whole map. */
-  onMessage = () => {};
+  onMessage = (_isWhole) => {};
 
   #bytes;
   #offset;

@@ -28,7 +28,7 @@ export class Venue {
   /** The seat called `name`, or -1. */
   seatNamed(name) {
     const [, row, letter] = /^([1-9]\d*)\s*([A-Z])$/.exec(name.trim().toUpperCase()) ?? [];
-    const seat = (row - 1) * LETTERS.length + LETTERS.indexOf(letter);
+    const seat = (Number(row) - 1) * LETTERS.length + LETTERS.indexOf(letter);
     return LETTERS.includes(letter) && seat < this.seats ? seat : -1;
   }
 
