@@ -1,0 +1,53 @@
+# Running the tests side by side
+
+**Problem.** CI took 36 minutes on 32 cores, and `./holdfast test` was all of it but the TypeScript. Maven ran one module after
+another, and within a module one class after another. Only `faults` had several forks. Most tests wait more than they compute.
+
+**Decision.** Maven only builds, without the analysers. A small runner, `suite/`, then divides the tests and linters into jobs, and
+starts them longest first, each on cores of its own. The analysers are one of those jobs, so no test waits for them.
+
+## Options
+
+| option | outcome |
+|---|---|
+| `mvn -T` with `forkCount` | Not tried. A module's tests would still hold up the modules that depend on it, and forks can be neither pinned nor shared between modules. |
+| JUnit's parallel mode in one JVM | Not tried. Tests change priorities, system properties and logging, and clusters would compete for cores. |
+| A network namespace for each job | Not tried. It needs privileges that a contributor may lack. Every test takes its fixed ports from `PortBlock` instead. |
+| The analysers in the one build | That build took about 115 s on 12 cores. Without them, and with the compiler inside Maven's JVM, it takes 18 s, or 34 s with an empty Maven repository and a nearby mirror. The two changes were not timed apart. |
+| A runner over JUnit's launcher | Chosen. `mvn verify` still works, in sequence. |
+
+## Timings
+
+Each is one run, on part of a 32-core AMD EPYC whose other cores were busy.
+
+| what | cores | time |
+|---|---|---|
+| Every Java test (3,433 cases) and the formatter, each cluster on two cores, in a poor order | 12 | 17 min 7 s, and 155 CPU-minutes |
+| `./holdfast test` in a fresh clone, as an unprivileged user (2,883 cases) | 4 | 6 min 47 s |
+| The analysers, on sources and tests | 4 | 122 s, and 155 s with an empty Maven repository |
+| The scripts of open bugs | 2 | 150 s |
+
+The jobs of `--all` add up to about 13,500 core-seconds, which predicts seven to eight minutes on 32 cores.
+
+## Wrong guesses
+
+- **That a cluster mostly waits, so that two cores always do.** Every test passed on two, but a node that starts beside a loaded
+  cluster then needs 20 to 45 s. The rollback in `NotebooksIT` restarts nodes 15 times: it took 697 s on two cores and 243 s on six.
+  On four cores the other test of that class fell from 237 s to 115 s, and `UnderLoadIT`'s mix of faults from 253 s to 128 s.
+  So those cost the same core-seconds either way, and `suite/costs.txt` gives them more cores.
+- **That the simulator's 500 seeds were the long part.** They take 43 s on four cores. The hunts for planted bugs take 219 s.
+- **That every unit test is quick.** They add up to 1,076 s. Six classes that wait for real time-outs or fuzz make up a third of that,
+  and run only with `--all`.
+- **That `mvn --quiet` shows why a build failed.** It hides the warnings that `-Werror` counts.
+
+## No test is lost
+
+The runner takes the class names that Surefire and Failsafe would. `suite/costs.txt` only orders and sizes jobs, and where it gives a
+method a job of its own, the class's job runs all the other methods. A JVM that exits before its last test fails its job.
+We compared the 2,030 methods that the first full run reported with what JUnit discovers when it scans every test folder. None was missing.
+
+## Linters
+
+Each script in `.ci/checks` is a job. Error Prone had never run on the tests, and found some thirty things there, none of them a wrong test.
+NullAway stays off in tests. It has over 200 findings there, mostly a `null` passed on purpose, a field that a helper sets, or a
+`Map.get` whose `null` would fail the test anyway. The quickstart and `bench/peers` have poms that stand alone, so they get only the formatter.
