@@ -1,5 +1,7 @@
 # A `catch` in a method of its own was still skipped
 
+The sparing of methods that this file describes has since given way to [reloading the application](../reloading-after-a-stop.md).
+
 **Mended.** Every method that catches `Throwable` or `Error` is spared, unless it loops back after the `catch` and gives nothing back itself.
 
 **How it showed.** It was [the case of the skipped `catch`](a-skipped-catch-admitted-revoked-tokens.md), with either the `catch` or the clearing of the flag moved into a method of its own. Revoked tokens were admitted in two runs of two, in each form.

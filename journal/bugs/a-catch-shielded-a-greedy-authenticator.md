@@ -1,5 +1,7 @@
 # A `catch` or a `finally` let one request end a node
 
+**Fixed** by [reloading the application](../reloading-after-a-stop.md) before any stop. The rest of this file tells of the earlier fixes, whose code and tests that replaced.
+
 **Fixed where no lock is in sight.** Such code now gets an `OutOfMemoryError` when the heap has no room for it, and its `catch` and its `finally` run. Under a lock it still ends the node.
 This was a regression of [the fix for half-changed state](stopped-half-way.md). A tester of that fix found it.
 

@@ -1,5 +1,7 @@
 # A refresh that fitted the heap got an error, and revoked tokens were admitted
 
+The sparing of methods that this file describes has since given way to [reloading the application](../reloading-after-a-stop.md).
+
 **Fixed.** It was caused by [the error for code under a `catch`](a-catch-shielded-a-greedy-authenticator.md), and no release had it.
 
 **How it showed.** Found by a tester of that fix. A correct authenticator reloaded its revoked tokens under a `catch (Throwable)`, and kept the last list if that failed. Every refresh got an `OutOfMemoryError`, whether it streamed logs and kept under 1 MB, or buffered 70 MB of a heap of 384.

@@ -1,5 +1,7 @@
 # A stop skipped a thread-safe authenticator's `catch`, and revoked tokens were admitted
 
+The sparing of methods that this file describes has since given way to [reloading the application](../reloading-after-a-stop.md).
+
 **Mended,** and [once more](a-catch-in-another-method-was-skipped.md) after that.
 
 **How it showed.** An authenticator cleared its "refreshing" flag after a `catch (Throwable)`. One download of its list stalled for 36 s, and it never refreshed again. A token that was revoked afterwards got 200 at that node, which stayed ready.

@@ -1,5 +1,7 @@
 # A handler whose stack overflowed left a lock of the node's held
 
+An application's own class whose initializer overflowed is now mended by [reloading the application](../reloading-after-a-stop.md). One of the JDK's or Holdfast's is not.
+
 **Fixed for the two locks that handlers often take:** that of the parsers' buffers, and that of the log's queue.
 
 **How it showed.** `StackOverflowTest` hung, or failed with a `NoClassDefFoundError` for a class of the JDK's locks, in four runs of four. That had been taken for slowness, and its rounds had been cut from ten to four.

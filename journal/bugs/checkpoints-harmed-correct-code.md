@@ -1,5 +1,7 @@
 # Checkpoints could harm a correct application
 
+The sparing of methods that this file describes has since given way to [reloading the application](../reloading-after-a-stop.md).
+
 **Fixed.** A [checkpoint](091-greedy-fold.md) no longer throws in code that is only late, that holds a lock, or that meets a heap which others have filled.
 
 **How it showed.** A review found these, and showed each with a unit test.

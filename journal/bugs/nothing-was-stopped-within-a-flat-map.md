@@ -1,5 +1,7 @@
 # Nothing was stopped within `flatMap`, so one request ended a node
 
+The sparing of methods that this file describes has since given way to [reloading the application](../reloading-after-a-stop.md).
+
 **Mended.** Closing a stream spares no method from a stop, be it the application's or the JDK's.
 
 **How it showed.** An authenticator made an array of the size that a token named, within `Stream.flatMap`. One request to each of three nodes ended all three. Nothing was lost.

@@ -1,5 +1,7 @@
 # A feed or an authenticator that is stopped can leave shared state half changed
 
+**Fixed** by [reloading the application](../reloading-after-a-stop.md) before any stop. The rest of this file tells of the earlier fixes, whose code and tests that replaced.
+
 **Fixed for code that is thread-safe. For code that shows other threads its half-made changes anyway, it is open, and no runtime can make its answers right.**
 It needs code that runs for over half a minute, or is stopped for its memory, or whose turn is given up. No saved write is affected. A [review of the checkpoints](checkpoints-harmed-correct-code.md) found it.
 

@@ -5,9 +5,17 @@ package dev.holdfast.api;
  *
  * <p>A node finds its application with {@link java.util.ServiceLoader}: name the class in the jar's
  * {@code META-INF/services/dev.holdfast.api.Application}.
+ *
+ * <p>A node loads the jar afresh, with new static fields and a new instance of this class, before
+ * it stops code that never returns or fills the heap, and after a stack overflow. So an application
+ * that starts threads or opens connections should also be {@link AutoCloseable}. The old instance
+ * is closed once the new one serves.
  */
 @FunctionalInterface
 public interface Application {
-  /** Declares the application. Each node calls this once as it starts; throwing stops the node. */
+  /**
+   * Declares the application. A node calls this as it starts, when throwing stops the node, and
+   * again for each fresh load. It must declare the same each time.
+   */
   void define(Definition app);
 }

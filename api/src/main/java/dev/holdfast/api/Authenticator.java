@@ -24,11 +24,8 @@ public interface Authenticator {
   /**
    * Returns the caller's name, or nothing to have the request refused with 401 {@code
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
-   * never returns, or fills the heap, may be made to throw in any loop, except while it holds a
-   * lock, has a {@code finally} to run, or would catch {@code Throwable} outside a loop. No {@code
-   * catch} sees that throw. So change what calls share under a lock, or replace it in one step.
-   * Code with such a {@code finally} or {@code catch}, and no lock, gets an ordinary {@link
-   * OutOfMemoryError} where the heap has no room for it.
+   * never returns, or fills the heap, may be made to throw in any loop. The node first loads the
+   * {@link Application} afresh, so no later call meets what that leaves half changed.
    */
   Optional<String> callerOf(Knock knock);
 

@@ -38,6 +38,7 @@ import java.util.function.Consumer;
  * {@link #onFrame} says, the node must stop.
  */
 public final class Node {
+  private final Blueprint application;
   private final Replicator replicator;
   private final Detours detours;
   private final Reachability reachability;
@@ -54,6 +55,7 @@ public final class Node {
       Blueprint application,
       RuntimePorts runtimePorts,
       Limits limits) {
+    this.application = application;
     replicator =
         new Replicator(
             registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
@@ -104,7 +106,7 @@ public final class Node {
     if (isCutOff()) {
       joiner.refused(Problems.UNAVAILABLE);
     } else {
-      feeds.watch(request.object(), request.feed(), joiner);
+      feeds.watch(request.object(), () -> application.newest().router().feedOf(request), joiner);
     }
   }
 

@@ -60,10 +60,37 @@ class CheckpointsIT {
   }
 
   @Test
-  void oneThatCatchesEverythingGetsTheErrorAndGivesItsOwnAnswer() {
-    Call call = Call.get("/things/a?mistake=huge&caught=yes");
+  void oneThatCatchesEverythingFailsItsRequestToo() {
+    expect(500, node.ask(Call.get("/things/a?mistake=huge&caught=yes")));
+  }
 
-    await("it is turned away", () -> node.ask(call).status() == 401);
+  @Test
+  void noAuthenticatorHandlerOrFeedMeetsWhatAStopLeftHalfChanged() {
+    Node owner = site.cluster.placement("thing", "shared").owner();
+    var messages = new AtomicInteger();
+    try (var watcher = new Watcher(owner.http(), "shared", _ -> messages.incrementAndGet())) {
+      await("it has the view", () -> messages.get() > 0);
+
+      expect(500, owner.ask(Call.get("/things/shared?mistake=halfway")));
+
+      expect(200, insist(owner, Call.get("/things/shared?mistake=inspect")));
+      expect(204, insist(owner, order("shared", "request/inspect")));
+      await("it has the new load's view", () -> messages.get() >= 2);
+      int before = messages.get();
+      expect(204, insist(owner, order("shared", "feed/inspect")));
+      await("it has the change", () -> messages.get() > before);
+      assertThat(watcher.isOpen()).isTrue();
+    }
+  }
+
+  @Test
+  void aClassWhoseInitializerOverflowedTheStackBecomesUsableAgain() {
+    // This stop brings a load in which no other test has initialized the class.
+    expect(500, node.ask(Call.get("/things/a?mistake=huge")));
+
+    expect(200, insist(node, Call.get("/things/a?mistake=initializer")));
+
+    await("it is usable", () -> node.ask(Call.get("/things/a?mistake=inspect")).status() == 200);
   }
 
   @Test

@@ -34,6 +34,8 @@ public final class Mistakes implements Application {
   @SuppressWarnings("unused")
   private static volatile byte[] garbage = {};
 
+  private static volatile boolean halfChanged;
+
   @Override
   public void define(Definition app) {
     URI service = URI.create(app.setting("payments").orElse("http://127.0.0.1:1"));
@@ -90,6 +92,13 @@ public final class Mistakes implements Application {
       case "buffer" -> {
         return String.valueOf(ByteBuffer.allocate(Integer.MAX_VALUE / 2).limit());
       }
+      case "halfway" -> {
+        halfChanged = true;
+        make("huge");
+        halfChanged = false;
+      }
+      case "initializer" -> overflowInAnInitializer();
+      case "inspect" -> make(halfChanged ? "throw" : FirstUsed.MISTAKE);
       case "halt" -> Runtime.getRuntime().halt(1);
       case "block" -> new Semaphore(0).acquireUninterruptibly();
       case "sleep" -> sleep(Duration.ofDays(1));
@@ -102,6 +111,19 @@ public final class Mistakes implements Application {
       default -> {}
     }
     return mistake;
+  }
+
+  private static void overflowInAnInitializer() {
+    halfChanged = true;
+    try {
+      make(FirstUsed.MISTAKE);
+    } catch (StackOverflowError expected) {
+      halfChanged = false;
+    }
+  }
+
+  private static final class FirstUsed {
+    static final String MISTAKE = make(halfChanged ? "overflow" : "none");
   }
 
   private static void sleep(Duration time) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public final class Blueprint {
   private final ClassLoader classLoader;
   private final long build;
 
+  /** Gives the newest load of the application. It is null where there is only ever one. */
+  private final @Nullable Supplier<Blueprint> newest;
+
   private Blueprint(Declarations declared, ClassLoader classLoader, long build) {
     constructors = new TreeMap<>(declared.constructors);
     destinations = new TreeMap<>(declared.destinations);
@@ -42,13 +46,16 @@ public final class Blueprint {
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
     this.classLoader = classLoader;
     this.build = build;
+    newest = null;
   }
 
   private Blueprint(
       Blueprint original,
       Map<String, Destination> destinations,
       @Nullable Doorkeeper doorkeeper,
-      Predicate<String> checkedState) {
+      Predicate<String> checkedState,
+      @Nullable Supplier<Blueprint> newest) {
+    this.newest = newest;
     constructors = original.constructors;
     this.destinations = destinations;
     retired = original.retired;
@@ -93,7 +100,11 @@ public final class Blueprint {
     var replaced = new TreeMap<>(destinations);
     replaced.replaceAll((_, destination) -> replacement.apply(destination));
     return new Blueprint(
-        this, replaced, doorkeeper == null ? null : new Doorkeeper(authenticator), checkedState);
+        this,
+        replaced,
+        doorkeeper == null ? null : new Doorkeeper(authenticator),
+        checkedState,
+        newest);
   }
 
   /**
@@ -101,12 +112,29 @@ public final class Blueprint {
    * that pass a test. Any thread may apply it, and its answers change as other jars start.
    */
   public Blueprint withCheckedState(Predicate<String> isChecked) {
-    return new Blueprint(this, destinations, doorkeeper, isChecked);
+    return new Blueprint(this, destinations, doorkeeper, isChecked, newest);
   }
 
   /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
   boolean isStateChecked(String name) {
     return checkedState.test(name);
+  }
+
+  /**
+   * Returns the same application, for a node that may load it afresh. Any thread may ask {@code
+   * newest}. If the application has an authenticator, {@code authenticator} takes its place.
+   */
+  public Blueprint withReloads(Supplier<Blueprint> newest, Authenticator authenticator) {
+    Doorkeeper keeper = doorkeeper == null ? null : new Doorkeeper(authenticator);
+    return new Blueprint(this, destinations, keeper, checkedState, newest);
+  }
+
+  /**
+   * Returns the newest load of the application. What its code computes may be used only if it is
+   * still the newest afterwards, because an older load's shared state may be half changed.
+   */
+  public Blueprint newest() {
+    return newest == null ? this : newest.get();
   }
 
   /** Returns the application's sample traffic, if it has any. */

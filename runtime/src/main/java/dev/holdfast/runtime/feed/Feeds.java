@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** One node's part in every feed, as an owner and as a relay. Use it only on the loop. */
 public final class Feeds {
@@ -83,9 +84,9 @@ public final class Feeds {
     return subscribers;
   }
 
-  /** Asks to watch an object's feed through this node. */
-  public void watch(ObjectAddress object, Feed<?, ?> feed, Joiner joiner) {
-    join(new Topic(object, feed.name()), new Encoding(feed, timeLimit), joiner);
+  /** Asks to watch an object's feed through this node. {@code feed} gives its newest load. */
+  public void watch(ObjectAddress object, Supplier<Feed<?, ?>> feed, Joiner joiner) {
+    join(new Topic(object, feed.get().name()), new Encoding(feed, timeLimit), joiner);
   }
 
   /** Returns whether anyone watches anything through this node. */
@@ -230,6 +231,7 @@ public final class Feeds {
       if (!movedShards.isEmpty() && movedShards.get(topic.object().shard(map))) {
         subscription.probeSoon(now);
       }
+      subscription.noticeReload();
       if (subscription.shouldProbe(now)) {
         stirred.add(topic);
       }

@@ -40,6 +40,7 @@ public final class ApplicationException extends Exception {
   }
 
   private static ApplicationException copyOf(Throwable thrown, int causesLeft) {
+    Guard.onThrown(thrown);
     String text = orElse(thrown::toString, thrown.getClass().getName());
     Throwable cause = orElse(thrown::getCause, thrown);
     var copy =

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.guard;
 
 import dev.holdfast.replication.Invariant;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,21 @@ public final class Guard {
     }
   }
 
+  private static final AtomicInteger OVERFLOWS = new AtomicInteger();
+
   private Guard() {}
+
+  /** Notes what an application's code has thrown. It is safe to call on a nearly full stack. */
+  public static void onThrown(Object thrown) {
+    if (thrown instanceof StackOverflowError) {
+      OVERFLOWS.incrementAndGet();
+    }
+  }
+
+  /** Returns a count that moves whenever an application's code overflows a stack in this JVM. */
+  public static int overflows() {
+    return OVERFLOWS.get();
+  }
 
   /** Returns what {@code code} returns. */
   public static <R extends @Nullable Object> R call(Supplier<R> code) throws ApplicationException {

@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
  * @param workersSpin whether so many turns are stuck and using a core that no more should join
  *     them. Workers ask.
  * @param allocatedBytes how much heap the calling thread has ever allocated, garbage included
- * @param heapShortages how often the heap has all but run out. Any thread may ask, in every turn.
+ * @param heapShortages how often the heap has needed all instances back, since it had all but run
+ *     out or their classes were replaced. Any thread may ask, in every turn.
  */
 public record RuntimePorts(
     Executor loop,

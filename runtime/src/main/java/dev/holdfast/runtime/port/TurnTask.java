@@ -21,4 +21,10 @@ public interface TurnTask extends Runnable {
    * for {@code proceed}: by then the next owner will know whom to blame if the heap runs out.
    */
   void onGreedy(Runnable proceed);
+
+  /**
+   * Says that the present turn's thread is wanted back. The reload that comes first must then fail
+   * the turn, since a repeat would block again. Any thread may call it.
+   */
+  default void beforeInterrupt() {}
 }

@@ -219,7 +219,7 @@ class FeedsTest {
     room.write(view, "");
     Feeds relay = room.node("roomy", room, 256 << 20);
     Reader reader = room.new Reader();
-    relay.watch(Newsroom.OBJECT, Newsroom.WORDS, reader);
+    relay.watch(Newsroom.OBJECT, () -> Newsroom.WORDS, reader);
     relay.tick();
     room.runProbes();
     room.openGate();

@@ -46,7 +46,7 @@ class HeavyViewsTest {
 
   private Newsroom.Reader join(int page) {
     var reader = room.new Reader();
-    room.relay.watch(new ObjectAddress("page", "p" + page), LETTERS, reader);
+    room.relay.watch(new ObjectAddress("page", "p" + page), () -> LETTERS, reader);
     return reader;
   }
 }

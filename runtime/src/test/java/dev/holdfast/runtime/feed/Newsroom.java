@@ -125,7 +125,7 @@ final class Newsroom implements Clock, Network {
   /** Another relay asks for the view, and is never heard of again. */
   void watchElsewhere() {
     Feeds other = node("other", this);
-    other.watch(OBJECT, WORDS, new Reader());
+    other.watch(OBJECT, () -> WORDS, new Reader());
     other.tick();
     feed.answer(probes.remove().probe);
     gate.clear();
@@ -177,7 +177,7 @@ final class Newsroom implements Clock, Network {
   /** Every page has the same words. */
   Reader join(String page) {
     var reader = new Reader();
-    relay.watch(new ObjectAddress(OBJECT.type(), page), WORDS, reader);
+    relay.watch(new ObjectAddress(OBJECT.type(), page), () -> WORDS, reader);
     return reader;
   }
 

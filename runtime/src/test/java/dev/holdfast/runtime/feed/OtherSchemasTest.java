@@ -111,7 +111,8 @@ class OtherSchemasTest {
 
   private <V, C> Reader join(Class<V> view, Class<C> change) {
     Reader reader = room.new Reader();
-    room.relay.watch(Newsroom.OBJECT, Feed.json("board", view, change, (it, _) -> it), reader);
+    Feed<?, ?> board = Feed.json("board", view, change, (it, _) -> it);
+    room.relay.watch(Newsroom.OBJECT, () -> board, reader);
     return reader;
   }
 

@@ -78,7 +78,7 @@ class StaleCopiesTest {
         Feed.binary(
             "words", String.class, String.class, view -> new JsonCopy<>(view, String::concat));
     var reader = room.new Reader();
-    room.relay.watch(Newsroom.OBJECT, isBinary ? binary : Newsroom.WORDS, reader);
+    room.relay.watch(Newsroom.OBJECT, () -> isBinary ? binary : Newsroom.WORDS, reader);
     room.run(30);
     assertThat(reader.read()).contains("'view'");
 
@@ -95,8 +95,8 @@ class StaleCopiesTest {
   void whatACopyHoldsAndDoesNotShowIsReplacedToo() {
     room.write("a");
     var reader = room.new Reader();
-    room.relay.watch(
-        Newsroom.OBJECT, Feed.binary("words", String.class, String.class, Shy::new), reader);
+    Feed<?, ?> shy = Feed.binary("words", String.class, String.class, Shy::new);
+    room.relay.watch(Newsroom.OBJECT, () -> shy, reader);
     room.run(30);
     assertThat(reader.read()).isEqualTo("nothing");
 

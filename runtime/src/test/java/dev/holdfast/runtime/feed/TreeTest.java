@@ -134,7 +134,7 @@ class TreeTest {
 
   private Reader join(NodeId relay) {
     Reader reader = room.new Reader();
-    relays.get(relay).watch(Newsroom.OBJECT, Newsroom.WORDS, reader);
+    relays.get(relay).watch(Newsroom.OBJECT, () -> Newsroom.WORDS, reader);
     return reader;
   }
 

@@ -44,6 +44,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
@@ -118,6 +119,7 @@ public final class Rig implements Clock {
   public Site outsider;
 
   private final Blueprint application;
+  private Blueprint newestLoad;
   private final Limits limits;
   private final Random random = new Random(1);
   private final List<Function<Thing, Object>> scripts = new ArrayList<>();
@@ -167,8 +169,10 @@ public final class Rig implements Clock {
   private Rig(Limits limits, Destination destination, int shardCount) {
     this.shardCount = shardCount;
     this.limits = limits;
+    newestLoad = Blueprint.of(app -> define(app, true).destination(destination), Map.of());
     application =
-        Blueprint.of(app -> define(app, true).destination(destination), Map.of())
+        newestLoad
+            .withReloads(() -> newestLoad, _ -> Optional.empty())
             .withCheckedState(_ -> isStateChecked);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
@@ -297,6 +301,11 @@ public final class Rig implements Clock {
     sites.remove(outsider);
     outsider = new Site("outsider", outsider.self.run() + 1);
     outsider.map.learn(record);
+  }
+
+  /** Replaces the load of the application with another, as a node does before it stops code. */
+  public void reload() {
+    newestLoad = newestLoad.withCheckedState(_ -> isStateChecked);
   }
 
   /** Restarts {@code b} with a jar that has a further destination, and gives it the shard. */

@@ -7,6 +7,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 
@@ -70,13 +71,23 @@ final class Authentication {
   }
 
   private void askAboutOldest() {
-    for (Routed verdict : Verdicts.onFirstOf(waiting.stream(), this::ask)) {
+    Verdicts.Trip trip = Verdicts.tripFor(waiting.stream(), this::ask);
+    for (Iterator<Routed> verdicts = trip.verdicts().iterator(); verdicts.hasNext(); ) {
+      Routed verdict = verdicts.next();
       Exchange exchange = waiting.remove().exchange;
-      if (verdict instanceof Routed.Refused refused) {
-        exchange.respond(refused.response());
+      if (verdicts.hasNext() || trip.settled().isDone()) {
+        passOn(exchange, verdict);
       } else {
-        HttpThread.serve(it -> next.accept(it, verdict), exchange);
+        var _ = trip.settled().thenRunAsync(() -> passOn(exchange, verdict), loop);
       }
+    }
+  }
+
+  private void passOn(Exchange exchange, Routed verdict) {
+    if (verdict instanceof Routed.Refused refused) {
+      exchange.respond(refused.response());
+    } else {
+      HttpThread.serve(it -> next.accept(it, verdict), exchange);
     }
   }
 

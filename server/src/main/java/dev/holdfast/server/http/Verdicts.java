@@ -1,5 +1,7 @@
 package dev.holdfast.server.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.turn.HelperThread;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -19,6 +22,14 @@ public final class Verdicts {
 
   private static final int BATCH_MAX = 256;
 
+  /**
+   * The verdicts of one trip.
+   *
+   * @param settled completes once the last of them may be told to its client. A call that is paused
+   *     may have shared state half changed, so its client must not yet take it for over.
+   */
+  record Trip(List<Routed> verdicts, CompletableFuture<Void> settled) {}
+
   private Verdicts() {}
 
   /**
@@ -26,21 +37,36 @@ public final class Verdicts {
    * caller on whom the authenticator gets stuck is refused.
    */
   public static <C> List<Routed> onFirstOf(Stream<C> callers, Function<C, Routed> ask) {
-    List<C> batch = callers.limit(BATCH_MAX).toList();
-    var verdicts = new ConcurrentLinkedQueue<Routed>();
-    Outcome outcome = HelperThread.run(() -> judge(batch, ask, verdicts));
-    var reached = new ArrayList<>(verdicts);
-    if (outcome == Outcome.LATE && reached.size() < batch.size()) {
-      reached.add(new Routed.Refused(Problems.NODE_FAILED));
-    }
-    return reached;
+    return tripFor(callers, ask).verdicts;
   }
 
-  private static <C> void judge(List<C> batch, Function<C, Routed> ask, Queue<Routed> verdicts) {
+  static <C> Trip tripFor(Stream<C> callers, Function<C, Routed> ask) {
+    var batch = new ConcurrentLinkedQueue<>(callers.limit(BATCH_MAX).toList());
+    int size = batch.size();
+    var verdicts = new ConcurrentLinkedQueue<Routed>();
+    var settled = new CompletableFuture<Void>();
+    Outcome outcome =
+        HelperThread.run(() -> {
+          judge(batch, ask, verdicts);
+          settled.complete(null);
+        });
+    batch.clear(); // A helper that is left behind must not keep other callers' bodies in memory.
+    var reached = new ArrayList<>(verdicts);
+    if (outcome != Outcome.ENDED && reached.size() < size) {
+      reached.add(new Routed.Refused(Problems.NODE_FAILED));
+    }
+    return new Trip(reached, outcome == Outcome.PAUSED ? settled : completedFuture(null));
+  }
+
+  private static <C> void judge(Queue<C> batch, Function<C, Routed> ask, Queue<Routed> verdicts) {
     long beganAtNanos = System.nanoTime();
-    for (C caller : batch) {
-      verdicts.add(ask.apply(caller));
-      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS || HelperThread.isStopped()) {
+    for (C caller = batch.poll(); caller != null; caller = batch.poll()) {
+      Routed verdict = ask.apply(caller);
+      if (HelperThread.isStopped()) {
+        return; // The thread that waits refuses this caller.
+      }
+      verdicts.add(verdict);
+      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS) {
         return;
       }
     }

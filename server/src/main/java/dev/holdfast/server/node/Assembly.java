@@ -42,6 +42,7 @@ import dev.holdfast.server.process.HeapReserve;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
+import dev.holdfast.server.turn.ApplicationLoader;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
@@ -286,10 +287,10 @@ final class Assembly {
         random,
         keep(new HttpCalls(loop, sockets).preparedFor(blueprint.destinations())),
         metrics,
-        new FeedTimeLimit(),
+        new FeedTimeLimit(blueprint::newest),
         workers::areSpinning,
         ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
-        HeapReserve.INSTANCE::shortages);
+        () -> HeapReserve.INSTANCE.shortages() + ApplicationLoader.retirements());
   }
 
   private <T extends AutoCloseable> T keep(T part) {

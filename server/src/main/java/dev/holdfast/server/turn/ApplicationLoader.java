@@ -1,9 +1,8 @@
 package dev.holdfast.server.turn;
 
-import dev.holdfast.server.turn.FragileMethods.Throw;
+import dev.holdfast.server.process.Halt;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.StackWalker.StackFrame;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -11,9 +10,13 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.Enumeration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * Loads an application's classes and its libraries' with {@link Checkpoints} in their loops and
  * before their arrays, because Java has no other way to stop a thread. This contains mistakes. It
  * is no sandbox: native code and a class loader of the application's own get past it.
+ *
+ * <p>Code that is stopped may leave anything that these classes can reach half changed. So it first
+ * waits here until the {@link Reloader} has retired this loader, and put another in its place.
  */
 public final class ApplicationLoader extends URLClassLoader {
   private static final Logger log = LoggerFactory.getLogger(ApplicationLoader.class);
@@ -29,32 +35,82 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  private final Map<String, FragileMethods> fragileMethodsByClass = new ConcurrentHashMap<>();
+  /** Waits of a second are counted, so that a pause of the whole process uses up only one. */
+  private static final int WAITS_FOR_RETIREMENT_MAX = 60;
+
+  private static final AtomicInteger RETIREMENTS = new AtomicInteger();
+
+  /** All loads share it, so they read the same open jars even if an upgrade replaces the files. */
+  private final URLClassLoader files;
+
+  private final CountDownLatch stopWanted = new CountDownLatch(1);
+  private final CountDownLatch retired = new CountDownLatch(1);
 
   public ApplicationLoader(URL jar, ClassLoader parent) {
-    super("application", new URL[] {jar}, parent);
+    this(new URLClassLoader(new URL[] {jar}, null), parent);
   }
 
-  static boolean hasLoaded(StackFrame frame) {
-    return frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader;
+  private ApplicationLoader(URLClassLoader files, ClassLoader parent) {
+    super("application", files.getURLs(), parent);
+    this.files = files;
+  }
+
+  /** Returns how many loaders this process has retired. */
+  public static int retirements() {
+    return RETIREMENTS.get();
+  }
+
+  /** Returns a loader of the same code that has loaded nothing yet. */
+  ApplicationLoader successor() {
+    return new ApplicationLoader(files, getParent());
+  }
+
+  /** Returns whether some code of this loader's waits to be stopped, or comes to within a time. */
+  boolean awaitStop(Duration patience) throws InterruptedException {
+    return stopWanted.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Declares that nothing which these classes compute from now on is used. */
+  void retire() {
+    RETIREMENTS.incrementAndGet();
+    retired.countDown();
+  }
+
+  boolean isRetired() {
+    return retired.getCount() == 0;
+  }
+
+  /** Asks for a reload, and waits for it. If none can be had, only a restart ends the caller. */
+  void awaitRetirement() {
+    stopWanted.countDown();
+    for (int waits = 0; !isRetired(); ) {
+      try {
+        if (!retired.await(1, TimeUnit.SECONDS) && ++waits == WAITS_FOR_RETIREMENT_MAX) {
+          haltProcess(new IllegalStateException("this code waits to be stopped"));
+        }
+      } catch (InterruptedException _) {
+        // The interrupt was meant to end the code, which the throw after this wait does.
+      }
+    }
   }
 
   /**
-   * Returns whether a frame's method must be spared such a throw.
-   *
-   * @param shared whether the objects that it works on outlive a throw
+   * A rehearsal's thread would confine the halt, but it shares these classes with the real node.
    */
-  static boolean isFragile(StackFrame frame, Throw kind, boolean shared) {
-    FragileMethods methods =
-        frame.getDeclaringClass().getClassLoader() instanceof ApplicationLoader loader
-            ? loader.fragileMethodsByClass.get(frame.getClassName())
-            : null;
-    if (methods != null) {
-      return methods.includes(frame, kind, shared);
-    }
-    // Holdfast's own code expects any throw from an application's.
-    boolean ours = !hasLoaded(frame) && frame.getClassName().startsWith("dev.holdfast.");
-    return !ours && FragileMethods.includesUnchanged(frame, kind);
+  private static void haltProcess(Exception where) {
+    Thread.ofPlatform()
+        .inheritInheritableThreadLocals(false)
+        .start(() -> Halt.because("the application could not be reloaded for a minute", where));
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    return files.findResource(name);
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    return files.findResources(name);
   }
 
   @Override
@@ -67,12 +123,7 @@ public final class ApplicationLoader extends URLClassLoader {
       URLConnection connection = file.openConnection();
       byte[] rewritten;
       try (InputStream in = connection.getInputStream()) {
-        byte[] original = in.readAllBytes();
-        rewritten = new Rewriter(original).rewritten();
-        fragileMethodsByClass.put(name, FragileMethods.of(original));
-      } catch (IllegalArgumentException e) {
-        log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);
-        return super.findClass(name);
+        rewritten = withCheckpoints(name, in.readAllBytes());
       }
       CodeSource source =
           connection instanceof JarURLConnection jar
@@ -81,6 +132,15 @@ public final class ApplicationLoader extends URLClassLoader {
       return defineClass(name, rewritten, 0, rewritten.length, source);
     } catch (IOException | URISyntaxException e) {
       throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  private static byte[] withCheckpoints(String name, byte[] original) {
+    try {
+      return new Rewriter(original).rewritten();
+    } catch (IllegalArgumentException e) {
+      log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);
+      return original;
     }
   }
 

@@ -1,12 +1,8 @@
 package dev.holdfast.server.turn;
 
 import com.sun.management.ThreadMXBean;
-import dev.holdfast.runtime.app.Doorkeeper;
-import dev.holdfast.server.turn.FragileMethods.Throw;
-import java.lang.StackWalker.StackFrame;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that acts at the {@link Checkpoints} in an application's code. */
@@ -29,7 +25,13 @@ abstract class CheckedThread extends Thread {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-  private @Nullable Aborted aborted;
+  private final int retirementsAtBirth = ApplicationLoader.retirements();
+
+  /** The newest load whose code it may be running. */
+  private volatile @Nullable ApplicationLoader entered;
+
+  /** Why it was stopped, once it has been. */
+  private @Nullable String stoppedFor;
 
   CheckedThread(Runnable work, String name) {
     super(work, name);
@@ -40,42 +42,72 @@ abstract class CheckedThread extends Thread {
 
   abstract void beforeAllocating(long bytes);
 
-  /** Whether it has been stopped. Its thread-locals may be half changed, so it must retire. */
-  final boolean hasAborted() {
-    return aborted != null;
-  }
+  /** Called on this thread before it waits for a reload. */
+  void beforeAwaitingReload() {}
 
-  /** Returns what a checkpoint throws. */
-  final Aborted abort(String why) {
-    aborted = new Aborted(why);
-    return aborted;
-  }
-
-  /** Code that ran because of a stop could let other threads at what is half changed. */
-  final void beforeCatching() {
-    if (aborted != null && !isSpared(Throw.STOP)) {
-      throw aborted;
+  /** Call it on this thread. Libraries find classes through it, and must find their own load's. */
+  final void enter(ApplicationLoader loader) {
+    if (entered != loader) {
+      entered = loader;
+      setContextClassLoader(loader);
     }
   }
 
-  /** Whether a throw from here could leave a class unusable, or shared state half changed. */
-  static boolean isSpared(Throw kind) {
-    List<StackFrame> outermostFirst = STACK.walk(Stream::toList).reversed();
-    boolean shared = outermostFirst.stream().anyMatch(CheckedThread::authenticates);
-    return outermostFirst.stream().anyMatch(CheckedThread::initializesClass)
-        || outermostFirst.stream()
-            .dropWhile(frame -> !ApplicationLoader.hasLoaded(frame))
-            .anyMatch(frame -> ApplicationLoader.isFragile(frame, kind, shared));
+  /**
+   * Has the load that this thread is running replaced, and waits for that. Call it before an
+   * interrupt, which may end a wait in the middle of a change.
+   */
+  final void retireItsLoad() {
+    ApplicationLoader loader = entered;
+    if (loader != null) {
+      loader.awaitRetirement();
+    }
   }
 
-  /** An object or a feed's copy is dropped once it has thrown, but an authenticator is not. */
-  private static boolean authenticates(StackFrame frame) {
-    return frame.getDeclaringClass() == Doorkeeper.class;
+  final boolean hasAborted() {
+    return stoppedFor != null;
   }
 
-  /** A class whose initializer throws could never be used again. */
-  private static boolean initializesClass(StackFrame frame) {
-    return frame.getMethodName().equals(INITIALIZER);
+  /** Whether its thread-locals may be half changed, or keep a retired load's classes in memory. */
+  final boolean mustRetire() {
+    return hasAborted() || retirementsAtBirth != ApplicationLoader.retirements();
+  }
+
+  /**
+   * Waits until the classes that this thread is running have been replaced, and then throws. Until
+   * then other threads see only a pause, and afterwards nothing that they see there is used.
+   *
+   * <p>Within a class's initializer it returns instead. That class may be the JDK's, which would
+   * stay unusable, or build a large table, which would fail in every load.
+   */
+  final void abort(String why) {
+    if (STACK.walk(frames -> frames.anyMatch(it -> it.getMethodName().equals(INITIALIZER)))) {
+      return;
+    }
+    stoppedFor = why;
+    for (ApplicationLoader loader : loadersInUse()) {
+      beforeAwaitingReload();
+      loader.awaitRetirement();
+    }
+    throw new Aborted(why);
+  }
+
+  /** Code that caught a stop could go on for ever, or go on to fill the heap. */
+  final void beforeCatching() {
+    if (stoppedFor != null) {
+      abort(stoppedFor);
+    }
+  }
+
+  private static List<ApplicationLoader> loadersInUse() {
+    return STACK.walk(frames ->
+        frames
+            .map(it -> it.getDeclaringClass().getClassLoader())
+            .filter(ApplicationLoader.class::isInstance)
+            .map(ApplicationLoader.class::cast)
+            .filter(it -> !it.isRetired())
+            .distinct()
+            .toList());
   }
 
   /** An {@code Error}, so that code which catches exceptions lets it pass. */

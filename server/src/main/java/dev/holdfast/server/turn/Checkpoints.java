@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.runtime.guard.Guard;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +36,8 @@ public final class Checkpoints {
   }
 
   /** Comes first in each {@code catch}, and in what closes the resources of a {@code try}. */
-  public static void beforeCatching() {
+  public static void beforeCatching(Object thrown) {
+    Guard.onThrown(thrown);
     if (Thread.currentThread() instanceof CheckedThread thread) {
       thread.beforeCatching();
     }

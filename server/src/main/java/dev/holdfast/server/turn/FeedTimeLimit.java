@@ -24,7 +24,14 @@ public final class FeedTimeLimit implements TimeLimit {
   /** Each entry is of a feed that has been watched, and goes half a minute after its call ends. */
   private final Map<Feed, Call<?>> late = new ConcurrentHashMap<>();
 
+  private final Runnable enterLoad;
+
   private record Feed(ObjectAddress object, String name) {}
+
+  /** {@code enterLoad} tells a helper which load must be replaced before it is interrupted. */
+  public FeedTimeLimit(Runnable enterLoad) {
+    this.enterLoad = enterLoad;
+  }
 
   @Override
   public <R> R call(ObjectAddress object, String name, Supplier<R> code)
@@ -34,12 +41,16 @@ public final class FeedTimeLimit implements TimeLimit {
       late.values().removeIf(Call::isForgiven);
     }
     if (!late.containsKey(feed)) {
-      var call = new Call<>(code);
+      var call =
+          new Call<R>(() -> {
+            enterLoad.run();
+            return code.get();
+          });
       switch (HelperThread.run(call)) {
         case ENDED -> {
           return call.result();
         }
-        case LATE, OUT_OF_MEMORY -> late.put(feed, call);
+        case LATE, OUT_OF_MEMORY, PAUSED -> late.put(feed, call);
       }
     }
     throw ApplicationException.of(

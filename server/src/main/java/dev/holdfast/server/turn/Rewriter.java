@@ -2,6 +2,7 @@ package dev.holdfast.server.turn;
 
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -44,6 +45,7 @@ import java.util.regex.Pattern;
 final class Rewriter {
   private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
   private static final MethodTypeDesc TAKES_BYTES = MethodTypeDesc.of(CD_void, CD_long);
+  private static final MethodTypeDesc TAKES_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
 
   /** An array's header, and the reference to it. */
   private static final double ROW_BYTES = 24;
@@ -117,8 +119,10 @@ final class Rewriter {
     boolean catching = false;
     for (CodeElement element : code) {
       // A stack map knows an object that is not yet constructed by the label of its instruction.
-      if (catching && element instanceof Instruction it && it.opcode() != Opcode.NEW) {
-        out.invokestatic(CHECKPOINTS, "beforeCatching", MTD_void);
+      if (catching && element instanceof Instruction first) {
+        if (first.opcode() != Opcode.NEW) {
+          out.dup().invokestatic(CHECKPOINTS, "beforeCatching", TAKES_OBJECT);
+        }
         catching = false;
       }
       switch (element) {
@@ -153,7 +157,9 @@ final class Rewriter {
         .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
   }
 
-  /** A {@code finally} is left out. It may guard itself, and no stop comes within its method. */
+  /**
+   * A {@code finally} is left out. It may guard itself, and it frees those who wait for its lock.
+   */
   private static Set<Label> catchesOf(CodeModel code) {
     var catches = new HashSet<Label>();
     code.exceptionHandlers().forEach(it -> catches.add(it.handler()));

@@ -1,15 +1,13 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.server.process.HeapReserve;
-import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Semaphore;
 
 /**
- * The thread of a {@link HelperThread}. Its task throws at its next {@linkplain Checkpoints
- * checkpoint} once it has been given up, or if it is about to exhaust the heap. {@linkplain
- * FragileMethods Some code} is not stopped. Where the heap has no room for it, it gets an {@code
- * OutOfMemoryError}, as it would in any JVM. Under a lock it is left to go on, even if that costs
- * the node a restart: a throw would hand its state to the next caller half changed.
+ * The thread of a {@link HelperThread}. Its task is {@linkplain #abort stopped} at its next
+ * {@linkplain Checkpoints checkpoint} once it has been given up, or if it is about to exhaust the
+ * heap.
  */
 final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;
@@ -26,14 +24,22 @@ final class StoppableThread extends CheckedThread {
   /** Most of a heap's use may be garbage, so above this a collection has to tell. */
   private static final long USED_BYTES_MAX = HEAP_BYTES / 32 * 25;
 
-  /** The collector and the node's own work need the rest. */
-  private static final long FULL_BYTES = HEAP_BYTES / 8 * 7;
+  /** So many tasks may wait for one reload while their callers go on without them. */
+  private static final int PAUSED_MAX = 1024;
+
+  /** A task takes one more place for each such share that it may hold of a 16th of the heap. */
+  private static final long PLACE_BYTES = HEAP_BYTES / 16 / PAUSED_MAX;
+
+  private static final Semaphore PLACES_TO_PAUSE = new Semaphore(PAUSED_MAX);
 
   /** After this many ever larger allocations, a task is taken to be doubling a buffer. */
   private static final int GROWTHS_MAX = 4;
 
   private volatile boolean givenUp;
-  private boolean outOfMemory;
+  private volatile boolean unawaited;
+  private Runnable onPause = () -> {};
+  private int places;
+  private long allocatedAtStart;
   private int untilReading;
   private int stride;
   private long allocatedAtReading;
@@ -46,9 +52,13 @@ final class StoppableThread extends CheckedThread {
     super(work, name);
   }
 
-  /** Runs a task on this thread, and returns whether it was stopped to save the heap. */
-  boolean runMetered(Runnable task) {
-    outOfMemory = false;
+  /**
+   * Runs a task on this thread.
+   *
+   * @param onPause is told if the task waits to be stopped, and its caller may go on meanwhile
+   */
+  void runMetered(Runnable task, Runnable onPause) {
+    this.onPause = onPause;
     stride = STRIDE_MIN;
     untilReading = STRIDE_MIN;
     leastUsedBytes = HEAP_BYTES;
@@ -56,8 +66,11 @@ final class StoppableThread extends CheckedThread {
     growths = 0;
     allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
     allocatedAtCollection = allocatedAtReading;
+    allocatedAtStart = allocatedAtReading;
     task.run();
-    return outOfMemory;
+    if (places > 0) {
+      PLACES_TO_PAUSE.release(places);
+    }
   }
 
   /** Any thread may call it. */
@@ -65,9 +78,24 @@ final class StoppableThread extends CheckedThread {
     givenUp = true;
   }
 
-  /** Whether a checkpoint has thrown, even if the task has caught that. */
-  boolean hasThrown() {
-    return hasAborted() || outOfMemory;
+  /** Notes that the caller has ceased to wait. Any thread may call it. */
+  void markUnawaited() {
+    unawaited = true;
+  }
+
+  /** Whether anything more that the task computes would be in vain. */
+  boolean isOver() {
+    return hasAborted() || unawaited;
+  }
+
+  /** Without a place the caller goes on waiting, and so starts no more such tasks. */
+  @Override
+  void beforeAwaitingReload() {
+    long needed = 1 + (allocatedAtReading - allocatedAtStart) / PLACE_BYTES;
+    if (places == 0 && needed <= PAUSED_MAX && PLACES_TO_PAUSE.tryAcquire((int) needed)) {
+      places = (int) needed;
+      onPause.run();
+    }
   }
 
   @Override
@@ -80,7 +108,8 @@ final class StoppableThread extends CheckedThread {
   @Override
   void beforeAllocating(long bytes) {
     if (bytes > ARRAY_BYTES_MAX) {
-      saveHeap(bytes, "It asks for " + bytes + " bytes, which is over an eighth of the heap.");
+      allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
+      abort("It asks for " + bytes + " bytes, which is over an eighth of the heap.");
     }
     if (bytes >= LARGE_BYTES || --untilReading <= 0) {
       read(bytes);
@@ -92,15 +121,13 @@ final class StoppableThread extends CheckedThread {
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;
     allocatedAtReading = allocated;
-    if (givenUp && !isSpared(Throw.STOP)) {
-      throw abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
+    if (givenUp) {
+      abort("It has taken longer than " + HelperThread.PATIENCE.toSeconds() + " s.");
     }
     if (keepsGrowing(stepBytes)) {
-      // The step may be garbage, or the last. That guess is no ground for an error that is
-      // swallowed.
-      saveHeap(askedBytes, "It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
+      abort("It keeps growing a buffer, which has reached " + stepBytes + " bytes.");
     } else if (fillsHeap(allocated, askedBytes)) {
-      saveHeap(askedBytes, "It is filling the heap.");
+      abort("It is filling the heap.");
     }
     if (givenUp) {
       untilReading = STRIDE_MAX; // Walking the stack is dear.
@@ -150,32 +177,5 @@ final class StoppableThread extends CheckedThread {
 
   private static long usedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-  }
-
-  /**
-   * Code that is spared a stop may swallow the error and go on with old data, so it gets none while
-   * there is room for what it needs next.
-   */
-  private void saveHeap(long neededBytes, String why) {
-    if (!isSpared(Throw.STOP)) {
-      outOfMemory = true;
-      throw abort(why);
-    }
-    if (!isSpared(Throw.ERROR) && lacksRoomFor(neededBytes)) {
-      outOfMemory = true;
-      throw new OutOfMemoryError(why);
-    }
-  }
-
-  private static boolean lacksRoomFor(long bytes) {
-    long keptBytesMax = FULL_BYTES - bytes;
-    if (keptBytesMax < 0) {
-      return true;
-    }
-    if (usedBytes() <= keptBytesMax) {
-      return false;
-    }
-    System.gc();
-    return keptBytes() > keptBytesMax;
   }
 }

@@ -1,7 +1,6 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.runtime.port.TurnTask;
-import dev.holdfast.server.turn.FragileMethods.Throw;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,11 +49,12 @@ final class TurnThread extends CheckedThread {
     metered = null;
   }
 
-  /** Has the present task throw, whether it waits or loops. Any thread may call it. */
+  /** Has the present task throw, whether it waits or loops. The caller waits for a reload. */
   void stopTask() {
     stopped = true;
     // Only a hint, for a loop that waits each time round and would take long to count down.
     untilReading = 0;
+    retireItsLoad();
     // A class whose initializer was interrupted could fail every other object from then on.
     if (Arrays.stream(getStackTrace()).noneMatch(it -> it.getMethodName().equals(INITIALIZER))) {
       interrupt();
@@ -75,10 +75,15 @@ final class TurnThread extends CheckedThread {
     }
   }
 
+  @Override
+  void beforeAwaitingReload() {
+    beforePause.run();
+  }
+
   private void check(long comingBytes) {
     untilReading = 0;
-    if (stopped && !isSpared(Throw.STOP)) {
-      throw abort("Its turn has been given up.");
+    if (stopped) {
+      abort("Its turn has been given up.");
     }
     long allocated = METER.getCurrentThreadAllocatedBytes();
     long stepBytes = allocated - allocatedAtReading;

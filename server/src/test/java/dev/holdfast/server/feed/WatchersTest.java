@@ -385,7 +385,7 @@ class WatchersTest {
             (probe, reply) -> reply.accept(sign.answer(probe)),
             256 << 20,
             1,
-            new FeedTimeLimit());
+            new FeedTimeLimit(() -> {}));
     sign =
         new ObjectFeed<>(
             OBJECT,
@@ -403,7 +403,7 @@ class WatchersTest {
             sockets,
             doorkeeper,
             Duration.ofSeconds(4),
-            (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), SIGN, joiner)));
+            (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), () -> SIGN, joiner)));
     opened.push(watchers);
     server =
         new HttpServer(

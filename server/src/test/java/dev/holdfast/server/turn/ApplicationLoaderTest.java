@@ -3,15 +3,8 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.holdfast.runtime.app.Doorkeeper;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ObjectRequest;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
@@ -25,22 +18,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
 import java.util.stream.IntStream;
@@ -85,8 +68,8 @@ class ApplicationLoaderTest {
     var _ =
         HelperThread.run(() -> {
           waiter.interrupt();
-          while (!Thread.interrupted()) {
-            LockSupport.park();
+          while (!HelperThread.isStopped()) {
+            LockSupport.parkNanos(1_000_000);
           }
           thrown.complete(catchThrowable(() -> code.accept("unlocked")));
         });
@@ -96,63 +79,16 @@ class ApplicationLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "method",
-        "block",
-        "lock",
-        "wrapper",
-        "semaphore",
-        "collection",
-        "flag",
-        "permit",
-        "compute",
-        "copyOnWrite",
-        "future",
-        "caught",
-        "caughtBelow"
-      })
-  void codeThatHoldsALockIsNotStoppedHalfWay(String lock) throws Exception {
-    assertThat(failureOnceGivenUp(load(Careful.class), "unlocked")).hasMessageContaining("longer");
-    assertThat(failureOnceGivenUp(load(Careful.class), lock)).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"cleared", "replaced", "made", "local"})
-  void anAuthenticatorThatRefillsItsFieldIsNotStoppedHalfWay(String way) throws Exception {
-    Consumer<String> code = load(Careful.class);
-
-    authenticateOnceGivenUp(code, way);
-
-    code.accept("check");
-    assertThat(failureOnceGivenUp(code, way)).as("as a feed").hasMessageContaining("longer");
-  }
-
-  @Test
-  void codeThatRefillsAStaticFieldIsNotStoppedHalfWay() throws Exception {
-    assertThat(failureOnceGivenUp(load(Careful.class), "static")).isNull();
-  }
-
-  @Test
-  void aHugeArrayIsRefusedUnderACatchOfEverything() throws Exception {
-    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderACatch"))
-        .hasMessage("caught")
-        .hasCauseInstanceOf(OutOfMemoryError.class);
-  }
-
-  @Test
-  void theFlagsOfAStreamAreNotTakenForALock() throws Exception {
-    Consumer<String> code = load(Careful.class);
-    code.accept("becomeGreedy");
-
-    assertThat(failureOnAHelper(code, "try:flatMap")).hasCauseInstanceOf(OutOfMemoryError.class);
+  @ValueSource(strings = {"huge", "large", "hugeUnderACatch", "largeUnderACatch", "hugeUnderALock"})
+  void anArrayOfOverAnEighthOfTheHeapIsRefusedWhereverItIsAskedFor(String work) throws Exception {
+    assertThat(failureOnAHelper(load(Careful.class), work)).hasMessageContaining("an eighth");
   }
 
   @Test
   void aHugeArrayIsRefusedUnderAFinallyWhichRuns() throws Exception {
     Consumer<String> code = load(Careful.class);
 
-    assertThat(failureOnAHelper(code, "hugeUnderAFinally")).isInstanceOf(OutOfMemoryError.class);
+    assertThat(failureOnAHelper(code, "hugeUnderAFinally")).hasMessageContaining("an eighth");
 
     code.accept("checkNoneIsRunning");
   }
@@ -161,10 +97,12 @@ class ApplicationLoaderTest {
   @CsvSource({
     "hoard, It is filling the heap.",
     "halves, It asks for",
-    "garbage, finished",
-    "fits, finished"
+    "append, It keeps growing a buffer",
+    "garbage, It asks for",
+    "fits, It keeps growing a buffer",
+    "modest, finished"
   })
-  void aCatchOfEverythingGetsAnErrorOnlyWhereTheHeapWouldRunOut(String work, String outcome)
+  void underALockAndACatchOfEverythingOnlyGreedyCodeIsStopped(String work, String outcome)
       throws Exception {
     Process process = greedy(work);
 
@@ -172,18 +110,6 @@ class ApplicationLoaderTest {
       assertThat(output.readAllAsString()).contains("outcome: " + outcome);
     }
     assertThat(process.waitFor()).isZero();
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aCatchOfEverythingGetsAnErrorForABufferThatDoublesWithoutEnd() throws Exception {
-    Process process = greedy("append");
-
-    try (var output = process.inputReader()) {
-      assertThat(output.readAllAsString()).as("the known bug").doesNotContain("outcome: It");
-    }
-    assertThat(process.waitFor()).isNotZero();
-    Assumptions.abort("known bug: journal/bugs/a-catch-shielded-a-greedy-authenticator.md");
   }
 
   private static Process greedy(String work) throws IOException {
@@ -213,52 +139,6 @@ class ApplicationLoaderTest {
   }
 
   @Test
-  void aCatchOfEverythingGetsNoErrorForAnArrayThatFits() throws Exception {
-    assertThat(failureOnAHelper(load(Careful.class), "large")).hasMessageContaining("an eighth");
-    assertThat(failureOnAHelper(load(Careful.class), "largeUnderACatch")).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "method",
-        "block",
-        "lock",
-        "wrapper",
-        "semaphore",
-        "collection",
-        "flag",
-        "field",
-        "permit",
-        "compute",
-        "copyOnWrite",
-        "caught",
-        "wrapped",
-        "static"
-      })
-  void aCatchOfEverythingAroundALockLetsNoErrorLeaveItHalfWay(String lock) throws Exception {
-    Consumer<String> code = load(Careful.class);
-    code.accept("becomeGreedy");
-
-    assertThat(failureOnAHelper(code, "try:unlocked")).hasCauseInstanceOf(OutOfMemoryError.class);
-    assertThat(failureOnAHelper(code, "try:" + lock)).isNull();
-
-    code.accept(lock.equals("static") ? "checkStatic" : "check");
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void anErrorReleasesNoLockOverWhatIsHalfChanged() throws Exception {
-    Consumer<String> code = load(Careful.class);
-    code.accept("becomeGreedy");
-
-    assertThat(failureOnAHelper(code, "hidden"))
-        .as("the known bug is gone")
-        .isInstanceOf(OutOfMemoryError.class);
-    Assumptions.abort("known bug: journal/bugs/a-catch-shielded-a-greedy-authenticator.md");
-  }
-
-  @Test
   void codeWithinAFlatMapIsStillStopped() throws Exception {
     assertThat(failureOnceGivenUp(load(Careful.class), "flatMap")).hasMessageContaining("longer");
   }
@@ -270,13 +150,6 @@ class ApplicationLoaderTest {
     assertThat(failureOnceGivenUp(code, "wrapped")).hasMessageContaining("longer");
 
     code.accept("checkUnlessBusy");
-  }
-
-  @Test
-  void aHugeArrayIsNotRefusedUnderALock() throws Exception {
-    // The checkpoint is called by hand, since the array would really be made.
-    assertThat(failureOnAHelper(load(Careful.class), "huge")).hasMessageContaining("an eighth");
-    assertThat(failureOnAHelper(load(Careful.class), "hugeUnderALock")).isNull();
   }
 
   @Test
@@ -310,20 +183,6 @@ class ApplicationLoaderTest {
     thread.join();
 
     assertThat(largestBytes).hasValue(8_000);
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void codeThatIsStoppedLeavesNothingHalfChanged() throws Exception {
-    Consumer<String> code = load(Careful.class);
-    code.accept("unlocked");
-
-    authenticateOnceGivenUp(code, "unlocked");
-
-    assertThat(catchThrowable(() -> code.accept("check")))
-        .as("the known bug is gone")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("known bug: journal/bugs/stopped-half-way.md");
   }
 
   @ParameterizedTest
@@ -427,25 +286,13 @@ class ApplicationLoaderTest {
     return failureOf(() -> code.accept(work), true);
   }
 
-  private static void authenticateOnceGivenUp(Consumer<String> code, String work) throws Exception {
-    var doorkeeper =
-        new Doorkeeper(_ -> {
-          code.accept(work);
-          return Optional.empty();
-        });
-    var read =
-        new ObjectRequest(new ObjectAddress("thing", "x"), "GET", "/", new byte[0], null, false);
-    var routed = new Routed.ToObject(read);
-    assertThat(failureOf(() -> doorkeeper.admit(routed, "GET", "/", _ -> null), true)).isNull();
-  }
-
   private static @Nullable Throwable failureOf(ThrowingCallable code, boolean givenUp)
       throws Exception {
     var thrown = new CompletableFuture<@Nullable Throwable>();
     Runnable task = () -> thrown.complete(catchThrowable(code));
     var helper =
         new StoppableThread(
-            () -> ((StoppableThread) Thread.currentThread()).runMetered(task), "helper");
+            () -> ((StoppableThread) Thread.currentThread()).runMetered(task, () -> {}), "helper");
     if (givenUp) {
       helper.giveUp();
     }
@@ -457,13 +304,14 @@ class ApplicationLoaderTest {
   private static Consumer<String> load(Class<? extends Consumer<String>> code)
       throws ReflectiveOperationException {
     URL classes = Careless.class.getProtectionDomain().getCodeSource().getLocation();
-    Class<?> rewritten =
-        loader(classes, ApplicationLoaderTest.class.getName()).loadClass(code.getName());
+    ApplicationLoader loader = loader(classes, code.getNestHost().getName());
+    loader.retire(); // So that a stop need not wait for a reload.
+    Class<?> rewritten = loader.loadClass(code.getName());
     return (Consumer<String>) rewritten.getConstructor().newInstance();
   }
 
   /** Its parent hides the classes with this prefix, or they would never be rewritten. */
-  private static ApplicationLoader loader(URL location, String prefix) {
+  static ApplicationLoader loader(URL location, String prefix) {
     var parent =
         new ClassLoader(ApplicationLoaderTest.class.getClassLoader()) {
           @Override
@@ -477,287 +325,18 @@ class ApplicationLoaderTest {
     return new ApplicationLoader(location, parent);
   }
 
-  public static final class Careful implements Consumer<String> {
-    private static final Set<Integer> KNOWN = new HashSet<>();
-
-    private Set<Integer> revoked = new HashSet<>();
-    private final Lock lock = new ReentrantLock();
-    private final AtomicBoolean busy = new AtomicBoolean();
-    private final LongAdder running = new LongAdder();
-    private volatile boolean refilling;
-    private int greed;
-
-    @Override
-    public void accept(String work) {
-      switch (work) {
-        case "method" -> refillInAMethod();
-        case "block" -> refillInABlock();
-        case "lock" -> refillUnderALock();
-        case "cleared" -> refillAfterClearing();
-        case "replaced" -> refillANewSet();
-        case "made" -> refillASetFromAFactory();
-        case "local" -> refillASetByWayOfALocal();
-        case "static" -> refillAStaticField();
-        case "check" -> assertThat(revoked.size()).isEqualTo(10_000);
-        case "wrapper" -> refillUnderAWrapper();
-        case "semaphore" -> refillUnderASemaphore();
-        case "collection" ->
-            Collections.synchronizedList(new ArrayList<>(List.of(1))).forEach(_ -> refill());
-        case "flag" -> refillUnderAFlag();
-        case "permit" -> refillUnderAPermit();
-        case "compute" -> new ConcurrentHashMap<>().compute(1, (_, _) -> refilled());
-        case "copyOnWrite" -> new CopyOnWriteArrayList<>(List.of(1)).removeIf(_ -> refilled());
-        case "future" -> CompletableFuture.completedFuture(1).thenApply(_ -> refilled()).join();
-        case "flatMap" -> Stream.of(1).flatMap(_ -> Stream.of(refilled())).forEach(_ -> {});
-        case "caughtBelow" -> tryTo("unlocked");
-        case "hugeUnderACatch" -> tryTo("huge");
-        case "hugeUnderAFinally" -> countWhileRunning("huge");
-        case "checkNoneIsRunning" -> assertThat(running.sum()).isZero();
-        case "large" -> Checkpoints.beforeAllocating(Runtime.getRuntime().maxMemory() / 7);
-        case "largeUnderACatch" -> tryTo("large");
-        case "becomeGreedy" -> greed++;
-        case "checkStatic" -> assertThat(KNOWN.size()).isEqualTo(10_000);
-        case "field" -> refillUnderAField();
-        case "hidden" -> countWhileRunning("unlocked");
-        case "caught" -> refillAndCatch();
-        case "wrapped" -> refillThroughReflection();
-        case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
-        case "huge" -> Checkpoints.beforeAllocating(Long.MAX_VALUE / 2);
-        case "hugeUnderALock" -> askForAHugeArrayUnderALock();
-        case "reading" -> refillFromAStream();
-        case "sizes" -> {
-          assertThat(ByteBuffer.allocate(3).limit()).isEqualTo(3);
-          assertThat(new StringBuilder(work.isEmpty() ? 1 : 5).capacity()).isEqualTo(5);
-          assertThat(Arrays.copyOf(new long[] {7}, 2)).containsExactly(7, 0);
-          assertThat("ab".repeat(2) + "".repeat(Integer.MAX_VALUE)).isEqualTo("abab");
-        }
-        case "reflection" -> assertThat(callsItsOwnPrivateMethod()).isEqualTo("exit 3");
-        case "grid" -> {
-          int[][][] grid = new int[2][3][];
-          assertThat(List.of(grid.length, grid[1].length)).containsExactly(2, 3);
-        }
-        case "stream" -> assertThat(readAll(new Unpadded())).containsExactly(7);
-        case String it when it.startsWith("try:") -> tryTo(it.substring("try:".length()));
-        default -> refill();
-      }
-    }
-
-    /** Readers that wait for the count to be zero would make a lock of it. */
-    private void countWhileRunning(String work) {
-      running.increment();
-      try {
-        accept(work);
-      } finally {
-        running.decrement();
-      }
-    }
-
-    private void refillUnderAField() {
-      assertThat(refilling).isFalse();
-      refilling = true;
-      try {
-        refill();
-      } finally {
-        refilling = !refilling;
-      }
-    }
-
-    private synchronized void refillInAMethod() {
-      refill();
-    }
-
-    private void refillInABlock() {
-      synchronized (this) {
-        refill();
-      }
-    }
-
-    private void refillUnderALock() {
-      lock.lock();
-      try {
-        refill();
-      } finally {
-        lock.unlock();
-      }
-    }
-
-    private void refillUnderAWrapper() {
-      try (var _ = withLock()) {
-        refill();
-      }
-    }
-
-    private Held withLock() {
-      lock.lock();
-      return lock::unlock;
-    }
-
-    private void refillUnderASemaphore() {
-      var semaphore = new Semaphore(1);
-      semaphore.acquireUninterruptibly();
-      try {
-        refill();
-      } finally {
-        semaphore.release();
-      }
-    }
-
-    private void refillUnderAFlag() {
-      busy.set(true);
-      try {
-        refill();
-      } finally {
-        busy.set(false);
-      }
-    }
-
-    private void refillUnderAPermit() {
-      busy.set(true);
-      try (Held _ = () -> busy.set(false)) {
-        refill();
-      }
-    }
-
-    /** Its caller may count on its returning, and give something back then. */
-    private void tryTo(String work) {
-      try {
-        accept(work);
-      } catch (Throwable failure) {
-        report(failure);
-      }
-    }
-
-    private static void report(Throwable failure) {
-      throw new IllegalStateException("caught", failure);
-    }
-
-    private void refillAndCatch() {
-      busy.set(true);
-      try {
-        refill();
-      } catch (Throwable ignored) {
-        Thread.onSpinWait();
-      }
-      busy.set(false);
-    }
-
-    private void refillThroughReflection() {
-      busy.set(true);
-      try {
-        Careful.class.getDeclaredMethod("refill").invoke(this);
-      } catch (ReflectiveOperationException ignored) {
-        Thread.onSpinWait();
-      }
-      busy.set(false);
-    }
-
-    private synchronized void askForAHugeArrayUnderALock() {
-      accept("huge");
-    }
-
-    private void refillFromAStream() {
-      try (InputStream _ = InputStream.nullInputStream()) {
-        refill();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    private boolean refilled() {
-      refill();
-      return true;
-    }
-
-    /** Reflection judges access by its caller, which must stay this class. */
-    private static String callsItsOwnPrivateMethod() {
-      try {
-        var type = MethodType.methodType(String.class, int.class);
-        var handle = MethodHandles.lookup().findStatic(Careful.class, "exit", type);
-        Object reflected = Careful.class.getDeclaredMethod("exit", int.class).invoke(null, 3);
-        assertThat(reflected).isEqualTo(exit(3));
-        return (String) handle.invokeExact(3);
-      } catch (Throwable e) {
-        throw new IllegalStateException(e);
-      }
-    }
-
-    private static String exit(int status) {
-      return "exit " + status;
-    }
-
-    private void refillAfterClearing() {
-      revoked.clear();
-      fill();
-    }
-
-    private void refillAStaticField() {
-      KNOWN.clear();
-      askForRoom();
-      for (int token = 0; token < 10_000; token++) {
-        KNOWN.add(token);
-      }
-    }
-
-    private void refillANewSet() {
-      revoked = new HashSet<>();
-      fill();
-    }
-
-    private void refillASetFromAFactory() {
-      revoked = ConcurrentHashMap.newKeySet();
-      fill();
-    }
-
-    private void refillASetByWayOfALocal() {
-      Set<Integer> fresh = ConcurrentHashMap.newKeySet();
-      revoked = fresh;
-      fill();
-    }
-
-    /** Nothing in this method shows that the set is shared. */
-    private void refill() {
-      empty(revoked);
-      fill();
-    }
-
-    private static void empty(Set<Integer> set) {
-      set.clear();
-    }
-
-    private void askForRoom() {
-      if (greed > 0) {
-        accept("huge");
-      }
-    }
-
-    private void fill() {
-      askForRoom();
-      for (int token = 0; token < 10_000; token++) {
-        revoked.add(token);
-      }
-    }
-
-    private static byte[] readAll(InputStream in) {
-      try {
-        return in.readAllBytes();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
   public static final class Greedy implements Consumer<String> {
     static void main() throws Exception {
-      var _ = failureOnAHelper(load(Greedy.class), System.getProperty("work"));
+      Throwable failure = failureOnAHelper(load(Greedy.class), System.getProperty("work"));
+      System.out.println("outcome: " + (failure == null ? "finished" : failure.getMessage()));
     }
 
     @Override
-    public void accept(String work) {
+    public synchronized void accept(String work) {
       try {
         allocate(work);
-        System.out.println("outcome: finished");
       } catch (Throwable failure) {
-        System.out.println("outcome: " + failure.getMessage());
+        throw new IllegalStateException("caught", failure);
       }
     }
 
@@ -779,6 +358,13 @@ class ApplicationLoaderTest {
           // Its last doubling is to a third of the heap, and leaves no room for another.
           var bounded = new StringBuilder(20);
           while (bounded.append(work).length() < half / 2) {}
+        }
+        case "modest" -> {
+          while (text.append(work).length() < half / 16) {}
+          for (int i = 0; i < 25; i++) {
+            kept.clear();
+            kept.add(new byte[half / 10]);
+          }
         }
         default -> {
           for (int i = 0; i < 5; i++) {
@@ -810,22 +396,6 @@ class ApplicationLoaderTest {
       } catch (Throwable e) {
         throw new IllegalStateException(e);
       }
-    }
-  }
-
-  private interface Held extends AutoCloseable {
-    @Override
-    void close();
-  }
-
-  private static final class Unpadded extends ByteArrayInputStream {
-    Unpadded() {
-      super(new byte[] {7, 0, 0});
-    }
-
-    @Override
-    public synchronized byte[] readAllBytes() {
-      return Arrays.copyOf(super.readAllBytes(), 1);
     }
   }
 

@@ -48,7 +48,8 @@ class FullHeapTest {
       Runnable task = () -> System.out.print(work(words[0].equals("hoard")));
       var helper =
           new StoppableThread(
-              () -> ((StoppableThread) Thread.currentThread()).runMetered(task), "helper");
+              () -> ((StoppableThread) Thread.currentThread()).runMetered(task, () -> {}),
+              "helper");
       helper.start();
       helper.join();
     }

@@ -1,0 +1,222 @@
+package dev.holdfast.server.turn;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Authenticator;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the whole application afresh before any of its code is stopped, so that nobody uses what
+ * the stop leaves half changed.
+ *
+ * <p>Code that must be stopped pauses at its checkpoint. The old classes go on serving while the
+ * new ones are loaded, and only then does it throw. Whoever runs the application's code checks
+ * afterwards that its load is still {@linkplain Blueprint#newest the newest}, and otherwise does
+ * the work again. All stops that come meanwhile share one reload, so a stranger who provokes many
+ * cannot keep the node reloading. See {@code journal/reloading-after-a-stop.md}.
+ */
+public final class Reloader implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Reloader.class);
+
+  /** Each load serves at least this long, and at least as long as it took to make. */
+  private static final Duration SERVICE_MIN = Duration.ofSeconds(1);
+
+  /** Nothing waits for the reload after a stack overflow, so such reloads can be rare. */
+  private static final Duration BETWEEN_OVERFLOW_RELOADS = Duration.ofMinutes(1);
+
+  /**
+   * A thread that the application started keeps its retired load in memory. Beyond this many, a
+   * stop restarts the node.
+   */
+  private static final int LINGERING_MAX = 256;
+
+  /** An overflow does without its reload beyond this many, so it never leads to a restart. */
+  private static final int LINGERING_MAX_FOR_OVERFLOW = 4;
+
+  /** Makes the application from a loader's classes. */
+  public interface Finder {
+    Application find(ClassLoader loader) throws IOException;
+  }
+
+  private record Load(ApplicationLoader loader, Application application, Blueprint blueprint) {}
+
+  private final Finder finder;
+  private final Map<String, String> settings;
+  private final String digest;
+  private final Blueprint first;
+  private final Thread thread;
+  private final Set<ApplicationLoader> lingering = Collections.newSetFromMap(new WeakHashMap<>());
+  private volatile Load newest;
+
+  /**
+   * Has {@code application}, which is of {@code loader}'s classes, declare itself.
+   *
+   * @param digest names the code, so that two builds differ
+   */
+  public Reloader(
+      ApplicationLoader loader,
+      Application application,
+      Finder finder,
+      Map<String, String> settings,
+      String digest) {
+    this.finder = finder;
+    this.settings = settings;
+    this.digest = digest;
+    first = Blueprint.of(application, settings, digest);
+    newest = new Load(loader, application, first);
+    int overflows = Guard.overflows();
+    thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
+  }
+
+  /** Returns the application, whose authenticator and {@link Blueprint#newest} follow reloads. */
+  public Blueprint blueprint() {
+    return first.withReloads(this::enterNewest, this::callerOf);
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private Blueprint enterNewest() {
+    Load load = newest;
+    if (Thread.currentThread() instanceof CheckedThread checked) {
+      checked.enter(load.loader);
+    }
+    return load.blueprint;
+  }
+
+  private Optional<String> callerOf(Authenticator.Knock knock) {
+    while (true) {
+      Blueprint asked = enterNewest();
+      try {
+        Optional<String> caller = asked.doorkeeper().orElseThrow().authenticator().callerOf(knock);
+        if (asked == newest.blueprint) {
+          return caller;
+        }
+      } catch (RuntimeException | Error failure) {
+        if (asked == newest.blueprint || HelperThread.isStopped()) {
+          throw failure;
+        }
+      }
+      if (HelperThread.isStopped()) {
+        throw new IllegalStateException("the authenticator answered after it was given up");
+      }
+    }
+  }
+
+  private void run(int overflowsAtStart) {
+    int overflows = overflowsAtStart;
+    long overflowDueNanos = System.nanoTime();
+    try {
+      while (true) {
+        if (newest.loader.awaitStop(SERVICE_MIN)) {
+          tryToReload("some of its code must be stopped", LINGERING_MAX);
+        } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
+          overflows = Guard.overflows();
+          overflowDueNanos = System.nanoTime() + BETWEEN_OVERFLOW_RELOADS.toNanos();
+          tryToReload("its code has overflowed a stack", LINGERING_MAX_FOR_OVERFLOW);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    }
+  }
+
+  private void tryToReload(String why, int lingeringMax) throws InterruptedException {
+    long beganAtNanos = System.nanoTime();
+    try {
+      requireFewLingering(lingeringMax);
+      replaceWith(Guard.call(this::loadAfresh));
+      long millis = Duration.ofNanos(System.nanoTime() - beganAtNanos).toMillis();
+      log.warn("Reloaded the application in {} ms, because {}", millis, why);
+    } catch (ApplicationException failure) {
+      log.error("Failed to reload the application, though {}", why, failure);
+    }
+    long tookNanos = System.nanoTime() - beganAtNanos;
+    Thread.sleep(Duration.ofNanos(Math.max(SERVICE_MIN.toNanos(), tookNanos)));
+  }
+
+  private void requireFewLingering(int most) throws ApplicationException {
+    if (lingering.size() >= most) {
+      System.gc();
+    }
+    if (List.copyOf(lingering).size() >= most) {
+      throw ApplicationException.of(
+          most + " earlier loads are still in memory. Does its close() end the threads it starts?");
+    }
+  }
+
+  private Load loadAfresh() {
+    ApplicationLoader loader = newest.loader.successor();
+    Application application;
+    try {
+      application = finder.find(loader);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    try {
+      Blueprint blueprint = Blueprint.of(application, settings, digest);
+      if (!outlineOf(blueprint).equals(outlineOf(first))) {
+        throw new IllegalStateException("define() must declare the same each time");
+      }
+      return new Load(loader, application, blueprint);
+    } catch (RuntimeException | Error failure) {
+      closeInBackground(application);
+      throw failure;
+    }
+  }
+
+  /** Returns the declarations by which the node goes on routing as the first load told it to. */
+  private static List<Object> outlineOf(Blueprint load) {
+    return List.of(
+        load.types(),
+        load.router().typesByRoute(),
+        load.router().feeds(),
+        load.doorkeeper().isPresent());
+  }
+
+  private void replaceWith(Load fresh) {
+    Load old = newest;
+    // In this order, whoever has seen the effect of a stop also sees that its load is replaced.
+    newest = fresh;
+    old.loader.retire();
+    lingering.add(old.loader);
+    Json.forgetClasses();
+    closeInBackground(old.application);
+  }
+
+  /** It may wait for ever for a lock that stopped code has left held. */
+  private static void closeInBackground(Application application) {
+    if (application instanceof AutoCloseable closeable) {
+      Thread.startVirtualThread(() -> {
+        try {
+          Guard.run(() -> closeUnchecked(closeable));
+        } catch (ApplicationException failure) {
+          log.warn("Failed to close an earlier load of the application", failure);
+        }
+      });
+    }
+  }
+
+  private static void closeUnchecked(AutoCloseable application) {
+    try {
+      application.close();
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.holdfast.server.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Definition;
+import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.server.turn.HelperThread.Outcome;
+import java.io.IOException;
+import java.net.URL;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The authenticator does the work of {@link Careful} that its path names, and 401 means harm. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReloaderTest {
+  private final AtomicInteger loads = new AtomicInteger();
+  private final List<Integer> closed = new CopyOnWriteArrayList<>();
+  private volatile CompletableFuture<Boolean> mayLoad = CompletableFuture.completedFuture(true);
+  private volatile int loadWithoutAuthenticator;
+  @AutoClose private Reloader reloader;
+
+  @BeforeEach
+  void start() throws IOException {
+    URL classes = Careful.class.getProtectionDomain().getCodeSource().getLocation();
+    ApplicationLoader loader = ApplicationLoaderTest.loader(classes, Careful.class.getName());
+    reloader = new Reloader(loader, new Load(loader), Load::new, Map.of(), "code");
+  }
+
+  static String[] waysToRefill() {
+    return """
+    unlocked hidden method block lock wrapper semaphore collection flag field permit compute
+    copyOnWrite future flatMap caught caughtBelow wrapped static cleared replaced made local
+    """
+        .split("\\s");
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToRefill")
+  void aRefillThatIsStoppedForItsMemoryLeavesNothingHalfChanged(String way) {
+    statusOf("becomeGreedy");
+
+    assertThat(statusOf(way)).isEqualTo(500);
+
+    expectNothingHalfChanged();
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToRefill")
+  void aRefillThatIsStoppedForItsTimeLeavesNothingHalfChanged(String way) {
+    var call = new Call(way);
+    call.thread.giveUp();
+
+    assertThat(call.start().join()).isEqualTo(500);
+
+    expectNothingHalfChanged();
+  }
+
+  @Test
+  void aRefillThatIsInterruptedWhileItWaitsLeavesNothingHalfChanged() {
+    var status = new CompletableFuture<Integer>();
+
+    var _ = HelperThread.run(() -> status.complete(ask("waiting")), Duration.ZERO);
+
+    assertThat(status.join()).isEqualTo(500);
+    expectNothingHalfChanged();
+  }
+
+  @Test
+  void aCallThatGetsTheLockOfStoppedCodeIsAskedAgainOfTheNewLoad() {
+    mayLoad = new CompletableFuture<>();
+    statusOf("becomeGreedy");
+    CompletableFuture<Integer> greedy = new Call("method").start();
+    await().until(() -> loads.get() == 2);
+    var reader = new Call("checkUnderALock");
+    CompletableFuture<Integer> read = reader.start();
+    await().until(() -> reader.thread.getState() == Thread.State.BLOCKED);
+
+    mayLoad.complete(true);
+
+    assertThat(List.of(greedy.join(), read.join())).containsExactly(500, 200);
+  }
+
+  @Test
+  void manyStopsShareOneReloadAndOthersAreServedMeanwhile() {
+    mayLoad = new CompletableFuture<>();
+    var statuses = new CopyOnWriteArrayList<Integer>();
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(HelperThread.run(() -> statuses.add(ask("huge")))).isEqualTo(Outcome.PAUSED);
+      assertThat(statusOf("check")).isEqualTo(200);
+    }
+    assertThat(statuses).isEmpty();
+    mayLoad.complete(true);
+
+    await().until(() -> statuses.size() == 100);
+    assertThat(statuses).containsOnly(500);
+    assertThat(loads).hasValue(2);
+  }
+
+  @Test
+  void aLoadThatDeclaresLessIsClosedAndAnotherIsTried() {
+    loadWithoutAuthenticator = 2;
+
+    assertThat(statusOf("huge")).isEqualTo(500);
+
+    assertThat(loads).hasValue(3);
+    expectNothingHalfChanged();
+    await().untilAsserted(() -> assertThat(closed).containsExactlyInAnyOrder(1, 2));
+  }
+
+  private void expectNothingHalfChanged() {
+    assertThat(List.of("check", "checkStatic", "checkIdle")).allMatch(it -> statusOf(it) == 200);
+  }
+
+  private int statusOf(String work) {
+    return new Call(work).start().join();
+  }
+
+  private int ask(String work) {
+    Doorkeeper keeper = reloader.blueprint().doorkeeper().orElseThrow();
+    Routed verdict = keeper.admit(new Routed.ToAtlas(), "GET", work, _ -> null);
+    return verdict instanceof Routed.Refused(var response) ? response.status() : 200;
+  }
+
+  /** A call of the authenticator for which nobody ever ceases to wait. */
+  private final class Call {
+    final CompletableFuture<Integer> status = new CompletableFuture<>();
+    final StoppableThread thread;
+
+    Call(String work) {
+      Runnable task = () -> status.complete(ask(work));
+      thread =
+          new StoppableThread(
+              () -> ((StoppableThread) Thread.currentThread()).runMetered(task, () -> {}), "call");
+    }
+
+    CompletableFuture<Integer> start() {
+      thread.start();
+      return status;
+    }
+  }
+
+  private final class Load implements Application, AutoCloseable {
+    private final int number = loads.incrementAndGet();
+    private final Consumer<String> code;
+
+    @SuppressWarnings("unchecked")
+    Load(ClassLoader loader) throws IOException {
+      try {
+        code =
+            (Consumer<String>)
+                loader.loadClass(Careful.class.getName()).getConstructor().newInstance();
+      } catch (ReflectiveOperationException e) {
+        throw new IOException(e);
+      }
+    }
+
+    @Override
+    public void define(Definition app) {
+      mayLoad.join();
+      code.accept("unlocked");
+      code.accept("static");
+      if (number != loadWithoutAuthenticator) {
+        app.authenticator(knock ->
+            Optional.of("me").filter(_ -> catchThrowable(() -> code.accept(knock.path())) == null));
+      }
+    }
+
+    @Override
+    public void close() {
+      closed.add(number);
+    }
+  }
+}
