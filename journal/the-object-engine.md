@@ -2,7 +2,7 @@
 
 **Decision.** An object's tables, request keys, timers, calls and messages all belong to its *activation*, which one thread runs at a time.
 The loop sees three things of an object: events going in, sealed batches coming out, and one time at which to wake it.
-The code is in `runtime/engine`. The protocol, the API, the simulator and the checkers stay.
+The protocol, the API, the simulator and the checkers stay.
 
 ## The problem
 
@@ -15,7 +15,7 @@ At 2a26d29 the sale is offered 20,000 holds a second and grants 4,800 to 8,800, 
 | A cold object makes four or more reads. | A ticket costs 270 µs, and a hold on a cold show 720. |
 | Being behind makes work dearer. | A listing goes from 1.3 ms to 5, and an answer from 16 µs to 45. |
 
-**The budget,** for a paid hold without a ticket: 7 µs on the object's thread, 1 µs on the loop beyond I/O, no read of the store, 3 kB of garbage and 300 logged bytes. Tests assert the counts, and benchmarks the times.
+**The budget,** for a paid hold without a ticket: 7 µs on the object's thread, 1 µs on the loop beyond I/O, no read of the store, 3 kB of garbage and 600 logged bytes. Tests assert the counts, and benchmarks the times.
 
 ## Threads
 
@@ -35,28 +35,29 @@ Kinds 1 to 7 are those of the earlier layout, and exist only until they are migr
 
 | kind | rows of an object | read by |
 |---|---|---|
-| 0 shard | none: the shard's origin, layout and crash marks, which hold for all its objects | a new owner |
-| 8 state | the head; schemas; cells; a mark for each sender; maps | a load, and turns |
-| 9 work | outboxes, schedule, request keys, parked events | turns, and only if the head says that the table may have rows |
-| 10 wake | one, while it has work: when its schedule is next due, and which outlets it has items for | a new owner, and sweeps |
-| 11 directory | one, empty, from its first write of state until it is deleted | listings, which then check each object of their type |
+| 0 shard | none: the shard's origin, layout, age and crash marks, which hold for all its objects, and which a split copies | a new owner |
+| 8 state | the head and the catalog of names; under its life, schemas, cells and maps; outside it, a mark for each sender | a load, and turns |
+| 9 work | outboxes, the schedule, doubts, request keys, parked events. Only authors' timers lie under the life | turns, and only if the head says that the table may have rows |
+| 10 wake | one, while it has work: when something can next run, and how many items it has for each outlet | a new owner, and sweeps |
+| 11 directory | one, empty, from its first write of state until it is deleted. Here the type comes before the hash, or listing ten shows would read every account | listings |
 | 12 attention | one, while it is suspect or stopped, or has parked events or failing calls | a new owner, and operators |
 
 An entry is a list of **sections**, each with one label and keys that leave it out. No section depends on another object's.
 
-**A load is one scan** of the object's state, cut off after a few dozen rows or kilobytes. The head comes first. It has the life, the names that were last checked against a jar, the generations of request keys,
-each outbox's floor, and which work tables may have rows. Work tables lie apart, so a load steps over none of their tombstones.
+**A load is one scan** of the head, schemas and cells, which goes on into marks and maps only if the head says that the object is small. The head has the life, the generations of request keys, the floors, and which work tables may have rows.
 
-**What must be exact is written by the turn that makes it so:** that a table may have rows, that a wake-up is needed earlier, that an outlet has items. What only saves work (floors, later wake-ups, tables found empty) is written when a batch ends, and may be missing.
+- **E1.** What must be exact is written by the turn that makes it so: that a table may have rows, that a floor is lower, that a wake-up is needed earlier, that an outlet has items.
+- **E2.** What only saves work (higher floors, later wake-ups, counts, tables found empty) is a *hint*. Hints are committed like a turn of their own, after some dozens of items or when the object falls idle.
+- **E3.** An activation's fields change only when a turn commits. Otherwise a turn that set the first timer and then threw would leave "the wake row is written" behind, and the next timer would sleep for ever.
 
 ## Tables
 
-`Tables` is an object's rows as its turns see them: a log of recent writes and reads, packed in a few arrays with one hash index, over the store. (Rows as objects [cost the collector most of a core](the-hot-turn.md).)
+`Tables` is an object's rows as its turns see them: its recent writes and reads, packed in a few arrays with a hash index, over the store. (Rows as objects [cost the collector most of a core](the-hot-turn.md).)
 
-- A turn's writes can be undone alone. A batch's section leaves out what a later turn replaced.
-- A row stays in memory until the store has applied it, and then while there is room.
-- A table knows the range of keys in which it has **everything** in memory: what a scan covered, and all above its greatest stored key. A miss there reads nothing. A new object's tables know all.
-- A table knows a key below which it is empty, so a map that is used as a queue steps over each tombstone once for each load.
+- A turn's writes can be undone alone. A row stays in memory until the store has applied it, and then while there is room.
+- A table knows the range of keys in which it has **everything** in memory: what a scan covered, and all above its greatest stored key. A miss there reads nothing. A new object's tables know all. Dropping a row shrinks that range.
+- A table knows its **floor**, below which it is empty, so a queue does not step over its tombstones. A put lowers it, and an undo restores it. A floor that has passed many tombstones is stored.
+- A table that keeps missing in the store gets a Bloom filter. That starts with the keys in memory, is filled by another worker's scan, and says "no" only once that has ended.
 - Order is built only when a scan asks, from the rows written since the last scan. A table that is never scanned pays nothing for it.
 
 ## Turns and batches
@@ -64,65 +65,86 @@ each outbox's floor, and which work tables may have rows. Work tables lie apart,
 A worker takes all that is in the mailbox, and runs turns until none is left, half a millisecond has passed, or the batch is 256 kB. It then **seals** the batch:
 one section, and one list each of replies, calls, messages and pushes. A turn that would take a section past an entry's limit seals the turns before it first. A lone request is a batch of one, and waits for nobody.
 
-A worker cannot know that its next turn will block. So it commits each turn to the open batch under an uncontended lock, and the loop seals a batch that it finds open at two ticks.
+A worker cannot know that its next turn will block. So it commits each turn to the open batch under an uncontended lock, and the loop seals a batch that stays open.
 
-The order within a batch is: outcomes of calls and messages, due timers, then requests and incoming messages. The first two get at most half of the time while the third waits, except that
-a request never passes a timer that was 900 ms late when it came and is not blocked by a doubt (A3).
+- **E4.** Only a commit puts rows into the batch, and decides which earlier ones they replace. A seal reads nothing else, and every seal joins one queue under the lock. Otherwise a turn that is later undone could take a confirmed write out of the log.
+- **E5.** An activation is evicted or replaced only when its gate is empty and the store has its writes. If one is given up with calls handed over, all its calls so far are in doubt.
+
+The order is: outcomes of calls and messages, due timers, then requests and incoming messages. While the third waits the first two get half of the time, and more once they are 250 ms old, or overload would admit holds faster than it finished them.
+A request never passes a timer that was 900 ms late when it came (A3), unless that is blocked, parked or backing off.
 
 ## The gate
 
 Each activation has a queue of batches. One waits until the object's last write is durable (G2), and for a new round if any of its turns wrote nothing and has an output (G3).
-G2's "and for no later write" now means no write of a later batch. All the sections that reach the loop in one burst share an entry, as far as they fit.
+G2's "and for no later write" now means no write of a later batch. All the sections that reach the loop in one burst share an entry, as far as they fit. One that nobody awaits still lingers.
 
-The shard keeps two queues of activations, one by position and one by round. Both only rise, so an acknowledgment costs what it releases, however many objects wait.
+The shard queues each batch by the position or the round that it has just been given. Those only rise, so an acknowledgment costs what it releases, however many objects wait.
 A release is one hand-off for each list. A fence fails every batch, and discards the activations (G4).
 
 ## One mechanism for calls, messages and timers
 
 There are two structures, both made of the object's own rows. Since an activation reads them through its tables, it never sees a stale row, which is how [3615063 lost a message](the-work-on-batches.md).
+Keeping them needs no instance, no check of the jar and no leave from quarantine, so a suspended or broken object's calls still go out. A turn that blocks does delay its own object's retries, until it is given up.
 
-**An outbox** is a queue by number, for each *outlet*: a kind of call, or messages. A number is the tenure's ordinal and a count that the shard's objects share. The turn that adds an item also hands it over with its batch, if the outlet has room and nothing older waits.
-Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing. Below the **floor** every item is finished or has an entry in the schedule, so a stuck item holds back no cursor.
+**An outbox** is a queue by number, for each *outlet*: a kind of call, or messages. A number is the tenure's ordinal and a count that the shard's objects share. A call's idempotency key is that count and a random series, drawn for each tenure and stored with the call.
+The turn that adds an item also hands it over with its batch, if the outlet has room and nothing older waits. Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing.
+Below the outbox's floor every item is finished or has an entry in the schedule, so a stuck item holds back no cursor.
 
-**The schedule** has named entries in order of their time, in a lane for timers and one for each outlet, so that retries which have no room hold up no timer. An entry is a row by name and a row by time. It is *waiting*, *blocked* or *parked*, and counts its failures.
-An author's timer is an entry. **So is every retry:** an item that fails leaves memory, and the schedule brings it back. Back-off, parking and waiting for another jar are therefore written once, and outlive their owner. The ageing of request keys is an entry too, and so will be the deadlines of calls and of replies that wait.
+**The schedule** has named entries in order of their time, in a lane for timers and one for each outlet. An entry is a row by name and a row by time. It is *waiting*, *blocked* or *parked*, and keeps its first due time and a count of failures.
+An author's timer is an entry. **So is every retry:** an item that fails leaves memory, and the schedule brings it back. Back-off, parking and waiting for another jar are therefore written once, and outlive their owner.
 
 | | an entry stands for | when it is due |
 |---|---|---|
 | timer | itself | its handler runs, unless it is blocked |
-| call | one failed call, with its attempts, last outcome and doubt | it is handed over again |
-| message | one receiver, whose open messages are *set aside* in rows by receiver and number | its oldest are sent again |
+| call | one failed call, with its attempts and last outcome | it is handed over again |
+| message | one receiver, whose open messages' numbers are *set aside* in rows by receiver | its oldest are sent again |
 
-New items and retries take turns at an outlet's room.
+- **E6.** Handing over a retry writes nothing. Only the item's end deletes its entry, which is the only record of it below the floor. A cursor in memory skips the entries that are under way.
+- **E7.** A retry that is further off than the longest back-off is due now, since the last owner's clock may have been ahead. One that waits for another jar is due with each new owner.
 
-**Messages.** Each attempt names its predecessor: the last earlier open message to that receiver. A receiver's open messages are either all in flight or all set aside, followed by those that the cursor has not reached. When one fails, or a receiver has more than its share in flight, all are set aside,
-and the cursor appends to them until they have drained. The receiver's side is as before: a mark for each sender. A backup's hold stops the sending and the receipts at the shard, so no activation knows of it.
+New items and retries take turns at an outlet's room. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a flag in the head, so the next owner carries it on.
 
-**Calls.** The `Dispatcher` makes one attempt at each call that it is handed, serves outlets and objects in turn, keeps to the rate, and holds calls back while their outlet is failing. It posts outcomes to the mailbox in the order in which it learned them.
+**Messages.** Each attempt names its predecessor: the last earlier open message to that receiver. A receiver's open messages are either all in flight or all set aside, followed by those that the cursor has not reached.
+All are set aside when one fails, or when that receiver holds room for which another waits. The receiver's side is as before: a mark for each sender.
 
-**The time-out rule.** A call is in doubt if an earlier tenure made it, or its entry says so. That is written when an attempt breaks, or an answer is parked, postponed or unusable. Only its end clears it. When a timer is due:
+- **E8.** One function hands over every message, and it first looks for the receiver's entry. That goes only in the turn that finds no row set aside. Otherwise a new message would pass an old one, which would then be dropped as a repeat. These entries have a table of their own, so that one scan usually knows all.
 
-1. If a call that it guards is with the dispatcher, it waits for a **watermark**: the dispatcher reads its sockets, and then posts "all that had come by this time is reported". Before that it reports a doubt for each attempt that is half answered, or was under way while its thread stood still or the clock jumped. One watermark serves all timers due by then.
-2. If a call that it guards is in doubt, it is **blocked**: its row by time becomes a row under that call, and the call's end brings it back. A timer that guards all earlier calls is filed under the next number at that moment, and comes back when no lower one is in doubt.
+A backup's hold stops all sending and receipts at the shard, after the gate. An attempt's clock starts when it is sent.
+
+**Calls.** The `Dispatcher` makes one attempt at each call that it is handed, serves outlets and objects in turn, and keeps to the rate. It posts outcomes to the mailbox in the order in which it learned them.
+
+**The time-out rule (A2).** A call is in doubt if it was made before this run began to own its object, or has a row in the table of doubts. That is written when an attempt breaks, or an answer is parked, postponed or unusable. Only the call's end deletes it. When a timer is due:
+
+1. If a call that it guards is handed over, and its outcome has not been committed, the timer waits for a **watermark** from each dispatcher concerned. That is a numbered question and not a time, since clocks jump, and it serves only the timers that were due when it was asked.
+   The dispatcher reads its sockets, reports a doubt for each attempt that is half answered or lived through a stall, and then answers in the same queue as the outcomes.
+2. If a call that it guards is in doubt, it is **blocked**: its row by time becomes a row under that call. A timer that guards all calls made by some time is filed under that time, which is fixed when it is set. A call's end writes one entry, which brings timers back a page at a time.
 3. Otherwise it fires.
 
-A fenced owner passes no answers on, since its successor doubts every call that it inherits. A new owner repeats those at once, or at their next retry.
+A fenced owner still passes on the answers that it could not save. Safety no longer needs that, but without it a planned handover would leave seats held whenever repeats fail.
 
 ## Waking
 
-An activation with items handed over stays in memory, though it may lose its instance and cache. Any other may be evicted once the store has its writes.
-The shard keeps the earliest wake-up times in a bounded heap, and knows the time up to which that is complete. Before then it scans its wake rows again.
-A **sweep** goes round the same rows by hash, and activates the objects that have items for an outlet with room. It runs after a takeover, and whenever an object was evicted with items unsent. Requests wait for neither, since a load finds the object's own timers.
+An activation with items handed over stays in memory, though it may lose its instance and cache. Activations' alarms are always in memory. For all other objects the shard keeps the earliest wake-up times in a bounded heap, and a horizon up to which that is complete. Before then it scans its wake rows again.
+
+- **E9.** An eviction offers its time to the heap, and to any scan under way. Whatever the heap drops lowers the horizon.
+- **E10.** A wake-up time covers only what can run. A retry that is due and has no room counts as an item for its outlet instead, or the object would be loaded and evicted in a loop.
+- **E11.** Whoever is refused an outlet's room sets its flag. Room then starts a **sweep**, over the activations and on round the wake rows from where the last stopped. Only a whole lap with no refusal clears the flag. A new owner starts with all flags set.
+
+Requests wait for no scan, since a load finds the object's own timers.
 
 ## Request keys
 
-Each object has two generations of its own, aged by time that some owner has seen pass on its monotonic clock. A generation goes row by row if it is small, and as one range otherwise.
-A busy object keeps a Bloom filter, which another worker fills with the inherited keys. A reply that waits will be a key marked as pending.
+Each object has two generations of its own. The shard's *age* is time that some owner has seen pass on its monotonic clock, and a generation records the age at which it closed, rounded up past the next save of that. The next keyed write begins a new generation when one is due,
+and one slow lap over the shard deletes the expired ones: row by row if they are small, and as a range otherwise. A reply that waits will be a pending key outside the generations, whose hour starts with the final reply.
 
 ## Overload and memory
 
-**Admit new work only while its object is within its share, and never refuse work that finishes admitted work.** Bytes in mailboxes, behind gates, handed over or not yet applied are charged to the object, its shard and the node, once for each batch.
-No holder may take more than remains free. An object is also over its share while CoDel finds a standing queue in its mailbox. Finishing work waits for room, and is bounded by what was handed over. Each refusal names its reason.
+**Admit new work only while its object is within its share, and never refuse work that finishes admitted work.** Requests and incoming messages are new work. Each refusal names its reason.
+
+- Bytes in mailboxes, behind gates or not yet applied are charged to the object, its shard and the node, once for each batch. No holder may take more than remains free. Finishing work waits only for these, which drain by themselves.
+- Each outlet has a fixed allowance for what is handed over, which counts the answer and the pinned activation too. A failing outlet has room only for its probes.
+- An object is over its share while CoDel finds a standing queue in its mailbox. A queue that is draining does not count, and a new owner has ten seconds.
+- A long backlog on disk refuses the writes of the objects that made it, by the counts in the wake rows.
 
 ## An author's mistakes
 
@@ -130,8 +152,22 @@ A failed turn is undone and its instance dropped, as before. The worker notes wh
 
 ## Stored data
 
-A new owner that finds the earlier layout converts it before it serves, through the log. Each entry puts some rows in their new place and deletes them from the old, and the last records the layout. A crash or a takeover only resumes that.
-A restore writes a backup's rows as they are, so old backups take the same path. Values, schemas, message numbers and calls' keys do not change.
+A new owner that finds the earlier layout converts it before it serves, through the log. Each entry puts some rows in their new place, with the head and wake row that they need, and deletes them from the old. The last records the layout. A crash or a takeover only resumes that.
+A restore writes a backup's rows as they are, so old backups take the same path. Values, schemas, message numbers and calls' keys do not change. The shard is shut meanwhile, and up to two hours of request keys are rewritten, so this must be measured, and must check for room on the disk.
+
+- **E12.** A stored guard finds its call by tenure, series and number, whichever outlet its text names. A parked answer becomes an open call in doubt. Otherwise the guard would find nothing, and an approved hold would expire.
+
+## What the first draft got wrong
+
+An attack on paper, before any code, made thirty findings, and E2 to E12 are their mends. Eleven would have lost or repeated data, or expired an approved hold. These were wrong guesses and not omissions:
+
+| the draft | why not |
+|---|---|
+| Request keys age by an entry in the schedule. | Two jumps of the clock would drop young keys. And every object with a key would have a wake row: 21 million at 3,000 new objects a second. |
+| A watermark is a time. | After a clock had jumped ahead and come back, every timer would count as covered. |
+| Calls that are handed over are charged like any bytes. | Their outcomes would wait for room that only they can free. |
+| No answers are passed to the next owner. | It is safe, but leaves seats held after a handover. |
+| A hold logs 300 bytes. | Counted field by field it is about 580. The answer comes in a later batch, so nothing cancels. |
 
 ## What else we weighed
 
