@@ -12,10 +12,12 @@ were only weighed, or tried and thrown away.
 
 ## The shape of the system
 
+- [The object engine](the-object-engine.md): batches, and calls, messages and timers as queues of their object.
 - [The main job](the-main-job.md): the target, why one commit at a time cannot meet it, and what gates and fencing taught us.
 - [Shards](shards.md): why objects share an epoch, and shards share a log.
 - [One loop](one-loop.md): one thread for the protocol, the gates and the links, with turns beside it.
 - [The build](build.md): one command on a machine with the wrong JDK.
+- [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own.
 
 ## Replication
 
@@ -28,6 +30,9 @@ were only weighed, or tried and thrown away.
 
 ## Objects
 
+- [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on.
+- [An object's catalog](an-objects-catalog.md): noticing a moved cell without a scan.
+- [A key's age](a-keys-age.md): why nodes judge it, and not the client's clock.
 - [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
 - [Schemas by name](stored-schemas.md): changing stored records, what old code keeps, the check at start, and text that did not read back.
 - [A call's request is a stored value](call-requests.md): why its JSON is never read back, and the 31 bytes that this costs.
@@ -99,6 +104,8 @@ were only weighed, or tried and thrown away.
 
 ## Operating
 
+- [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
+- [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
 - [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.
 - [The operator's commands](operators-commands.md): making it hard to lose data by hand.
 - [Watching a cluster](watching-a-cluster.md): the console, alerts and traces.
@@ -109,6 +116,7 @@ were only weighed, or tried and thrown away.
 
 ## Checking, and what it found
 
+- [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md): eight, with how rare each was.
 - [The last durable mark](the-last-durable-mark.md): one seed in 10,000, in which two nodes waited for each other.

@@ -1,5 +1,7 @@
 # A sale in an outage put the whole backlog in doubt
 
+**Ended by [one rule for calls in doubt](../calls-in-doubt.md),** under which a doubt shuts no show. The rest of this entry describes the mechanism and the tests that it replaced.
+
 **Narrowed to outages of over four minutes.** It was caused by [the fix for pending charges](pending-charges-doubled-the-wait.md). Nothing is lost.
 
 **How it showed.** Found by a tester of that fix. The provider was out, a sync took 3 ms, and 20,000 holds were made in 20 s. The next owner then repeated over 16,000 charges that had never been sent, and the show was shut until 17 s after a hold's time.

@@ -25,6 +25,6 @@ final class ExpectedFailure implements InvocationInterceptor {
       throw new TestAbortedException("Known bug " + bug + ": " + expected.getMessage(), expected);
     }
     throw new AssertionError(
-        "The known bug " + bug + " no longer shows. Remove its mark, and its line in the README.");
+        "The known bug " + bug + " no longer shows. Remove its mark, and its known issue.");
   }
 }
