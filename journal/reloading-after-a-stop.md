@@ -17,7 +17,7 @@ At 2a26d29 three requests still showed it: a revoked token got 401, a greedy ref
 | Restart the process | Not built. One token would restart node after node. |
 | Reload only the authenticator | Not built. It shares static fields with handlers and feeds. |
 | Throw at once, fence the node's tenures, and reload | Not built. Nothing can be served between the throw and the new load, and each stop would cost every shard a takeover, with its charges in doubt. |
-| Pause, and reload for each stop | Built, and it lost. Its code is on the branch `reload-for-each-stop`. |
+| Pause, and reload for each stop | Built, and it lost. Its code was not kept. |
 | Pause, and let stops share one reload a second | **Chosen.** |
 
 What makes the last one work is that a stop can wait. Thread-safe code survives a pause, so the old load serves until the new one is ready, and the node never lacks an application.

@@ -23,3 +23,6 @@ The other shows that a trial waits for such a flush. It failed without the fix u
 **Cost.** None to the system. A seed's trial may begin later.
 
 **A wrong guess.** The third node kept reporting gaps, and we suspected that detoured frames crowded its link. The gaps only followed from the entries that it would not take.
+
+**The second story once depended on the size of an entry.** It began the flush with twenty holds. When a hold came to log a little more, those also filled the log, and the node stopped as it must, so the fault no longer hid.
+It now makes only the holds that begin the flush, asserts that the flush lingers, and makes the rest of its 120 after the cut.

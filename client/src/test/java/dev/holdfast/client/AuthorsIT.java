@@ -181,7 +181,7 @@ class AuthorsIT {
 
   private static Path buildTheGuidesNextVersion() throws IOException {
     List<String> diff =
-        Documents.blocksOf("docs/guide.md", "diff")
+        Documents.blocksOf("docs/upgrading.md", "diff")
             .getFirst()
             .text()
             .lines()

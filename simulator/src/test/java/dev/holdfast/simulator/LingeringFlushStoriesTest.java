@@ -38,18 +38,23 @@ class LingeringFlushStoriesTest extends Stories {
     pass(seconds(1));
     c.drive().slowDown(2);
     c.drive().slowTables(seconds(30)); // As when the dice make a slow flush ten times longer still.
-    IntStream.range(0, 20).forEach(seat -> hold(a, seat));
-    pass(seconds(1));
+    // No more than start the flush: a log that grew far past it would stop c, which would show.
+    int seat = 0;
+    while (seat < 20 && !c.drive().hasSlowedJob()) {
+      hold(a, seat++);
+      pass(seconds(1));
+    }
     c.drive().slowDown(1);
     c.drive().slowTables(0);
     pass(seconds(7));
+    assertThat(c.drive().hasSlowedJob()).as("the flush lingers").isTrue();
     assertThat(world.cluster.isAtFullStrength()).as("the cluster looks sound").isTrue();
 
     new Trials(world, new Dice(1)).awaitSoundCluster();
     cutBetweenAAndB();
 
-    for (int seat = 20; seat < 120; seat++) {
-      hold(a, seat);
+    while (seat < 120) {
+      hold(a, seat++);
     }
     itEndsWell();
   }
