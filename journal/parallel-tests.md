@@ -51,3 +51,8 @@ We compared the 2,030 methods that the first full run reported with what JUnit d
 Each script in `.ci/checks` is a job. Error Prone had never run on the tests, and found some thirty things there, none of them a wrong test.
 NullAway stays off in tests. It has over 200 findings there, mostly a `null` passed on purpose, a field that a helper sets, or a
 `Map.get` whose `null` would fail the test anyway. The quickstart and `bench/peers` have poms that stand alone, so they get only the formatter.
+
+## A test that failed only now and then
+
+`BadInputIT` once saw no 413 for an oversized body in two minutes of attempts. The checker's own client closed the connection before it recorded the 413 that it had read.
+That failed the unfinished write, whose listener recorded silence first. So the test passed only when all 16 MB left before the answer was read, which is rare on two cores. The client now records the answer first.

@@ -153,10 +153,9 @@ public final class Client implements AutoCloseable {
       }
       var awaited = context.channel().attr(AWAITED).getAndSet(null);
       // A node may answer 413 before it has read the body, and that connection is then spoilt.
-      if (HttpUtil.isKeepAlive(response) && response.status().code() != 413) {
+      boolean reusable = HttpUtil.isKeepAlive(response) && response.status().code() != 413;
+      if (reusable) {
         idle.addFirst(context.channel());
-      } else {
-        context.close();
       }
       if (awaited != null) {
         awaited.complete(
@@ -165,6 +164,10 @@ public final class Client implements AutoCloseable {
                 response.headers().get("Content-Type", ""),
                 response.headers().get("Retry-After", ""),
                 response.content().toString(UTF_8)));
+      }
+      // Last, since closing fails an unfinished write, which would record the answer as silence.
+      if (!reusable) {
+        context.close();
       }
     }
 
