@@ -1,0 +1,23 @@
+package dev.holdfast.runtime.port;
+
+/** Why a request or a message was turned away before it ran. Sent by position. */
+public enum Refusal {
+  /** Its object has a standing queue, or is stuck in a turn. */
+  OVERLOADED,
+  /** Its object holds its whole share of the node's memory. */
+  OBJECT_FULL,
+  /** Its shard holds its whole share of the node's memory. */
+  NODE_FULL,
+  /** Too much of its shard's log awaits a majority or the store. */
+  LOG_FULL,
+  /** It might add to a full outbox or disk. Reads are still answered. */
+  BACKLOGGED,
+  /** Its handler's running turns hold their whole share of the node's threads or memory. */
+  NO_THREAD,
+  /** It was waiting for an object that was stopped, and must not pass the parked events. */
+  STOPPED,
+  /** Its sender had ceased to wait for it. */
+  CANCELLED,
+  /** The node that took it in knew that the owner was refusing others. */
+  THROTTLED
+}

@@ -1,0 +1,67 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source of an activation's internal events, such as its timers and retries. It lives as long
+ * as the activation, and so outlives the author's instances. Only the activation's worker calls it,
+ * and no method may run the application's code.
+ */
+public interface Companion {
+  /** The wake-up time of an object that has nothing to wake for. */
+  long NEVER = Long.MAX_VALUE;
+
+  /** Has no events. */
+  Companion NONE = new Companion() {};
+
+  /** Makes the companions of one shard's activations, and hears of their ends. */
+  @FunctionalInterface
+  interface Keeper {
+    /** Called on the worker before the first turn. The object's state may be read. */
+    Companion create(Turn turn, Postbox postbox);
+
+    /** E9: called on the loop when an activation leaves memory, and its alarm goes with it. */
+    default void evicted(ObjectAddress object, long wakeAtMillis) {}
+
+    /** E5: called on the loop when a stuck turn is given up, before the object is loaded anew. */
+    default void givenUp(ObjectAddress object) {}
+  }
+
+  /**
+   * Returns the next event that was due by then, if any. The object's state may be read. Exactly
+   * one turn is committed for the event before this is asked again.
+   */
+  default @Nullable Event next(long dueByMillis) {
+    return null;
+  }
+
+  /** As {@link #next}, when nothing else is left to run. The worker leaves if there is none. */
+  default @Nullable Event idle() {
+    return null;
+  }
+
+  /** A3: returns whether an arrival that came then must wait for the next post or wake-up. */
+  default boolean holdsBack(long cameAtMillis) {
+    return false;
+  }
+
+  /** E1: makes the last writes of a turn. The turn may yet be undone. */
+  default void beforeCommit() {}
+
+  /** E3: the turn's writes stand, so fields may now follow them. */
+  default void committed() {}
+
+  /** The turn's writes so far are undone. The turn may go on, and commit others. */
+  default void undone() {}
+
+  /** Returns when to ask for the {@link #next} event. It is asked after each turn. */
+  default long wakeAtMillis() {
+    return NEVER;
+  }
+
+  /** Returns whether the activation must stay in memory. It is asked after each turn. */
+  default boolean isPinned() {
+    return false;
+  }
+}

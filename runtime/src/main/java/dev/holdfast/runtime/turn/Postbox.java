@@ -1,0 +1,23 @@
+package dev.holdfast.runtime.turn;
+
+import java.util.List;
+
+/**
+ * The way into one activation's mailbox from any thread, without crossing the loop. The sender
+ * bounds how many events wait. If the activation has ended, they are {@linkplain Event#abandoned
+ * abandoned}.
+ */
+public interface Postbox {
+  /** Adds events, which run in order and before the {@link Companion} is next asked for one. */
+  void postAll(List<? extends Event> events);
+
+  /** Adds one event. */
+  default void post(Event event) {
+    postAll(List.of(event));
+  }
+
+  /** Has a worker ask the {@link Companion} for its next event. */
+  default void wake() {
+    postAll(List.of());
+  }
+}
