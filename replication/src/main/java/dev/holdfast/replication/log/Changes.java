@@ -2,19 +2,26 @@ package dev.holdfast.replication.log;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.replication.wire.MalformedException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds, and reads back, a list of changes to a shard's keys. They apply in order, and none
  * depends on what it replaces. Keys are ordered as unsigned bytes.
+ *
+ * <p>The list is made of <em>sections</em>, each of which belongs to one object. A section's label
+ * names that object, and is left out of the section's keys: it belongs after their first byte,
+ * which is the kind of row. Changes before any label, or under an empty one, have whole keys.
  */
 public final class Changes {
-  private static final int PUT = 0;
-  private static final int DELETE = 1;
-  private static final int DELETE_RANGE = 2;
+  static final int PUT = 0;
+  static final int DELETE = 1;
+  static final int DELETE_RANGE = 2;
+  static final int SECTION = 3;
+
+  private static final byte[] UNLABELLED_SECTION = {SECTION, 0};
 
   private final Encoder out;
 
@@ -44,7 +51,7 @@ public final class Changes {
 
   /**
    * Visits the puts, and with a null value the deletions, of keys from {@code from} to below {@code
-   * to}.
+   * to}. The changes must have no labels.
    */
   public static void readBetween(
       byte[] changes, byte[] from, byte[] to, BiConsumer<byte[], byte @Nullable []> visitor) {
@@ -66,13 +73,66 @@ public final class Changes {
     }
   }
 
+  /** Returns the whole key that {@code key} stands for in a section with this label. */
+  public static byte[] qualify(byte[] label, byte[] key) {
+    if (label.length == 0) {
+      return key;
+    }
+    var whole = new byte[label.length + key.length];
+    whole[0] = key[0];
+    System.arraycopy(label, 0, whole, 1, label.length);
+    System.arraycopy(key, 1, whole, 1 + label.length, key.length - 1);
+    return whole;
+  }
+
+  /** Returns one list that does what {@code lists} do in turn. No label reaches past its list. */
+  public static byte[] join(List<byte[]> lists) {
+    if (lists.size() == 1) {
+      return lists.getFirst();
+    }
+    int bytes = 0;
+    for (byte[] list : lists) {
+      bytes += list.length + (startsUnlabelled(list) ? UNLABELLED_SECTION.length : 0);
+    }
+    var joined = new Encoder(bytes);
+    for (byte[] list : lists) {
+      if (startsUnlabelled(list)) {
+        joined.raw(UNLABELLED_SECTION);
+      }
+      joined.raw(list);
+    }
+    return joined.toBytes();
+  }
+
+  private static boolean startsUnlabelled(byte[] list) {
+    return list.length > 0 && list[0] != SECTION;
+  }
+
+  /** Begins a section, which lasts until the next one. */
+  public Changes section(byte[] label) {
+    out.tag(SECTION).bytes(label);
+    return this;
+  }
+
   public Changes put(byte[] key, byte[] value) {
-    out.tag(PUT).bytes(key).bytes(value);
+    return put(key, 0, key.length, value, 0, value.length);
+  }
+
+  /** Puts a key and a value that lie within larger arrays. */
+  public Changes put(
+      byte[] keys, int keyStart, int keyLength, byte[] values, int valueStart, int valueLength) {
+    out.tag(PUT).number(keyLength).raw(keys, keyStart, keyLength);
+    out.number(valueLength).raw(values, valueStart, valueLength);
     return this;
   }
 
   public Changes delete(byte[] key) {
-    out.tag(DELETE).bytes(key);
+    return delete(key, 0, key.length);
+  }
+
+  /** Deletes a key that lies within a larger array. */
+  public Changes delete(byte[] keys, int keyStart, int keyLength) {
+    out.tag(DELETE).number(keyLength).raw(keys, keyStart, keyLength);
     return this;
   }
 
@@ -89,14 +149,17 @@ public final class Changes {
     return out.toBytes();
   }
 
+  /** Visits each change, with its whole key. */
   public static void read(byte[] changes, Visitor visitor) {
-    var in = new Decoder(changes);
-    while (in.hasMore()) {
-      switch (in.tag()) {
-        case PUT -> visitor.put(in.bytes(), in.bytes());
-        case DELETE -> visitor.delete(in.bytes());
-        case DELETE_RANGE -> visitor.deleteRange(in.bytes(), in.bytes());
-        default -> throw new MalformedException("unknown kind of change");
+    var change = new ChangeReader(changes);
+    while (change.next()) {
+      if (change.isDeleteRange()) {
+        visitor.deleteRange(change.key(), change.rangeEnd());
+      } else if (change.isDelete()) {
+        visitor.delete(change.key());
+      } else {
+        int start = change.valueStart();
+        visitor.put(change.key(), Arrays.copyOfRange(changes, start, start + change.valueLength()));
       }
     }
   }

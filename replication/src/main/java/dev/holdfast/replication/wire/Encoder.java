@@ -58,9 +58,14 @@ public final class Encoder {
 
   /** The bytes alone. */
   public Encoder raw(byte[] value) {
-    reserve(value.length);
-    System.arraycopy(value, 0, buffer, size, value.length);
-    size += value.length;
+    return raw(value, 0, value.length);
+  }
+
+  /** Some of an array's bytes, alone. */
+  public Encoder raw(byte[] source, int start, int length) {
+    reserve(length);
+    System.arraycopy(source, start, buffer, size, length);
+    size += length;
     return this;
   }
 
