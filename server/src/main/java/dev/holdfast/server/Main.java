@@ -3,6 +3,7 @@ package dev.holdfast.server;
 import dev.holdfast.server.cli.Commands;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Logs;
+import dev.holdfast.server.process.NameCache;
 import java.io.ObjectInputFilter;
 
 /** The entry point of a node, of a member of the coordinator, and of a local cluster. */
@@ -10,6 +11,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    NameCache.shorten();
     // Nothing here uses Java's deserialization. This keeps libraries and applications from it too.
     if (ObjectInputFilter.Config.getSerialFilter() == null) {
       ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
