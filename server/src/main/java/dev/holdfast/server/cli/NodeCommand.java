@@ -9,6 +9,7 @@ import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Logs;
+import dev.holdfast.server.process.NativeLibraries;
 import dev.holdfast.server.security.Security;
 import dev.holdfast.server.security.WebNames;
 import java.io.IOException;
@@ -197,6 +198,8 @@ final class NodeCommand implements Callable<Integer> {
     if (repairRate < 1) {
       throw new IllegalArgumentException("--repair-rate must be at least 1");
     }
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    NativeLibraries.load(List.of(temporary, dataFolder));
     Security security = guard.load();
     String advertised = host != null ? host : defaultHost(security);
     InetAddress local = Ports.resolve(bind != null ? bind : advertised);
