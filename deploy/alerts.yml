@@ -3,6 +3,15 @@
 groups:
   - name: holdfast
     rules:
+      # Every other page needs a node that reports. A node has this metric once it has joined.
+      - alert: HoldfastClusterDown
+        expr: absent(holdfast_shards{job="holdfast"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of the cluster is running, or none can be scraped."
+          runbook: docs/runbook.md#holdfastclusterdown
+
       - alert: HoldfastShardsShut
         expr: max by (job) (holdfast_shards) - sum by (job) (holdfast_owned_shards - holdfast_sealed_shards) > 0
         for: 1m
