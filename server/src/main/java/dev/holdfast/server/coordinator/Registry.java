@@ -51,9 +51,12 @@ record Registry(Layout layout) {
       Member.State state = found.map(known -> known.member().state()).orElse(Member.State.ACTIVE);
       long lastRun = found.map(Registrant::run).orElse(0L);
       if (state == Member.State.BARRED) {
-        return new Refused(
-            "node %s was declared lost and may never return; give the machine a new name and another data folder, and keep this one while any shard is shut"
-                .formatted(applicant.node()));
+        if (!isNameFreeFor(znodes, applicant, found.orElseThrow())) {
+          return new Refused(
+              "node %s was declared lost and may never return. Its name is free for an empty data folder once holdfast status shows it with no replicas. Until then give the machine a new name and another data folder, and keep this one while any shard is shut"
+                  .formatted(applicant.node()));
+        }
+        state = Member.State.ACTIVE;
       }
       if (found.isPresent() && found.get().token() == token) {
         return new Admitted(found.get());
@@ -187,6 +190,18 @@ record Registry(Layout layout) {
   List<Registrant> readAll(Znodes znodes, Collection<NodeId> nodes)
       throws KeeperException, InterruptedException {
     return znodes.readAll(nodes.stream().map(layout::node).toList(), Registrant::read);
+  }
+
+  /**
+   * D4 needs a barred node's votes and copies to stay away. Once no shard names the node it has no
+   * votes, and a disk that has never run brings no copies, so the applicant is a new node.
+   */
+  private boolean isNameFreeFor(Znodes znodes, Applicant applicant, Registrant barred)
+      throws KeeperException, InterruptedException {
+    return applicant.disk() != barred.member().replica().disk()
+        && applicant.lastRun() == 0
+        && applicant.shardsHeld().isEmpty()
+        && new ShardRecords(layout).shardsOf(znodes, applicant.node(), null).isEmpty();
   }
 
   /** A data folder has one process at a time, so this needs no wait for the last run's session. */

@@ -225,6 +225,29 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void aBarredNameIsNotFreeWhileAShardCountsOnIt() throws Exception {
+    form(8, 3).getFirst().coordinator.setState(new NodeId("n2"), Member.State.BARRED).get();
+
+    assertThatThrownBy(() -> join(ensemble.connectString(), TestNode.onAnotherDisk("n2")))
+        .hasMessageContaining("declared lost");
+  }
+
+  @Test
+  void aBarredNameThatHoldsNothingIsFreeForAnEmptyDiskButNotForItsOldOne() throws Exception {
+    TestNode operator = form(8, 3).getFirst();
+    var spare = new NodeId("spare");
+    join("spare").close();
+    operator.coordinator.setState(spare, Member.State.BARRED).get();
+    eventually().until(() -> operator.roster.isBarred(spare));
+
+    assertThatThrownBy(() -> join("spare")).hasMessageContaining("declared lost");
+    TestNode successor = join(ensemble.connectString(), TestNode.onAnotherDisk("spare"));
+
+    assertThat(successor.registration.roster().isBarred(spare)).isFalse();
+    eventually().until(() -> !operator.roster.isBarred(spare));
+  }
+
+  @Test
   void aNodeRefusesACoordinatorThatHasForgottenItsLastRun() throws Exception {
     form(8, 3);
 

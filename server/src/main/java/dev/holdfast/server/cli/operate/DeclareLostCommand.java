@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Say that nodes will never return (rule D4). Their replicas are replaced at once, and shards"
           + " that waited for them take the other disks at their word.",
-      "This cannot be undone: the nodes' names are barred from the cluster."
+      "This cannot be undone: the nodes are barred from the cluster. A name is free for a new,"
+          + " empty disk once no shard counts on it."
     })
 public final class DeclareLostCommand implements Callable<Integer> {
   static final String CONFIRMATION = "--switched-off-for-good";
