@@ -7,6 +7,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.Deflated;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -20,17 +21,22 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts one fixed question to every node, over the links. Nothing is cached, so every answer was
  * given after the question was asked; and nothing is sent until someone asks.
  */
 final class Canvass<A> {
+  private static final Logger log = LoggerFactory.getLogger(Canvass.class);
+  private static final int PLAIN_BYTES_MAX = 256 << 10;
   private static final long ASK_AGAIN_NANOS = Duration.ofMillis(250).toNanos();
 
   private enum Kind {
     QUESTION,
-    ANSWER
+    ANSWER,
+    DEFLATED_ANSWER
   }
 
   /** A node's way to the others. Its members are asked for on the loop. */
@@ -57,6 +63,10 @@ final class Canvass<A> {
 
   private final Reach reach;
   private final Question<A> question;
+
+  /** Nodes whose answers are being compressed. Their repeats of the question would only pile up. */
+  private final Set<NodeId> deflatingFor = new HashSet<>();
+
   private long rounds;
   private @Nullable Round current;
 
@@ -76,13 +86,12 @@ final class Canvass<A> {
     long run = in.number();
     long number = in.number();
     if (kind == Kind.QUESTION) {
-      question.answerer.accept(answer -> {
-        Encoder out = start(Kind.ANSWER, run, number);
-        question.writer.accept(answer, out);
-        send(from.node(), out);
-      });
+      if (!deflatingFor.contains(from.node())) {
+        question.answerer.accept(answer -> reply(from.node(), run, number, answer));
+      }
     } else if (current != null && run == reach.self.run() && number == current.number) {
-      current.heard.put(from.node(), question.reader.apply(in));
+      var body = new Decoder(kind == Kind.ANSWER ? in.bytes() : Deflated.inflate(in.bytes()));
+      current.heard.put(from.node(), question.reader.apply(body));
       current.stopAwaiting(from.node());
     }
   }
@@ -115,12 +124,39 @@ final class Canvass<A> {
     }
   }
 
+  /** An answer grows with the node's shards, and a frame that is too large would halt the node. */
+  private void reply(NodeId to, long run, long number, A answer) {
+    var out = new Encoder();
+    question.writer.accept(answer, out);
+    byte[] body = out.toBytes();
+    if (body.length <= PLAIN_BYTES_MAX) {
+      send(to, start(Kind.ANSWER, run, number).bytes(body));
+      return;
+    }
+    deflatingFor.add(to);
+    CompletableFuture.supplyAsync(() -> Deflated.of(body))
+        .thenAcceptAsync(
+            deflated -> {
+              deflatingFor.remove(to);
+              send(to, start(Kind.DEFLATED_ANSWER, run, number).bytes(deflated));
+            },
+            reach.loop);
+  }
+
   private Encoder start(Kind kind, long run, long number) {
     return new Encoder().tag(question.protocol).choice(kind).number(run).number(number);
   }
 
   private void send(NodeId to, Encoder frame) {
-    reach.network.send(to, Network.Lane.LIVE, frame.toBytes());
+    byte[] bytes = frame.toBytes();
+    if (bytes.length > Network.FRAME_BYTES_MAX) {
+      log.warn(
+          "An answer of {} bytes is too large to send, so {} takes this node for silent",
+          bytes.length,
+          to);
+    } else {
+      reach.network.send(to, Network.Lane.LIVE, bytes);
+    }
   }
 
   private static Stream<NodeId> askable(List<Member> members) {

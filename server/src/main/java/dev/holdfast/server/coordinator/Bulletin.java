@@ -3,13 +3,8 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.replication.wire.MalformedException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.holdfast.server.process.Deflated;
 import java.util.List;
-import java.util.zip.DeflaterInputStream;
-import java.util.zip.InflaterInputStream;
 
 /**
  * A compressed batch of hints: one page of the map, or one issue of the news.
@@ -30,22 +25,13 @@ record Bulletin(long serial, List<Listing> nodes, List<ShardRecord> shards) {
   }
 
   static Bulletin read(Decoder compressed) {
-    var in =
-        new Decoder(drain(new InflaterInputStream(new ByteArrayInputStream(compressed.bytes()))));
+    var in = new Decoder(Deflated.inflate(compressed.bytes()));
     return new Bulletin(in.number(), in.list(Listing::read), in.list(ShardRecord::read));
   }
 
   void write(Encoder compressed) {
     var out = new Encoder().number(serial);
     out.list(nodes, Listing::write).list(shards, ShardRecord::write);
-    compressed.bytes(drain(new DeflaterInputStream(new ByteArrayInputStream(out.toBytes()))));
-  }
-
-  private static byte[] drain(InputStream in) {
-    try (in) {
-      return in.readAllBytes();
-    } catch (IOException e) {
-      throw new MalformedException("a bulletin is damaged: " + e.getMessage());
-    }
+    compressed.bytes(Deflated.of(out.toBytes()));
   }
 }

@@ -12,9 +12,11 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -38,6 +40,8 @@ class CensusTest {
   private final Census asker = census(ASKER, questions);
   private final Census owner = census(OWNER, reports);
 
+  private volatile int replicas = 1;
+
   @AfterEach
   void closeLoop() {
     loop.close();
@@ -53,6 +57,20 @@ class CensusTest {
 
     assertThat(next.get().underReplicatedShards()).isOne();
     assertThat(next.get().nodes().getFirst().up()).isFalse();
+  }
+
+  @Test
+  void aReportThatIsLargerThanAFrameStillArrives() throws Exception {
+    var record = new Encoder();
+    RECORD.write(record);
+    replicas = Network.FRAME_BYTES_MAX / record.toBytes().length;
+    byte[] report = reportOn(census(ASKER, questions));
+
+    CompletableFuture<ClusterHealth> health = health();
+    loop.execute(() -> asker.onFrame(OWNER, report));
+
+    assertThat(report.length).isLessThan(Network.FRAME_BYTES_MAX);
+    assertThat(health.get().underReplicatedShards()).isZero();
   }
 
   @Test
@@ -122,7 +140,7 @@ class CensusTest {
         self,
         new ShardMap(1),
         () -> List.of(member),
-        () -> List.of(status),
+        () -> Collections.nCopies(replicas, status),
         _ -> false);
   }
 }
