@@ -113,13 +113,13 @@ public final class AdminService implements Service {
     route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
     remedy("POST", "/parked" + NAME + NAME + "/retry", Remedy.RETRY);
-    remedy("POST", "/parked" + NAME + NAME + "/drop", Remedy.DROP);
+    ownerOrder("/parked" + NAME + NAME + "/drop", OwnerOrders.Order.DROP_EVENT);
     remedy("PUT", "/objects" + NAME + NAME + "/suspended", Remedy.SUSPEND);
     remedy("DELETE", "/objects" + NAME + NAME + "/suspended", Remedy.RETRY);
 
     route("GET", "/calls", (at, _) -> at.inspector.calls());
-    callOrder("/calls" + NAME + NAME + "/retry", CallOrders.Order.RETRY);
-    callOrder("/calls" + NAME + NAME + "/end", CallOrders.Order.END);
+    ownerOrder("/calls" + NAME + NAME + "/retry", OwnerOrders.Order.RETRY_CALL);
+    ownerOrder("/calls" + NAME + NAME + "/end", OwnerOrders.Order.END_CALL);
 
     String node = "/nodes" + NAME;
     route("PUT", node + "/drain", (at, it) -> at.orders.drain(it.name(1)));
@@ -198,15 +198,17 @@ public final class AdminService implements Service {
     routes.add(new Route(method, Pattern.compile(path), (it, match) -> run(it, match, task, room)));
   }
 
-  /** The path names an object, and the body an event, if the remedy needs one. */
+  /** The path names an object. */
   private void remedy(String method, String path, Remedy remedy) {
-    route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2), it.text()));
+    route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2)));
   }
 
-  /** The path names an object, and the body one of its calls. */
-  private void callOrder(String path, CallOrders.Order order) {
+  /** The path names an object, and the body one of its calls or events. */
+  private void ownerOrder(String path, OwnerOrders.Order order) {
     route(
-        "POST", path, (at, it) -> at.inspector.orderCall(order, it.name(1), it.name(2), it.text()));
+        "POST",
+        path,
+        (at, it) -> at.inspector.orderOwner(order, it.name(1), it.name(2), it.text()));
   }
 
   private void run(Exchange exchange, MatchResult path, Task task, Semaphore room) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inspector {
   private static final int COORDINATOR_PATIENCE_MILLIS = 500;
-  private static final int CALL_ID_LENGTH_MAX = 1024;
+  private static final int NAME_LENGTH_MAX = 4096;
   private static final Response NO_OWNER =
       Problems.of(503, "unavailable", "The object's shard has no known owner yet.");
 
@@ -88,12 +88,12 @@ public final class Inspector {
     return lookout.parked();
   }
 
-  CompletableFuture<Response> order(Remedy remedy, String type, String id, String event) {
+  CompletableFuture<Response> order(Remedy remedy, String type, String id) {
     return withOwner(
         type,
         id,
         (object, owner) -> {
-          lookout.order(owner, remedy, object, event);
+          lookout.order(owner, remedy, object);
           return CompletableFuture.completedFuture(ok(Map.of("asked", owner.name())));
         });
   }
@@ -102,19 +102,19 @@ public final class Inspector {
     return lookout.calls();
   }
 
-  CompletableFuture<Response> orderCall(
-      CallOrders.Order order, String type, String id, String call) {
-    if (call.isEmpty() || call.length() > CALL_ID_LENGTH_MAX) {
+  CompletableFuture<Response> orderOwner(
+      OwnerOrders.Order order, String type, String id, String name) {
+    if (name.isEmpty() || name.length() > NAME_LENGTH_MAX) {
       return CompletableFuture.completedFuture(
-          Problems.badRequest("The body must be a call's id, as holdfast calls lists it."));
+          Problems.badRequest("The body must be a call's id or an event's name, as it is listed."));
     }
     return withOwner(
         type,
         id,
         (object, owner) ->
             lookout
-                .callOrders()
-                .give(owner, order, object, call)
+                .ownerOrders()
+                .give(owner, order, object, name)
                 .thenApply(it -> tell(it, object)));
   }
 
@@ -138,7 +138,7 @@ public final class Inspector {
             (fresh, failure) -> failure == null ? fresh : map.record(shard));
   }
 
-  private static Response tell(CallOrders.Outcome outcome, ObjectAddress object) {
+  private static Response tell(OwnerOrders.Outcome outcome, ObjectAddress object) {
     return switch (outcome) {
       case DONE -> Orders.DONE;
       case NO_SUCH_CALL ->
@@ -148,6 +148,13 @@ public final class Inspector {
               object
                   + " has no such open call. It may have been answered or ended. See holdfast"
                   + " calls, and holdfast parked for an answer that is parked.");
+      case NO_SUCH_EVENT ->
+          Problems.of(
+              404,
+              "not_found",
+              "holdfast parked lists no such event of "
+                  + object
+                  + ". It may have been handled or dropped already.");
       case UNKNOWN ->
           Problems.of(
               503,

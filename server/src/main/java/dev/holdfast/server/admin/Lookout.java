@@ -30,7 +30,7 @@ public final class Lookout {
   private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
   private final Canvass<TroubledCalls> calls;
-  private final CallOrders callOrders;
+  private final OwnerOrders ownerOrders;
   private final long startedAtNanos = System.nanoTime();
 
   public Lookout(
@@ -52,13 +52,13 @@ public final class Lookout {
             reach,
             new Canvass.Question<>(
                 CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
-    callOrders = new CallOrders(reach, node);
+    ownerOrders = new OwnerOrders(reach, node);
   }
 
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
     return switch (protocol) {
-      case VITALS, PARKED, REMEDY, CALLS, CallOrders.PROTOCOL -> true;
+      case VITALS, PARKED, REMEDY, CALLS, OwnerOrders.PROTOCOL -> true;
       default -> false;
     };
   }
@@ -69,14 +69,13 @@ public final class Lookout {
       case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
       case CALLS -> calls.onFrame(from, frame);
-      case CallOrders.PROTOCOL -> callOrders.onFrame(from, frame);
+      case OwnerOrders.PROTOCOL -> ownerOrders.onFrame(from, frame);
       default -> {
         var in = new Decoder(frame);
         in.tag();
         Remedy remedy = in.choice(Remedy.values());
         ObjectAddress object = ObjectAddress.read(in);
-        String event = in.text();
-        node.shards().tenantOf(object).ifPresent(shard -> remedy.apply(shard, object, event));
+        node.shards().tenantOf(object).ifPresent(shard -> remedy.apply(shard, object));
       }
     }
   }
@@ -107,8 +106,8 @@ public final class Lookout {
     return calls.take().thenApply(TroubledCalls::ofAll);
   }
 
-  CallOrders callOrders() {
-    return callOrders;
+  OwnerOrders ownerOrders() {
+    return ownerOrders;
   }
 
   /** Tells the balancer of a load that is yet to come. */
@@ -117,10 +116,9 @@ public final class Lookout {
   }
 
   /** Asks an object's owner to apply a remedy. {@link #parked} shows the outcome. */
-  void order(NodeId owner, Remedy remedy, ObjectAddress object, String event) {
+  void order(NodeId owner, Remedy remedy, ObjectAddress object) {
     var frame = new Encoder().tag(REMEDY).choice(remedy);
     object.write(frame);
-    frame.text(event);
     reach.loop().execute(() -> reach.network().send(owner, Network.Lane.LIVE, frame.toBytes()));
   }
 

@@ -7,16 +7,14 @@ import dev.holdfast.runtime.shard.ShardTenant;
 enum Remedy {
   /** Lets the object run if it was stopped, and tries its parked events again. */
   RETRY,
-  /** Deletes one event, and tries the others again. */
-  DROP,
+
   /** Stops the object until the next {@link #RETRY}. */
   SUSPEND;
 
   /** Call it on the owner's loop. */
-  void apply(ShardTenant shard, ObjectAddress object, String event) {
+  void apply(ShardTenant shard, ObjectAddress object) {
     switch (this) {
       case RETRY -> shard.objects().quarantine().resume(object);
-      case DROP -> shard.drop(object, event);
       case SUSPEND -> shard.objects().quarantine().suspend(object);
     }
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Stack;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Visibility;
@@ -83,7 +84,8 @@ final class Configuration implements IParameterPreprocessor {
   public boolean preprocess(
       Stack<String> arguments, CommandSpec spec, ArgSpec unused, Map<String, Object> info) {
     List<String> given = List.copyOf(arguments).reversed();
-    Map<String, String> variables = given.contains(IGNORE_ENVIRONMENT) ? Map.of() : environment;
+    Map<String, String> variables =
+        given.contains(IGNORE_ENVIRONMENT) ? Map.of() : withoutServiceLinks(environment);
     String file = valueOf(CONFIG, given);
     file = file != null ? file : variables.get(variableFor(CONFIG));
     if (file != null && SERVERS.contains(command.name())) {
@@ -135,6 +137,26 @@ final class Configuration implements IParameterPreprocessor {
     if (earlier != null) {
       throw refusal("%s: '%s' is already set in %s".formatted(source, sides[0], earlier.source()));
     }
+  }
+
+  /**
+   * Kubernetes and Docker describe each service in variables such as {@code NAME_PORT=tcp://...}
+   * and {@code NAME_SERVICE_HOST}. Those of a service named holdfast, or holdfast-set, are no
+   * settings.
+   */
+  private static Map<String, String> withoutServiceLinks(Map<String, String> environment) {
+    var kept = new TreeMap<>(environment);
+    environment.forEach((variable, value) -> {
+      String service = variable.replaceFirst("_PORT$", "");
+      boolean isLink = variable.endsWith("_PORT") && value.matches("(tcp|udp|sctp)://.*");
+      if (isLink
+          && (service.equals("HOLDFAST") || environment.containsKey(service + "_SERVICE_HOST"))) {
+        kept.keySet()
+            .removeIf(
+                it -> it.matches(Pattern.quote(service) + "_(SERVICE_HOST|(SERVICE_)?PORT(_.*)?)"));
+      }
+    });
+    return kept;
   }
 
   private void readEnvironment(Map<String, String> variables) {

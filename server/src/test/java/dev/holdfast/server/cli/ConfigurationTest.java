@@ -44,6 +44,22 @@ class ConfigurationTest {
   }
 
   @Test
+  void theVariablesThatKubernetesSetsForAServiceAreNoSettings() {
+    var environment =
+        Map.of(
+            "HOLDFAST_PORT", "tcp://10.0.0.1:80",
+            "HOLDFAST_SET_PORT", "tcp://10.0.0.2:80",
+            "HOLDFAST_SET_PORT_80_TCP_ADDR", "10.0.0.2",
+            "HOLDFAST_SET_SERVICE_HOST", "10.0.0.2",
+            "HOLDFAST_SET_QUEUE_PORT", "tcp://queue:1");
+
+    NodeCommand node = parse(environment, "node");
+
+    assertThat(node.port).isEqualTo(7000);
+    assertThat(node.application.settings()).isEqualTo(Map.of("QUEUE_PORT", "tcp://queue:1"));
+  }
+
+  @Test
   void aListIsReplacedAndNotAddedTo() {
     CoordinatorCommand member =
         parse(Map.of("HOLDFAST_MEMBERS", "a:1,b:1,c:1"), "coordinator", "--members=d:1");

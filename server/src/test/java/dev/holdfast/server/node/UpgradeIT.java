@@ -76,17 +76,17 @@ class UpgradeIT {
   }
 
   @Test
-  void anOperatorMayDropTheEventsOfARetiredType() throws Exception {
+  void aDropReachesTheOwnerOfARetiredTypeAndFailsIfNoSuchEventIsParked() throws Exception {
     try (var cluster = new TestCluster(folder, WithoutCarts.class, "--shards=4")) {
       // Until the shard has an owner, the answer is 503.
       TestCluster.await(() -> {
-        int status = cluster.admin(0, "POST", "/parked/cart/c1/drop", "timer a/b").statusCode();
-        assertThat(status).isNotEqualTo(404);
-        return status == 200;
+        String complaint = cluster.command("parked", "--drop=cart/c1", "--event=timer a/b");
+        assertThat(complaint).startsWith("1 ").doesNotContain("no such type");
+        return complaint.contains("no such event of cart/c1");
       });
 
-      assertThat(cluster.admin(0, "POST", "/parked/carts/c1/drop", "timer a/b").statusCode())
-          .isEqualTo(404);
+      assertThat(cluster.admin(0, "POST", "/parked/carts/c1/drop", "timer a/b").body())
+          .contains("no such type");
     }
   }
 

@@ -16,10 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -28,6 +31,8 @@ import picocli.CommandLine.Option;
 /** How the operator's commands reach a cluster: through the admin port of any one node. */
 final class AdminPort {
   private static final int OVERLOADED = 429;
+  private static final Set<Integer> VERDICTS = Set.of(400, 404, 409);
+  private static final int FAILURES_SHOWN_MAX = 5;
   private static final int AT_ONCE = 16;
   private static final int REPEATS_MAX = 100;
   private static final Duration REPEAT_PAUSE = Duration.ofMillis(100);
@@ -170,30 +175,40 @@ final class AdminPort {
 
   private byte[] ask(List<InetSocketAddress> nodes, String method, String path, byte[] body)
       throws IOException, InterruptedException {
-    String failure = "";
+    var failures = new LinkedHashSet<String>();
     for (InetSocketAddress address : nodes) {
       String origin = http().origin(address);
       HttpResponse<byte[]> response;
       try {
         response = sendPatiently(method, origin + path, body);
       } catch (SSLException e) {
-        failure = "TLS with " + origin + " failed (" + e.getMessage() + "); see --tls";
+        failures.add("TLS with " + origin + " failed (" + e.getMessage() + "); see --tls");
         continue;
       } catch (IOException _) {
         silent.add(address);
-        failure = "no node answers at " + origin + "; see --admin and --tls";
+        failures.add("no node answers at " + origin + "; see --admin and --tls");
         continue;
       }
       silent.remove(address);
       if (response.statusCode() == HTTP_OK) {
         return response.body();
       }
-      failure = explain(origin, response);
-      if (response.statusCode() < 500) {
-        break;
+      if (speaksForTheCluster(response)) {
+        throw new IOException(explain(origin, response));
       }
+      failures.add(explain(origin, response));
     }
-    throw new IOException(failure);
+    throw new IOException(
+        failures.stream().limit(FAILURES_SHOWN_MAX).collect(Collectors.joining("\n")));
+  }
+
+  /**
+   * Whether every node would refuse alike. A wrong port, token or host name is one address's fault.
+   */
+  private static boolean speaksForTheCluster(HttpResponse<byte[]> response) {
+    return VERDICTS.contains(response.statusCode())
+        && !Arrays.equals(response.body(), Problems.NO_ROUTE.body())
+        && detailOf(response).isPresent();
   }
 
   /** A node with a small heap has no room for all the chunks that a restore sends at once. */
@@ -211,11 +226,17 @@ final class AdminPort {
     if (Arrays.equals(response.body(), Problems.NO_ROUTE.body())) {
       return origin + " has no such route: --admin takes the port after the clients'";
     }
+    return detailOf(response)
+        .orElse(
+            "%s is not a node's admin port: it answered %d"
+                .formatted(origin, response.statusCode()));
+  }
+
+  private static Optional<String> detailOf(HttpResponse<byte[]> response) {
     try {
-      return Json.read(response.body(), Problem.class).detail();
+      return Optional.ofNullable(Json.read(response.body(), Problem.class).detail());
     } catch (IllegalArgumentException _) {
-      return "%s is not a node's admin port: it answered %d"
-          .formatted(origin, response.statusCode());
+      return Optional.empty();
     }
   }
 }

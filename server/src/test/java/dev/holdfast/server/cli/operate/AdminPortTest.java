@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminPortTest {
   private volatile Roll roll;
@@ -55,6 +57,31 @@ class AdminPortTest {
   @Test
   void andTheNamedNodeIsBelievedIfNoOtherAnswers() throws Exception {
     assertThat(nodesUpIfEachSees("n1", "", "")).containsExactly("n1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 403, 405})
+  void theNextAddressIsAskedIfOneRefusesTheCommandItself(int status) throws Exception {
+    try (var first = new FakeAdminPort(_ -> Optional.empty(), status);
+        var second = new FakeAdminPort(this::answer)) {
+      AdminPort admin = first.admin();
+      admin.addresses = List.of(first.address(), second.address());
+
+      assertThat(admin.health().shards()).isOne();
+    }
+  }
+
+  @Test
+  void anOrderThatTheClusterRefusesIsNotPutToAnotherNode() throws Exception {
+    try (var first = new FakeAdminPort(_ -> Optional.empty(), 409);
+        var second = new FakeAdminPort(this::answer)) {
+      AdminPort admin = first.admin();
+      admin.addresses = List.of(first.address(), second.address());
+
+      assertThatIOException()
+          .isThrownBy(() -> admin.order("PUT", "n1", "drain", ""))
+          .withMessage("No.");
+    }
   }
 
   @Test

@@ -17,6 +17,10 @@ final class FakeAdminPort implements AutoCloseable {
 
   /** {@code answers} gives the value for each path, or nothing for a 503. */
   FakeAdminPort(Function<String, Optional<?>> answers) throws IOException {
+    this(answers, 503);
+  }
+
+  FakeAdminPort(Function<String, Optional<?>> answers, int refusal) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -25,7 +29,7 @@ final class FakeAdminPort implements AutoCloseable {
             exchange.getRequestBody().readAllBytes();
             Optional<?> answer = answers.apply(exchange.getRequestURI().getPath());
             byte[] body = Json.write(answer.isPresent() ? answer.get() : Map.of("detail", "No."));
-            exchange.sendResponseHeaders(answer.isPresent() ? 200 : 503, body.length);
+            exchange.sendResponseHeaders(answer.isPresent() ? 200 : refusal, body.length);
             exchange.getResponseBody().write(body);
           }
         });
