@@ -62,13 +62,18 @@ public record ObjectAddress(String type, String id) implements Comparable<Object
     return text;
   }
 
-  /** Returns the object's shard. Stored data depends on this function, so it can never change. */
+  /** Returns the object's shard. */
   public int shard(ShardMap map) {
+    return map.shardOf(stableHash());
+  }
+
+  /** Returns the hash that places the object. Stored data depends on it, so it can never change. */
+  public long stableHash() {
     long hash = 0xcbf29ce484222325L;
     hash = mix(mix(mix(hash, type), "/"), id);
     // FNV-1a barely stirs the high bits for ids that differ at the end, and the range is cut there.
     hash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;
-    return map.shardOf((hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L);
+    return (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
   }
 
   private static long mix(long hash, String text) {

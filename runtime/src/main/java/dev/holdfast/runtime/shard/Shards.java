@@ -76,7 +76,7 @@ public final class Shards implements Tenant.Factory, Reception {
   @Override
   public Tenant open(Tenure tenure) {
     var tenancy = new Tenancy(tenure, new ShardStore(store, tenure.shard()), this);
-    tenancy.readHead();
+    tenancy.start();
     return tenancy;
   }
 

@@ -1,6 +1,10 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.nio.ByteBuffer;
 
 /**
  * Where everything lies among a shard's keys. Stored data depends on these bytes.
@@ -28,6 +32,51 @@ public final class Layout {
   public static final Key PARKED = space(6);
   public static final Key RESTRICTIONS = space(7);
   public static final Key OBJECTS = space(1);
+
+  /** What a load reads, in this order, as far as the object is small. */
+  public static final Key STATE = space(8);
+
+  /** The object's {@link Life}, and then its {@link Catalog}. */
+  public static final Key LIFE = STATE.tag(0);
+
+  /** The prefix of a map: the key below which that map is empty. */
+  static final Key FLOORS = STATE.tag(1);
+
+  /** What the object has among the {@link #WORK}. */
+  public static final Key WORK_SUMMARY = STATE.tag(2);
+
+  /** See {@link SchemaTable}. */
+  public static final Key SCHEMAS = STATE.tag(3);
+
+  /** The ordinal after which a timeline began: the number of the last question asked in it. */
+  public static final Key ASKED = STATE.tag(4);
+
+  /** Name: the value. */
+  public static final Key CELLS = STATE.tag('c');
+
+  /** Sender: the highest number accepted from it, and the places of its parked messages. */
+  public static final Key MARKS = STATE.tag('i');
+
+  /** Name, key: the value. */
+  public static final Key MAPS = STATE.tag('m');
+
+  /** Outboxes, schedules and parked events. The next byte names the table. */
+  public static final Key WORK = space(9);
+
+  /** Sender, place in the queue: the envelope. */
+  public static final Key PARKED_MESSAGES = WORK.tag('p');
+
+  /** One row, while the object has work. */
+  public static final Key WAKE = space(10);
+
+  /** Type, hash, id: nothing. These keys have no label, so that one type's lie together. */
+  public static final Key DIRECTORY = space(11);
+
+  /** What a new owner or an operator must know of an object. The next byte says what. */
+  public static final Key ATTENTION = space(12);
+
+  /** Why the object is suspect or stopped. */
+  public static final Key RESTRICTION = ATTENTION.tag('s');
 
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);
@@ -85,6 +134,41 @@ public final class Layout {
   /** Returns the key of the head record that describes the keys under {@code prefix}. */
   public static Key headOf(Key prefix) {
     return HEAD.raw(prefix.bytes());
+  }
+
+  /** Returns the key under which the store has what {@code object} calls {@code key}. */
+  public static Key qualify(ObjectAddress object, Key key) {
+    return new Key(Changes.qualify(labelOf(object), key.bytes()));
+  }
+
+  /** Returns the object that a key of the store belongs to. */
+  public static ObjectAddress objectOf(Key qualified) {
+    return ObjectAddress.read(afterHash(qualified));
+  }
+
+  /** Returns what its object calls a key of the store. */
+  public static Key unqualify(Key qualified) {
+    Decoder in = afterHash(qualified);
+    in.skip(in.length());
+    in.skip(in.length());
+    return space(qualified.bytes()[0]).raw(in.raw(in.remaining()));
+  }
+
+  /** Returns the label of an object's keys and sections: its hash, its type and its id. */
+  public static byte[] labelOf(ObjectAddress object) {
+    var out = new Encoder(Long.BYTES + 2 + object.type().length() + object.id().length());
+    object.write(out.raw(hashOf(object)));
+    return out.toBytes();
+  }
+
+  static byte[] hashOf(ObjectAddress object) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(object.stableHash()).array();
+  }
+
+  private static Decoder afterHash(Key qualified) {
+    var in = new Decoder(qualified.bytes());
+    in.skip(1 + Long.BYTES);
+    return in;
   }
 
   static boolean isRequestKey(Key key) {

@@ -27,8 +27,10 @@ public final class Rows {
     return found.size() >= limit || bytes >= BYTES_MAX;
   }
 
-  void add(Key key, byte[] value) {
+  /** Returns whether there is room for another. */
+  boolean add(Key key, byte[] value) {
     found.add(Map.entry(key, value));
     bytes += key.length() + value.length;
+    return !isFull();
   }
 }

@@ -23,6 +23,13 @@ public record ShardStore(StoreReader reader, int shard) {
     }
   }
 
+  /** Returns the first keys from {@code from} up to but not {@code to}: {@code limit} at most. */
+  public Rows scan(Key from, Key to, int limit) {
+    var rows = new Rows(limit);
+    scan(from, to, rows::add);
+    return rows;
+  }
+
   /** Visits the keys from {@code from} up to but not {@code to}, until {@code visitor} says no. */
   public void scan(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
     try {
