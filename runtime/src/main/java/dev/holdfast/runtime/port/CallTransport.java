@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.port;
 
 import dev.holdfast.api.Destination;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,26 +17,30 @@ public interface CallTransport {
   int UNCHARGED_BYTES = 512;
 
   /**
-   * Starts an attempt. Called on the loop, so it must not block.
+   * Returns the <em>calls' thread</em>, on which every other method is called. It runs tasks one at
+   * a time, in the order of posting and never inline. Any thread may post. If a task throws, the
+   * node must stop.
+   */
+  Executor thread();
+
+  /**
+   * Starts an attempt, without blocking.
    *
-   * @param done must be called exactly once, on the loop, and not from within this call
+   * @param done must be called exactly once, on the calls' thread, and not from within this call
    */
   void send(Attempt attempt, Consumer<Outcome> done);
 
-  /** Called on the loop after new attempts, at most once a millisecond. They may wait for it. */
+  /** Called after a burst of new attempts. They may wait for it. */
   default void flush() {}
 
-  /**
-   * For the loop, at each tick: returns for how long a response may have been on this machine
-   * without being reported.
-   */
+  /** Returns for how long a response may have been on this machine without being reported. */
   default long unreadNanos(Destination destination) {
     return 0;
   }
 
   /**
-   * For the loop: returns how many of the attempts that have ended since it last asked were sent to
-   * a second address too. Those requests count against the rate.
+   * Returns how many of the attempts that have ended since it last asked were sent to a second
+   * address too. Those requests count against the rate.
    */
   default int takeSecondTries(Destination destination) {
     return 0;
@@ -50,13 +55,20 @@ public interface CallTransport {
       @Nullable Trace trace,
       Room room) {}
 
-  /** The memory that an attempt's response may take. */
+  /** The memory that an attempt's response may take, and what is known of it while it comes. */
   interface Room {
     /**
      * Asks to hold this much in all. If it is refused, the attempt must let go of what it has, and
      * fail. Any one thread may ask, but only until the attempt has ended.
      */
     boolean tryHold(int bytes);
+
+    /**
+     * Says whether a response has begun that may be an answer. It may never end, and a timer must
+     * not pass it meanwhile. Until this is said, its bytes count as {@linkplain #unreadNanos
+     * unread}.
+     */
+    default void setAnswering(boolean hasBegun) {}
   }
 
   /** How an attempt ended. */

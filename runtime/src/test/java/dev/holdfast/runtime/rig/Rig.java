@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -542,6 +543,11 @@ public final class Rig implements Clock {
   }
 
   private final class Outside implements CallTransport {
+    @Override
+    public Executor thread() {
+      return tasks::add;
+    }
+
     @Override
     public void send(Attempt attempt, Consumer<Outcome> done) {
       unflushedCalls++;

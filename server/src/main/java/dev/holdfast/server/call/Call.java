@@ -129,17 +129,20 @@ final class Call {
       fail("the response has the status " + code);
     } else {
       status = code;
+      noteProgress();
     }
   }
 
   /** Notes bytes of a response, which may be too few to give its status. */
   void receiveBytes() {
     responseBegun = true;
+    noteProgress();
   }
 
   /** A service that has sent a whole interim response, and no more, has not begun to answer. */
   void receiveInterimEnd() {
     responseBegun = false;
+    noteProgress();
   }
 
   void receiveCoding(@Nullable CharSequence contentEncoding) {
@@ -196,6 +199,10 @@ final class Call {
   /** Runs on the loop, once the call has ended. */
   void report() {
     done.accept(Objects.requireNonNull(outcome));
+  }
+
+  private void noteProgress() {
+    attempt.room().setAnswering((responseBegun || hasStatus()) && !hasRefusal());
   }
 
   private boolean hasRefusal() {

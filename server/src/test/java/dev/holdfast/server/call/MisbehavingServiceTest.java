@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +94,34 @@ class MisbehavingServiceTest {
       assertThat(unanswered.join()).isEqualTo("SILENT");
       assertThat(halfApproved.join()).isEqualTo("BROKEN");
       assertThat(halfRefused.join()).isEqualTo("503");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAnswerThatHasBegunIsMadeKnownLongBeforeItsAttemptEnds(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var isAnswering = new AtomicBoolean();
+      var room =
+          new Room() {
+            @Override
+            public boolean tryHold(int bytes) {
+              return true;
+            }
+
+            @Override
+            public void setAnswering(boolean hasBegun) {
+              isAnswering.set(hasBegun);
+            }
+          };
+
+      var outcome =
+          caller.start(
+              new Attempt(patient(provider), "/begun/200", "key", new byte[0], null, room));
+
+      await().atMost(PATIENCE).untilTrue(isAnswering);
+      assertThat(outcome).isNotDone();
     }
   }
 

@@ -8,7 +8,9 @@ import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.feed.Watch;
-import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.simulator.cloakroom.Cloakroom.Contents;
 import dev.holdfast.simulator.cloakroom.Cloakroom.Deposit;
@@ -17,6 +19,7 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.world.NodeProcess;
+import dev.holdfast.simulator.world.Outside;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +32,7 @@ import tools.jackson.databind.JsonNode;
  * Fills a locker and empties it, again and again. The guest is its only user and does one thing at
  * a time, and so knows exactly what each answer must be. Old requests are repeated meanwhile.
  */
-public final class Guest implements CallTransport {
+public final class Guest implements Outside {
   private static final String LOCKER = "/lockers/mine";
 
   private final Internet internet;

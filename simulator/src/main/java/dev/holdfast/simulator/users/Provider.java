@@ -5,7 +5,11 @@ import static dev.holdfast.simulator.core.Promise.CHARGED_ONCE;
 import static dev.holdfast.simulator.core.Time.millis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.simulator.check.Hold;
 import dev.holdfast.simulator.check.ShowHistory;
 import dev.holdfast.simulator.check.Sighting;
@@ -14,6 +18,7 @@ import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.core.Time;
+import dev.holdfast.simulator.world.Outside;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +28,7 @@ import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** The payment provider. It acts once for each key, and remembers every call that it is sent. */
-public final class Provider implements CallTransport {
+public final class Provider implements Outside {
   /** A buyer whose name starts so has a card that always works. */
   public static final String APPROVED = "approved-";
 

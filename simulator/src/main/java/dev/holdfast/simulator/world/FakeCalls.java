@@ -48,6 +48,11 @@ final class FakeCalls implements CallTransport {
   }
 
   @Override
+  public Executor thread() {
+    return toLoop;
+  }
+
+  @Override
   public void send(Attempt attempt, Consumer<Outcome> done) {
     var flight = new Flight(attempt.idempotencyKey(), now(), machine.clockErrorMillis());
     unreported.add(flight);
