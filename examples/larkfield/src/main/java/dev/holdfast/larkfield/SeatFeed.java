@@ -2,6 +2,7 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Feed;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -33,6 +34,9 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
   private final SeatMap map;
 
+  /** Puts a message's seats in order, since there are too many to sort. */
+  private final BitSet touched = new BitSet();
+
   SeatFeed(byte[] packed) {
     map = new SeatMap(packed);
   }
@@ -55,16 +59,14 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
   @Override
   public byte[] encodeChanges(long from, long version, List<Change> changes) {
-    int[] touched = new int[changes.stream().mapToInt(change -> change.seats().length).sum()];
-    int count = 0;
+    touched.clear();
     for (Change change : changes) {
       for (int seat : change.seats()) {
-        touched[count++] = seat;
+        touched.set(seat);
       }
     }
-    Arrays.sort(touched);
     var message = new Message(TOUCHED).number(from).number(version);
-    for (int seat : touched) {
+    for (int seat = touched.nextSetBit(0); seat >= 0; seat = touched.nextSetBit(seat + 1)) {
       message.entry(seat, map.get(seat));
     }
     return message.followedBy();
@@ -89,12 +91,10 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
       bytes[size++] = (byte) kind;
     }
 
-    /** Seats must ascend. One that comes again is listed once. */
+    /** Seats must ascend. */
     void entry(int seat, SeatState state) {
-      if (seat != lastSeat) {
-        number((long) (seat - lastSeat - 1) << 2 | state.bits());
-        lastSeat = seat;
-      }
+      number((long) (seat - lastSeat - 1) << 2 | state.bits());
+      lastSeat = seat;
     }
 
     Message number(long value) {

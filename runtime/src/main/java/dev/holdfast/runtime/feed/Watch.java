@@ -88,6 +88,11 @@ public final class Watch implements AutoCloseable {
     return !mirror.hasChangesAfter(place);
   }
 
+  /** Returns how many watch the same feed of the same object through this node. */
+  public int audience() {
+    return mirror.watchers();
+  }
+
   /** Returns roughly how large a whole view is. */
   public int viewBytes() {
     return mirror.viewBytes();

@@ -7,7 +7,7 @@ import java.time.Duration;
  * What a node spends on watchers.
  *
  * @param threads how many threads write to their sockets
- * @param tickMax the longest that changes are merged, which is reached with a few thousand watchers
+ * @param intervalMax the longest that changes are merged, which is reached with some 9,000 watchers
  * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above half of
  *     it, {@code stallUnderPressure} replaces {@code stall}. {@link Room} has the rules.
  * @param stall how long a watcher may take nothing of a message
@@ -18,7 +18,7 @@ import java.time.Duration;
 public record FeedLimits(
     int watchersMax,
     int threads,
-    Duration tickMax,
+    Duration intervalMax,
     long pinnedBytesMax,
     Duration stall,
     Duration stallUnderPressure,
@@ -29,7 +29,7 @@ public record FeedLimits(
     return new FeedLimits(
         connectionsMax - Math.min(connectionsMax / 2, 1000),
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-        Duration.ofMillis(220),
+        Duration.ofMillis(500),
         Math.clamp(heap.bytes(HeapBudget.Share.VIEWS) / 4, 8 << 20, 32 << 20),
         Duration.ofMinutes(5),
         Duration.ofSeconds(10),

@@ -11,30 +11,22 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thread, and the watchers that it writes to.
  *
- * <p>The watchers stand in a ring, which the thread goes round once a tick, a slice at a time. So
- * the writes are spread evenly over the tick, and yet each message is made just before it is sent.
- * Neighbours in the ring were last served together, so they are at the same version and share one
- * message. Those who need a message of their own, or a large one, step out of the ring into a queue
- * that gets a fixed share of each slice: however many they are, the ring keeps its pace.
+ * <p>It serves them by {@link Cohorts}, and makes each message just before it is sent. Those who
+ * need a message of their own, or a large one, step out into a queue that gets a fixed share of the
+ * thread's time: however many they are, the cohorts keep their pace.
  */
 final class Pusher implements AutoCloseable {
-  private static final long SLICE_NANOS = 10_000_000;
-
-  /** Each slice of a tick costs an encoding of the whole tick's changes. */
-  private static final int SLICES_MAX = 8;
-
   /**
-   * A write is a system call and a packet. The tick grows with the square root of the ring, so that
-   * lag and writes share the cost of a crowd: 100 watchers get 2,000 writes a second, and 2,500 get
-   * 10,000. At a fixed rate of writes, spreading a crowd over more nodes would cost more.
+   * For a crowd on all of a node's threads. Each costs an encoding of a whole interval's changes.
    */
-  private static final long TICK_NANOS_FOR_ONE = 5_000_000;
+  private static final int COHORTS_MAX = 8;
 
   /** For this long after a watcher found no room, it is taken to be waiting still. */
   private static final long LACK_NANOS = 1_000_000_000;
@@ -47,14 +39,15 @@ final class Pusher implements AutoCloseable {
   private final Watchers.Counters counters;
   private final Semaphore places;
   private final Frames frames = new Frames();
-  private final Spool spool = new Spool();
-  private final Queue<Watcher> ring = new ArrayDeque<>();
+  private final Cohorts<Watcher> cohorts;
   private final Queue<Watcher> needChanges = new ArrayDeque<>();
   private final Queue<Watcher> needWholeView = new ArrayDeque<>();
   private final Allowance forChanges = new Allowance();
   private final Allowance forWholeViews = new Allowance();
-  private boolean running;
-  private long lastSliceNanos;
+  private int admitted;
+  private boolean passIsScheduled;
+  private long nextPassNanos;
+  private long lastPassNanos = System.nanoTime() - Cohorts.GAP_NANOS_MIN;
   private long lackedRoomAtNanos = System.nanoTime() - LACK_NANOS;
   private volatile long crowdedUntilNanos = System.nanoTime();
 
@@ -64,6 +57,10 @@ final class Pusher implements AutoCloseable {
     this.loop = loop;
     this.limits = limits;
     this.counters = counters;
+    long intervalNanos = limits.intervalMax().toNanos();
+    long originNanos = System.nanoTime() - ThreadLocalRandom.current().nextLong(intervalNanos);
+    cohorts =
+        new Cohorts<>(intervalNanos, Math.ceilDiv(COHORTS_MAX, limits.threads()), originNanos);
     loop.execute(Precedence::workInBulk);
   }
 
@@ -101,7 +98,7 @@ final class Pusher implements AutoCloseable {
 
   private void admit(Channel channel, Handshake handshake, Watch watch) {
     long now = System.nanoTime();
-    var watcher = new Watcher(handshake.accept(channel), watch, handshake, now);
+    var watcher = new Watcher(handshake.accept(channel), watch, handshake, admitted++, now);
     if (!channel.isOpen()) {
       watch.close();
       places.release();
@@ -109,39 +106,58 @@ final class Pusher implements AutoCloseable {
     }
     watcher.open();
     if (handshake.speaksFirst()) {
-      ring.add(
-          watcher); // Blocked watchers wait in the ring, which also lets go of those that stall.
+      returnToCohort(watcher, now); // Its turns also let it go if it never speaks.
     } else {
       queueForWholeView(watcher, now);
     }
-    if (!running) {
-      running = true;
-      lastSliceNanos = now;
-      slice();
+    schedulePass();
+  }
+
+  private void schedulePass() {
+    boolean hasQueue = !needChanges.isEmpty() || !needWholeView.isEmpty();
+    if (!hasQueue && cohorts.isEmpty()) {
+      return;
+    }
+    long gapNanos = hasQueue ? 0 : cohorts.nextTurnNanos() - lastPassNanos;
+    long atNanos = lastPassNanos + Math.max(gapNanos, Cohorts.GAP_NANOS_MIN);
+    if (!passIsScheduled || atNanos - nextPassNanos < 0) {
+      passIsScheduled = true;
+      nextPassNanos = atNanos;
+      loop.after(Math.max(0, atNanos - System.nanoTime()), () -> passUnlessMoved(atNanos));
     }
   }
 
-  private void slice() {
-    long now = System.nanoTime();
-    long wantedNanos = (long) (Math.sqrt(ring.size()) * TICK_NANOS_FOR_ONE);
-    long tickNanos = Math.clamp(wantedNanos, SLICE_NANOS, limits.tickMax().toNanos());
-    long sliceNanos = Math.max(SLICE_NANOS, tickNanos / SLICES_MAX);
-    long elapsedNanos = Math.min(now - lastSliceNanos, tickNanos);
-    lastSliceNanos = now;
-    var pass = new Pass(now);
-    for (long due = Math.ceilDiv(ring.size() * elapsedNanos, tickNanos); due > 0; due--) {
-      visit(ring.remove(), pass);
+  private void passUnlessMoved(long atNanos) {
+    if (passIsScheduled && atNanos == nextPassNanos) {
+      passIsScheduled = false;
+      makePass(new Pass(System.nanoTime()));
+      schedulePass();
     }
-    forChanges.earn(elapsedNanos);
-    forWholeViews.earn(elapsedNanos);
+  }
+
+  private void makePass(Pass pass) {
+    long now = pass.nowNanos();
+    for (var due = cohorts.takeDue(now); !due.isEmpty(); due = cohorts.takeDue(now)) {
+      for (Watcher watcher : due) {
+        visit(watcher, pass);
+      }
+    }
+    forChanges.earn(now - lastPassNanos);
+    forWholeViews.earn(now - lastPassNanos);
+    lastPassNanos = now;
     serve(needChanges, forChanges, pass);
     serve(needWholeView, forWholeViews, pass);
-    spool.clear();
     frames.sweep();
-    running = !ring.isEmpty() || !needChanges.isEmpty() || !needWholeView.isEmpty();
-    if (running) {
-      loop.after(Math.max(0, now + sliceNanos - System.nanoTime()), this::slice);
+  }
+
+  private void returnToCohort(Watcher watcher, long now) {
+    int all = limits.watchersMax() - places.availablePermits();
+    long intervalNanos = Cohorts.intervalNanos(watcher.watch.audience(), all);
+    if (watcher.owesFirstFrame()) {
+      // Its first view would otherwise wait for a crowd's whole interval.
+      intervalNanos = Math.min(intervalNanos, watcher.nanosSinceLastWrite(now));
     }
+    cohorts.add(watcher, watcher.number, intervalNanos, now);
   }
 
   private void visit(Watcher watcher, Pass pass) {
@@ -156,7 +172,7 @@ final class Pusher implements AutoCloseable {
     if (watcher.isBlocked()) {
       counters.skips().increment();
       watcher.isOutOfStep = true;
-      ring.add(watcher);
+      returnToCohort(watcher, now);
     } else if (watcher.watch.needsWholeView()) {
       queueForWholeView(watcher, now);
     } else if (watcher.isOutOfStep) {
@@ -165,7 +181,7 @@ final class Pusher implements AutoCloseable {
       if (send(watcher, watcher.watch.next(pass), pass) == 0) {
         watcher.keepAlive(now, limits.quiet().toNanos());
       }
-      ring.add(watcher);
+      returnToCohort(watcher, now);
     }
   }
 
@@ -198,7 +214,11 @@ final class Pusher implements AutoCloseable {
         allowance.spend(System.nanoTime() - start, sent);
         counters.wholeViews().add(whole && sent > 0 ? 1 : 0);
         watcher.isOutOfStep = false;
-        (whole && sent == 0 ? needWholeView : ring).add(watcher);
+        if (whole && sent == 0) {
+          needWholeView.add(watcher);
+        } else {
+          returnToCohort(watcher, pass.nowNanos());
+        }
       }
     }
   }
@@ -220,7 +240,7 @@ final class Pusher implements AutoCloseable {
     }
     var frame = frames.share(message, watcher.watch.isText() ? Frames.TEXT : Frames.BINARY);
     int bytes = frame.readableBytes();
-    watcher.send(frame, spool, pass.nowNanos());
+    watcher.send(frame, pass.nowNanos());
     counters.messages().increment();
     counters.bytes().add(bytes);
     return bytes;

@@ -11,6 +11,8 @@ import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -19,6 +21,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,9 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   final Watch watch;
 
+  /** How many its thread admitted before it. */
+  final int number;
+
   /** Whether it has missed a turn, so that nobody else needs the message that it needs. */
   boolean isOutOfStep;
 
@@ -57,7 +64,10 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   long queuedAtNanos;
 
   private final Channel channel;
-  private final int socket;
+
+  /** Null unless bytes may go to it as they are. */
+  private final @Nullable FileDescriptor socket;
+
   private final boolean wantsHeartbeats;
   private final boolean encrypted;
   private ChannelFuture lastWrite;
@@ -71,10 +81,11 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   private boolean owesPong;
   private byte @Nullable [] unansweredPing;
 
-  Watcher(ChannelFuture accepted, Watch watch, Handshake handshake, long nowNanos) {
+  Watcher(ChannelFuture accepted, Watch watch, Handshake handshake, int number, long nowNanos) {
+    this.number = number;
     channel = accepted.channel();
-    socket = Spool.socketOf(channel);
     encrypted = channel.pipeline().get(SslHandler.class) != null;
+    socket = channel instanceof UnixChannel unix && !encrypted ? unix.fd() : null;
     this.watch = watch;
     wantsHeartbeats = handshake.wantsHeartbeats();
     owesFirstFrame = handshake.speaksFirst();
@@ -101,6 +112,10 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
     return owesFirstFrame || !lastWrite.isDone();
   }
 
+  boolean owesFirstFrame() {
+    return owesFirstFrame;
+  }
+
   long nanosSinceLastWrite(long nowNanos) {
     return nowNanos - lastWriteNanos;
   }
@@ -116,16 +131,32 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   /** Sends a frame that others share. */
-  void send(ByteBuf frame, Spool spool, long nowNanos) {
+  void send(ByteBuf frame, long nowNanos) {
     long unreadNanos =
         Math.max(0, allReadByNanos - nowNanos) + frame.readableBytes() * NANOS_TO_READ_BYTE;
     allReadByNanos = nowNanos + Math.min(unreadNanos, NANOS_TO_READ_MAX);
-    // Only this thread closes the channel, so while it is open, the descriptor is no one else's.
-    int sent = isOpen() && !isBlocked() ? spool.send(frame, socket) : 0;
+    int sent = isBlocked() ? 0 : sendAtOnce(frame);
     lastWriteNanos = nowNanos;
     lastMessageNanos = nowNanos;
     if (sent < frame.readableBytes()) {
       write(frame.retainedDuplicate().skipBytes(sent), nowNanos);
+    }
+  }
+
+  /**
+   * Returns how much of the frame the kernel has taken. This goes past Netty's pipeline, all of
+   * whose objects have left the cache since the watcher's last turn.
+   */
+  private int sendAtOnce(ByteBuf frame) {
+    // Only this thread closes the socket, so while it is open, its descriptor is no one else's.
+    if (socket == null || !socket.isOpen()) {
+      return 0;
+    }
+    ByteBuffer bytes = frame.internalNioBuffer(frame.readerIndex(), frame.readableBytes());
+    try {
+      return socket.write(bytes, bytes.position(), bytes.limit());
+    } catch (IOException _) {
+      return 0; // Netty meets the same error, and closes the channel.
     }
   }
 
