@@ -74,9 +74,7 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
   private byte[] listTaken(long version) {
     var message = new Message(LISTED).number(version);
-    for (int seat = map.nextTaken(0); seat >= 0; seat = map.nextTaken(seat + 1)) {
-      message.entry(seat, map.get(seat));
-    }
+    map.taken().forEach(seat -> message.entry(seat, map.get(seat)));
     return message.followedBy();
   }
 

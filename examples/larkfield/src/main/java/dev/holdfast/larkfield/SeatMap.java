@@ -1,5 +1,8 @@
 package dev.holdfast.larkfield;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
   static final int SEATS_PER_BYTE = 4;
@@ -33,19 +36,9 @@ final class SeatMap {
     return sold;
   }
 
-  /** Returns the first seat from {@code seat} on that is not free, or -1. */
-  int nextTaken(int seat) {
-    int next = seat;
-    while (next / SEATS_PER_BYTE < packed.length) {
-      if (packed[next / SEATS_PER_BYTE] == 0) {
-        next += SEATS_PER_BYTE - next % SEATS_PER_BYTE;
-      } else if (get(next) == SeatState.FREE) {
-        next++;
-      } else {
-        return next;
-      }
-    }
-    return -1;
+  /** Returns the seats that are not free, in order. Each has exactly one of its two bits set. */
+  IntStream taken() {
+    return BitSet.valueOf(packed).stream().map(bit -> bit / 2);
   }
 
   int sizeInBytes() {
