@@ -1,8 +1,11 @@
 package dev.holdfast.runtime.feed;
 
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.SchemaNumber;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,8 +13,9 @@ import java.util.Optional;
  * predecessor's changes, and without these it could make up for them only by sending every watcher
  * the whole view. They are kept only while a large view is watched, and any may be missing.
  *
- * <p>A change goes into one of a few <em>slots</em>, which are overwritten so often that most never
- * reach the store. When the slots are full they are packed into one <em>chunk</em>, of a ring.
+ * <p>Each round of {@value #SLOTS} changes is one <em>chunk</em>, of a ring. Until its round is
+ * complete, the changes of a batch are in the <em>slot</em> of the last of them. Slots are
+ * overwritten so often that most never reach the store.
  */
 public final class RecentChanges {
   /** A smaller view is sent whole, which costs little more. */
@@ -27,6 +31,9 @@ public final class RecentChanges {
   private static final int ANSWER_BYTES_MAX = 1 << 20;
   private static final long UNKNOWN = -1;
 
+  /** The key of a run without changes, which tells a new instance for how long to record. */
+  private static final int LEASE = -1;
+
   /**
    * A slot or a chunk.
    *
@@ -40,13 +47,12 @@ public final class RecentChanges {
   private final OrderedMap<Integer, Run> runs;
   private final SchemaNumber schema;
   private long keepUntil = UNKNOWN;
+  private long storedKeepUntil;
 
-  /**
-   * The changes of this round of the slots, through {@code gatheredThrough}, if none is missing.
-   */
-  private Encoder gathered = new Encoder(0);
+  /** The changes that are in no run yet. All are of one round. */
+  private final List<byte[]> unstored = new ArrayList<>();
 
-  private long gatheredThrough = UNKNOWN;
+  private long addedThrough;
 
   RecentChanges(OrderedMap<Integer, Run> runs, SchemaNumber schema) {
     this.runs = runs;
@@ -64,26 +70,31 @@ public final class RecentChanges {
     if (!isRecordingAfter(version - 1) || change.length > CHANGE_BYTES_MAX) {
       return;
     }
-    byte[] framed = new Encoder(change.length + 10).bytes(change).toBytes();
-    runs.put(slotOf(version), new Run(version, keepUntil, schema.get(), framed));
-    if (version % SLOTS == 1) {
-      gathered = new Encoder(SLOTS * framed.length);
-      gatheredThrough = version - 1;
+    if (addedThrough != version - 1) {
+      unstored.clear(); // What lies before a hole brings no relay up to date.
     }
-    if (gatheredThrough == version - 1) {
-      gathered.raw(framed);
-      gatheredThrough = version;
-    }
+    unstored.add(change);
+    addedThrough = version;
     if (version % SLOTS == 0) {
-      pack(version);
+      var chunk = new Encoder();
+      if (readSlots(version - SLOTS, version, chunk)) {
+        put(chunkOf(version), chunk);
+      }
+      unstored.clear();
     }
   }
 
-  private void pack(long version) {
-    boolean whole = gatheredThrough == version;
-    Encoder chunk = whole ? gathered : new Encoder();
-    if (whole || readSlots(version - SLOTS, version, chunk)) {
-      runs.put(chunkOf(version), new Run(version, keepUntil, schema.get(), chunk.toBytes()));
+  boolean hasUnstored() {
+    return !unstored.isEmpty();
+  }
+
+  /** Stores all that has been added, as one run. */
+  void store() {
+    if (hasUnstored()) {
+      var changes = new Encoder();
+      unstored.forEach(changes::bytes);
+      unstored.clear();
+      put(slotOf(addedThrough), changes);
     }
   }
 
@@ -93,7 +104,8 @@ public final class RecentChanges {
     long from = have >= packed ? have : have - have % SLOTS;
     var changes = new Encoder();
     for (long end = from + SLOTS; end <= packed; end += SLOTS) {
-      if (!read(chunkOf(end), end, changes) || changes.size() > ANSWER_BYTES_MAX) {
+      Optional<Run> chunk = read(chunkOf(end), end);
+      if (chunk.isEmpty() || changes.raw(chunk.get().changes).size() > ANSWER_BYTES_MAX) {
         return Optional.empty();
       }
     }
@@ -102,28 +114,44 @@ public final class RecentChanges {
         : Optional.empty();
   }
 
-  /** A new instance, as after a takeover, carries on where the last change's slot says to. */
+  /** A new instance, as after a takeover, carries on for as long as the last one would have. */
   boolean isRecordingAfter(long version) {
     if (keepUntil == UNKNOWN) {
-      keepUntil = version == 0 ? 0 : runs.get(slotOf(version)).map(Run::keepUntil).orElse(0L);
+      storedKeepUntil = version == 0 ? 0 : runs.get(LEASE).map(Run::keepUntil).orElse(0L);
+      keepUntil = storedKeepUntil;
     }
     return version < keepUntil;
   }
 
+  private void put(int key, Encoder changes) {
+    runs.put(key, new Run(addedThrough, keepUntil, schema.get(), changes.toBytes()));
+    if (storedKeepUntil != keepUntil) {
+      storedKeepUntil = keepUntil;
+      put(LEASE, new Encoder(0));
+    }
+  }
+
+  /** A slot is found by its last change, so this goes backwards. */
   private boolean readSlots(long from, long to, Encoder out) {
-    for (long version = from + 1; version <= to; version++) {
-      if (!read(slotOf(version), version, out)) {
+    var changes = new ArrayList<byte[]>(addedThrough == to ? unstored : List.of());
+    int wanted = (int) (to - from);
+    while (changes.size() < wanted) {
+      long last = to - changes.size();
+      Optional<Run> slot = read(slotOf(last), last);
+      if (slot.isEmpty()) {
         return false;
       }
+      var in = new Decoder(slot.get().changes);
+      for (int i = 0; in.remaining() > 0; i++) {
+        changes.add(i, in.bytes());
+      }
     }
+    changes.subList(changes.size() - wanted, changes.size()).forEach(out::bytes);
     return true;
   }
 
-  private boolean read(int key, long version, Encoder out) {
-    Optional<Run> run =
-        runs.get(key).filter(found -> found.version == version && schema.is(found.schema));
-    run.ifPresent(found -> out.raw(found.changes));
-    return run.isPresent();
+  private Optional<Run> read(int key, long version) {
+    return runs.get(key).filter(found -> found.version == version && schema.is(found.schema));
   }
 
   private static int slotOf(long version) {

@@ -63,6 +63,7 @@ public final class Instance {
   void endTurn(BooleanSupplier changedState) {
     for (ObjectFeed<?, ?> feed : feeds) {
       feed.endTurn(changedState);
+      feed.endBatch();
     }
     if (lastWriter != null) {
       lastWriter.endTurn(changedState);

@@ -262,6 +262,7 @@ final class Newsroom implements Clock, Network {
 
   private void endTurn() {
     feed.endTurn(() -> true);
+    feed.endBatch();
     lastWriter.endTurn(() -> true);
   }
 

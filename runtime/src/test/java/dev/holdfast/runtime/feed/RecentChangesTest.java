@@ -46,7 +46,7 @@ class RecentChangesTest {
       recent.watched(version, 0);
     }
 
-    assertThat(runs.stored).hasSize(SLOTS + CHUNKS);
+    assertThat(runs.stored).hasSizeLessThanOrEqualTo(1 + SLOTS + CHUNKS);
     assertBringsUpFrom(version - SLOTS * CHUNKS);
     assertThat(after(version - SLOTS * CHUNKS - 1)).isEmpty();
   }
@@ -85,8 +85,50 @@ class RecentChangesTest {
     assertBringsUpFrom(2 * SLOTS);
   }
 
-  /** Each change is its own version. */
+  @Test
+  void aBatchOfChangesTakesOneSlot() {
+    recent.watched(0, VIEW_BYTES_MIN);
+    add(1);
+    int rows = runs.stored.size();
+
+    add(SLOTS - 2);
+
+    assertThat(runs.stored).hasSize(rows + 1);
+  }
+
+  @Test
+  void anyGapIsFilledExactlyWhateverTheBatchesAndThoughTheLastIsStillOpen() {
+    recent.watched(0, VIEW_BYTES_MIN);
+    for (int batch = 1; batch <= 70; batch += 3) {
+      publish(batch);
+      for (long have = 0; have <= version; have++) {
+        assertBringsUpFrom(have);
+      }
+      recent.store();
+    }
+  }
+
+  @Test
+  void aBatchThatWasNotStoredLeavesAHoleAndRecordingGoesOn() {
+    recent.watched(0, VIEW_BYTES_MIN);
+    add(3);
+    publish(2);
+    recent = new RecentChanges(runs, new FixedNumber(0));
+
+    add(4);
+
+    assertThat(after(4)).isEmpty();
+    assertBringsUpFrom(5);
+  }
+
+  /** Makes one batch. */
   private void add(int count) {
+    publish(count);
+    recent.store();
+  }
+
+  /** Each change is its own version. */
+  private void publish(int count) {
     for (int i = 0; i < count; i++) {
       recent.add(++version, new Encoder().number(version).toBytes());
     }
