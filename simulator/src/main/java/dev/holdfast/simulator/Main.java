@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import dev.holdfast.simulator.engine.EngineCommand;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "holdfast simulate",
     sortOptions = false,
-    subcommands = FleetCommand.class,
+    subcommands = {FleetCommand.class, EngineCommand.class},
     description = {
       "Runs the production code on a fake network, disk and clock, under faults, and checks its"
           + " promises. A seed always runs the same way. Exits with 1 if any seed fails."
@@ -82,7 +83,8 @@ public final class Main implements Callable<Integer> {
   public static void main(String[] arguments) {
     // Not logback.xml, which would also silence the tests of whoever uses the testkit.
     System.setProperty("logback.configurationFile", "logback-silent.xml");
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Override

@@ -1,0 +1,117 @@
+package dev.holdfast.simulator.engine;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.cluster.Fate;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.log.Changes;
+import java.util.ArrayDeque;
+
+/** A tenure with no replicas, whose entries are durable and applied when it is told so. */
+final class MemoryLog implements Tenure {
+  private final Peer owner;
+  private final long epoch;
+  private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
+  private long loggedBytes;
+  private long appended;
+  private long durable;
+  private long applied;
+  private long askedRound;
+  private long confirmedRound;
+
+  MemoryLog(Peer owner, long epoch) {
+    this.owner = owner;
+    this.epoch = epoch;
+  }
+
+  /** Makes every entry durable, and confirms every round. */
+  void acknowledge() {
+    durable = appended;
+    confirmedRound = askedRound;
+  }
+
+  void applyTo(MemoryStore store) {
+    for (; applied < durable; applied++) {
+      Changes.read(unapplied.remove(), store);
+    }
+  }
+
+  long entries() {
+    return appended;
+  }
+
+  long loggedBytes() {
+    return loggedBytes;
+  }
+
+  @Override
+  public int shard() {
+    return 0;
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public Peer owner() {
+    return owner;
+  }
+
+  @Override
+  public Fate fateOf(Peer earlierOwner) {
+    return Fate.UNKNOWN;
+  }
+
+  @Override
+  public long append(byte[] changes) {
+    unapplied.add(changes);
+    loggedBytes += changes.length;
+    return ++appended;
+  }
+
+  @Override
+  public long appendAtLeisure(byte[] changes) {
+    return append(changes);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public boolean hasRoomForNewWrites() {
+    return true;
+  }
+
+  @Override
+  public boolean isAtStandstill() {
+    return false;
+  }
+
+  @Override
+  public boolean isPaused() {
+    return false;
+  }
+
+  @Override
+  public long durable() {
+    return durable;
+  }
+
+  @Override
+  public long folded() {
+    return applied;
+  }
+
+  @Override
+  public long nextRound() {
+    return ++askedRound;
+  }
+
+  @Override
+  public long confirmedRound() {
+    return confirmedRound;
+  }
+}
