@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.turn.Arrival;
 import java.util.function.Consumer;
 
@@ -9,7 +10,7 @@ public interface ErrandEvent extends Arrival {
   Consumer<Outcome> done();
 
   @Override
-  default void refused() {
+  default void refused(Refusal reason) {
     done().accept(Outcome.Miss.REFUSED);
   }
 

@@ -10,9 +10,9 @@ public interface RuntimeMetrics {
 
   /** What is counted. */
   enum Count {
-    /** A turn that made a log entry. */
+    /** A turn that wrote. */
     WRITE_TURNS,
-    /** A turn that made none. */
+    /** A turn that wrote nothing. */
     READ_TURNS,
     /** A turn whose handler threw. */
     FAILED_TURNS,
@@ -40,6 +40,13 @@ public interface RuntimeMetrics {
 
   /** One more of something has happened. */
   default void count(Count what) {}
+
+  /** Something has happened so many more times. */
+  default void count(Count what, int times) {
+    for (int i = 0; i < times; i++) {
+      count(what);
+    }
+  }
 
   /** A turn's outputs were released, this long after the turn ended. */
   default void gateWait(long nanos) {}

@@ -23,7 +23,7 @@ import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.runtime.turn.Residents;
+import dev.holdfast.runtime.turn.Activations;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Blueprint application;
   private final Subscribers subscribers;
   private final RuntimePorts ports;
-  private final Residents residents;
+  private final Activations activations;
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
@@ -68,7 +68,7 @@ public final class Shards implements Tenant.Factory, Reception {
     this.application = application;
     this.subscribers = subscribers;
     this.ports = ports;
-    residents = new Residents(limits);
+    activations = new Activations(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
     dispatchers = new Dispatchers(application.destinations(), forwarder, ports, limits);
   }
@@ -108,7 +108,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public boolean isWaiting() {
     return forwarder.pendingCount() > 0
         || dispatchers.areBusy()
-        || residents.haveWork()
+        || activations.haveWork()
         || served.values().stream().anyMatch(tenant -> tenant.timers().hasDue());
   }
 
@@ -131,10 +131,10 @@ public final class Shards implements Tenant.Factory, Reception {
     long now = ports.clock().nanos();
     forwarder.tick(now);
     served.values().forEach(tenant -> tenant.tick(now));
-    residents.inspect(now);
-    residents.evict(now);
-    residents.evictIfShort(ports.heapShortages().getAsInt());
-    residents.loadWaiting(now);
+    activations.inspect(now);
+    activations.evict(now);
+    activations.evictIfShort(ports.heapShortages().getAsInt());
+    activations.loadWaiting(now);
   }
 
   /** Sends what the last burst of events has made ready. */
@@ -162,7 +162,7 @@ public final class Shards implements Tenant.Factory, Reception {
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
             served.values().stream().flatMap(it -> it.messages().backlogged(now)),
             served.values().stream().flatMap(it -> it.objects().waitingObjects().list(now)),
-            residents.stuckFor(residents.limits().burstNanos()),
+            activations.stuckFor(activations.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())
         .toList();
@@ -224,9 +224,9 @@ public final class Shards implements Tenant.Factory, Reception {
   public RuntimeStats stats() {
     return new RuntimeStats(
         served.size(),
-        residents.count(),
-        residents.cachedBytes(),
-        residents.waitingBytes(),
+        activations.count(),
+        activations.cachedBytes(),
+        activations.room().waitingBytes(),
         forwarder.pendingCount(),
         served.values().stream().mapToLong(tenant -> tenant.calls().size()).sum(),
         dispatchers.inFlight());
@@ -234,7 +234,7 @@ public final class Shards implements Tenant.Factory, Reception {
 
   /** Returns whether one of this node's objects is overloaded, or was a moment ago. */
   public boolean hasCrowd() {
-    return residents.hasCrowd(ports.clock().nanos());
+    return activations.room().hasOverloadedObject(ports.clock().nanos());
   }
 
   /** Returns the way to any object, on this node or another. */
@@ -243,8 +243,8 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   /** Returns the objects that are in memory. */
-  public Residents residents() {
-    return residents;
+  public Activations activations() {
+    return activations;
   }
 
   /** Returns null unless the cluster was made for a backup. */

@@ -1,7 +1,9 @@
 package dev.holdfast.runtime.timer;
 
+import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Arrival;
@@ -75,7 +77,7 @@ public final class WaitingRoom {
   private final class Line implements Event {
     private final ObjectAddress object;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(2);
-    private long bytes;
+    private final Budget bytes = host.room().shareForArrivals();
     private boolean asked;
     private long withoutTimersAtMillis = Long.MIN_VALUE;
 
@@ -90,12 +92,11 @@ public final class WaitingRoom {
               && (host.isStuck(object)
                   || one.cameAtNanos - waiting.element().cameAtNanos
                       > host.limits().deadlineNanos());
-      if (hopeless || !host.hasRoomToWait(bytes, weight)) {
-        one.request.refused();
+      if (hopeless || !bytes.fits(weight)) {
+        one.request.refused(hopeless ? Refusal.OVERLOADED : Refusal.OBJECT_FULL);
       } else {
         waiting.add(one);
-        bytes += weight;
-        host.addWaitingBytes(weight);
+        bytes.add(weight);
       }
     }
 
@@ -121,8 +122,7 @@ public final class WaitingRoom {
 
     private Arrival take() {
       Arrival request = waiting.remove().request;
-      bytes -= request.weightBytes();
-      host.addWaitingBytes(-request.weightBytes());
+      bytes.add(-request.weightBytes());
       return request;
     }
 

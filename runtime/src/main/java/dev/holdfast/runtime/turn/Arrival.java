@@ -1,18 +1,19 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.port.Refusal;
+
 /**
  * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
  * refused, and someone is waiting to hear what became of it.
  */
 public interface Arrival extends Event {
-  /** Called on the loop in place of a turn, because there is no room for one. */
-  void refused();
+  /** Called on the loop in place of a turn. */
+  void refused(Refusal reason);
 
-  /**
-   * G4: called on the loop if the shard is fenced before the turn's outputs are released. The turn
-   * may or may not have run, and may or may not survive.
-   */
-  void abandoned();
+  /** Returns whether its sender has ceased to wait. The worker asks, just before the turn. */
+  default boolean isCancelled() {
+    return false;
+  }
 
   /**
    * Returns whether this passes the object's queue, and is refused only for want of memory. Its

@@ -1,27 +1,72 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.port.Limits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps handlers that block or spin from taking all of a node's threads. Any thread may use it.
+ * Keeps handlers that block or spin from taking all of a node's threads, or all of its room for the
+ * bodies of requests and messages. Any thread may use it.
  *
- * <p>A handler may start another turn only while it is running fewer than are still free (the
- * dynamic threshold of shared-buffer switches). So one handler gets at most half of the places, the
- * next a quarter, and so on, and room is always left for those that return.
+ * <p>The rule is that of a {@link Budget}: a handler may start another turn only while it is
+ * running fewer than are still free. So one handler gets at most half of the places, the next a
+ * quarter, and so on, and room is always left for those that return.
  */
 final class Bulkhead {
   /** With no more workers than this at work, none is asked which handler it runs. */
   private static final int UNCOUNTED_MAX = 16;
 
+  /** But a body larger than this part of the node's room is always counted. */
+  private static final int LARGE_PART = 1024;
+
   /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
   static final int TURNS_WHILE_SPINNING_MAX = 16;
 
+  private final long roomBytes;
   private final AtomicInteger workers = new AtomicInteger();
-  private final Map<String, Integer> turnsByHandler = new HashMap<>();
+
+  /** At most one for each handler that the application declares. */
+  private final Map<String, Handler> handlers = new HashMap<>();
+
   private int free = Limits.TURNS_AT_ONCE_MAX - UNCOUNTED_MAX;
+
+  /**
+   * What one handler's running turns hold. Objects that have had a turn here are counted apart, so
+   * that a flood of new ones that all block cannot take the route away from those that are in use.
+   */
+  private record Handler(Budget bodies, AtomicInteger ofUsedObjects, AtomicInteger ofNewObjects) {}
+
+  /** One running turn's thread and body. */
+  final class Place {
+    private final AtomicInteger turns;
+    private final Budget body;
+
+    private Place(AtomicInteger turns, Budget body) {
+      this.turns = turns;
+      this.body = body;
+    }
+
+    /** Stops counting the body. It may be repeated. */
+    void releaseBody() {
+      body.set(0);
+    }
+
+    /** Call it once, when the turn has ended. */
+    void leave() {
+      releaseBody();
+      synchronized (Bulkhead.this) {
+        turns.decrementAndGet();
+        free++;
+      }
+    }
+  }
+
+  Bulkhead(Limits limits) {
+    roomBytes = limits.nodeWaitingBytes();
+  }
 
   /** A worker starts on an object. Returns whether each of its turns must {@link #enter}. */
   boolean workerArrived() {
@@ -32,19 +77,27 @@ final class Bulkhead {
     workers.decrementAndGet();
   }
 
-  /** Returns whether a turn of this handler may start. If so, call {@link #leave} after it. */
-  synchronized boolean enter(String handler, boolean workersSpin) {
-    int limit = workersSpin ? Math.min(free, TURNS_WHILE_SPINNING_MAX) : free;
-    if (turnsByHandler.getOrDefault(handler, 0) >= limit) {
-      return false;
-    }
-    turnsByHandler.merge(handler, 1, Integer::sum);
-    free--;
-    return true;
+  /** Returns whether a turn with such a body must {@link #enter}, however few workers there are. */
+  boolean isLarge(int bodyBytes) {
+    return bodyBytes > roomBytes / LARGE_PART;
   }
 
-  synchronized void leave(String handler) {
-    turnsByHandler.computeIfPresent(handler, (_, turns) -> turns == 1 ? null : turns - 1);
-    free++;
+  /** Returns a place for a turn of this handler, or null if the handler has its whole share. */
+  synchronized @Nullable Place enter(
+      String name, boolean objectIsInUse, int bodyBytes, boolean workersSpin) {
+    Handler handler =
+        handlers.computeIfAbsent(
+            name,
+            _ -> new Handler(new Budget(roomBytes / 2), new AtomicInteger(), new AtomicInteger()));
+    AtomicInteger turns = objectIsInUse ? handler.ofUsedObjects : handler.ofNewObjects;
+    Budget body = handler.bodies.share();
+    int turnsMax = workersSpin ? Math.min(free, TURNS_WHILE_SPINNING_MAX) : free;
+    if (turns.get() >= turnsMax || (bodyBytes > 0 && !body.fits(bodyBytes))) {
+      return null;
+    }
+    turns.incrementAndGet();
+    free--;
+    body.add(bodyBytes);
+    return new Place(turns, body);
   }
 }

@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * and no method may run the application's code.
  */
 public interface Companion {
-  /** The wake-up time of an object that has nothing to wake for. */
-  long NEVER = Long.MAX_VALUE;
-
   /** Has no events. */
   Companion NONE = new Companion() {};
 
@@ -21,10 +18,10 @@ public interface Companion {
     /** Called on the worker before the first turn. The object's state may be read. */
     Companion create(Turn turn, Postbox postbox);
 
-    /** E9: called on the loop when an activation leaves memory, and its alarm goes with it. */
-    default void evicted(ObjectAddress object, long wakeAtMillis) {}
+    /** Called on the loop when an activation that was not pinned leaves memory. */
+    default void evicted(ObjectAddress object) {}
 
-    /** E5: called on the loop when a stuck turn is given up, before the object is loaded anew. */
+    /** E5: called on the loop when a stuck turn is given up, and its activation with it. */
     default void givenUp(ObjectAddress object) {}
   }
 
@@ -33,11 +30,6 @@ public interface Companion {
    * one turn is committed for the event before this is asked again.
    */
   default @Nullable Event next(long dueByMillis) {
-    return null;
-  }
-
-  /** As {@link #next}, when nothing else is left to run. The worker leaves if there is none. */
-  default @Nullable Event idle() {
     return null;
   }
 
@@ -54,11 +46,6 @@ public interface Companion {
 
   /** The turn's writes so far are undone. The turn may go on, and commit others. */
   default void undone() {}
-
-  /** Returns when to ask for the {@link #next} event. It is asked after each turn. */
-  default long wakeAtMillis() {
-    return NEVER;
-  }
 
   /** Returns whether the activation must stay in memory. It is asked after each turn. */
   default boolean isPinned() {

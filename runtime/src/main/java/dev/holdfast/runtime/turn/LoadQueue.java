@@ -26,7 +26,7 @@ final class LoadQueue {
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final long loadingMax;
-  private final Map<Resident, Long> loadingSinceNanos = new LinkedHashMap<>();
+  private final Map<Activation, Long> loadingSinceNanos = new LinkedHashMap<>();
   private final SequencedMap<ObjectHost, SequencedMap<ObjectAddress, List<Event>>> waiting =
       new LinkedHashMap<>();
 
@@ -53,8 +53,8 @@ final class LoadQueue {
   }
 
   /** An object's first turn has ended. */
-  void onLoaded(Resident resident, long nowNanos) {
-    if (loadingSinceNanos.remove(resident) != null) {
+  void onLoaded(Activation activation, long nowNanos) {
+    if (loadingSinceNanos.remove(activation) != null) {
       advance(nowNanos);
     }
   }
@@ -68,7 +68,7 @@ final class LoadQueue {
   void fence(ObjectHost host) {
     Map<ObjectAddress, List<Event>> objects = waiting.remove(host);
     if (objects != null) {
-      objects.values().forEach(events -> events.forEach(Resident::abandon));
+      objects.values().forEach(events -> events.forEach(Event::abandoned));
     }
   }
 
@@ -79,8 +79,9 @@ final class LoadQueue {
       var next = waiting.firstEntry();
       ObjectHost host = next.getKey();
       waiting.putLast(host, next.getValue());
-      if (host.hasRoomForAnotherObject()) {
-        loadingSinceNanos.put(host.load(next.getValue().firstEntry().getKey()), nowNanos);
+      if (host.room().mayLoadAnother()) {
+        Activation loading = host.load(next.getValue().firstEntry().getKey(), nowNanos);
+        loadingSinceNanos.put(loading, nowNanos);
         withoutRoom = 0;
       } else {
         withoutRoom++;

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -19,32 +20,32 @@ final class OverdueTurns {
   private final Limits limits;
   private long reviewedAtNanos;
 
-  private record Overdue(Resident resident, long forNanos) {}
+  private record Overdue(Activation activation, long forNanos) {}
 
   OverdueTurns(Limits limits) {
     this.limits = limits;
   }
 
-  void review(Collection<Resident> busy, long nowNanos) {
+  void review(Collection<Activation> busy, long nowNanos) {
     if (Math.abs(nowNanos - reviewedAtNanos) < limits.burstNanos()) {
       return;
     }
     reviewedAtNanos = nowNanos;
     long keptBytes = 0;
     int keptTurns = 0;
-    for (Resident resident : oldestFirst(busy)) {
-      resident.shedOlderThan(nowNanos - limits.deadlineNanos());
-      long bytes = resident.runningBytes();
+    for (Activation activation : oldestFirst(busy)) {
+      activation.refuseOlderThan(nowNanos - limits.deadlineNanos(), Refusal.OVERLOADED);
+      long bytes = activation.runningBytes();
       if (bytes == 0) {
         continue;
       }
       boolean shutsRoute =
           keptTurns + 1 >= Bulkhead.TURNS_WHILE_SPINNING_MAX
-              && resident.host().ports().workersSpin().getAsBoolean();
+              && activation.host().ports().workersSpin().getAsBoolean();
       boolean fillsRoom =
           keptTurns > 0 && keptBytes + bytes > limits.nodeWaitingBytes() / PARTS_OF_ROOM;
       if (shutsRoute || fillsRoom) {
-        resident.host().quarantine().suspendBriefly(resident.address());
+        activation.host().quarantine().suspendBriefly(activation.address());
       } else {
         keptBytes += bytes;
         keptTurns++;
@@ -52,12 +53,12 @@ final class OverdueTurns {
     }
   }
 
-  private List<Resident> oldestFirst(Collection<Resident> busy) {
+  private List<Activation> oldestFirst(Collection<Activation> busy) {
     return busy.stream()
         .flatMap(it ->
             it.stuckFor(limits.deadlineNanos()).map(as -> new Overdue(it, as.nanos())).stream())
         .sorted(Comparator.comparingLong(Overdue::forNanos).reversed())
-        .map(Overdue::resident)
+        .map(Overdue::activation)
         .toList();
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * abandoned}.
  */
 public interface Postbox {
-  /** Adds events, which run in order and before the {@link Companion} is next asked for one. */
+  /** Adds events. They run in order, and before any of the companion's that falls due later. */
   void postAll(List<? extends Event> events);
 
   /** Adds one event. */

@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.StoppedObject;
-import dev.holdfast.runtime.turn.Mailbox.Letter;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ final class Supervisor {
   /** A longer gap between ticks is a pause of the whole node, and does not count against a turn. */
   private static final long TICK_GAP_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final Resident resident;
+  private final Activation activation;
   private final Mailbox mailbox;
   private final ObjectHost host;
   private final Trials trials;
@@ -37,14 +36,15 @@ final class Supervisor {
   /** The letter that is held is a trial, which the {@link Quarantine} has not allowed yet. */
   private boolean trialPutOff;
 
+  private long accusedAtNanos;
   private long accusedAtPosition;
   private Company company = Company.ANY;
 
-  Supervisor(Resident resident, Mailbox mailbox, Trials trials) {
-    this.resident = resident;
+  Supervisor(Activation activation, Mailbox mailbox, Trials trials) {
+    this.activation = activation;
     this.mailbox = mailbox;
     this.trials = trials;
-    host = resident.host();
+    host = activation.host();
   }
 
   /** Looks at the object, once a tick for as long as it has work. */
@@ -55,10 +55,10 @@ final class Supervisor {
     seenForNanos += Math.min(nowNanos - inspectedAtNanos, TICK_GAP_NANOS_MAX);
     inspectedAtNanos = nowNanos;
     Letter current = mailbox.current();
-    if (accused != null && !accused.isSame(current)) {
+    if (accused != null && accused != current) {
       acquit();
     }
-    if (current == null || !current.isSame(seen)) {
+    if (current == null || current != seen) {
       seen = current;
       seenForNanos = 0;
       slowEvent = Label.NONE;
@@ -69,10 +69,10 @@ final class Supervisor {
 
   /** Takes a letter that may run only once the log says so, and perhaps only alone. */
   void hold(Letter letter, boolean alone, long nowNanos) {
-    if (letter.isSame(accused)) {
+    if (letter == accused) {
       // It seemed slow because its worker was. It has not run, so it has proved nothing.
       accused = null;
-      host.quarantine().withdraw(resident.address());
+      host.quarantine().withdraw(activation.address());
     }
     acquit();
     held = letter;
@@ -87,6 +87,7 @@ final class Supervisor {
   void accuse(Company beside) {
     if (held != null) {
       accused = held;
+      accusedAtNanos = host.ports().clock().nanos();
       logAccusation(held, beside);
       host.awaitDurable(this);
     }
@@ -105,11 +106,11 @@ final class Supervisor {
    */
   void onGreedy(Runnable proceed, long nowNanos) {
     Letter current = mailbox.current();
-    if (accused != null && !accused.isSame(current)) {
+    if (accused != null && accused != current) {
       acquit();
     }
     if (current != null && held == null) {
-      accuseIfRoom(current, current.event().label());
+      accuseIfRoom(current, current.event.label());
     }
     if (accused == null) {
       proceed.run();
@@ -125,17 +126,18 @@ final class Supervisor {
 
   /** Whether the object stands still only until an accusation is durable. */
   boolean awaitsLog() {
-    return held != null && held.isSame(accused);
+    return held != null && held == accused;
   }
 
   boolean mustRunAlone() {
-    return host.quarantine().mustRunAlone(resident.address());
+    return host.quarantine().mustRunAlone(activation.address());
   }
 
   /** Sends the worker back to the letter that is held, and returns false if it is too early. */
   boolean release(long durablePosition, long nowNanos) {
     if (held != null && durablePosition >= accusedAtPosition) {
-      resident.proceedWith(held);
+      activation.admission().queue().onTurnDelayed(nowNanos - accusedAtNanos);
+      activation.resume();
       held = null;
       seenForNanos = 0;
       inspectedAtNanos = nowNanos;
@@ -143,11 +145,11 @@ final class Supervisor {
     return held == null;
   }
 
-  /** A turn has been handed back, and its entry is in the log. */
-  void ended(Event event) {
-    if (accused != null && accused.event() == event && held == null) {
+  /** A batch has been handed back, and is in the log. */
+  void onLogged(long nowNanos) {
+    if (accused != null && accused.ended) {
       acquit();
-      trials.advance(host.ports().clock().nanos());
+      trials.advance(nowNanos);
     }
   }
 
@@ -157,36 +159,33 @@ final class Supervisor {
         ? Optional.empty()
         : Optional.of(
             new StoppedObject(
-                resident.address(), StoppedObject.Cause.STUCK, slowEvent.name(), seenForNanos));
+                activation.address(), StoppedObject.Cause.STUCK, slowEvent.name(), seenForNanos));
   }
 
   /** G4: the accusation stays in the log, because a fenced owner cannot withdraw it. */
   void fence() {
     trials.remove(this);
-    if (held != null) {
-      Resident.abandon(held.event());
-      held = null;
-    }
+    held = null;
   }
 
   /** Withdraws the accusation, if there is one. */
   void acquit() {
     if (accused != null) {
-      Label label = accused.event().label();
+      Label label = accused.event.label();
       accused = null;
       trials.remove(this);
-      host.quarantine().acquit(resident.address(), label);
+      host.quarantine().acquit(activation.address(), label);
     }
   }
 
   private void logAccusation(Letter letter, Company beside) {
     company = beside;
     accusedAtPosition =
-        host.quarantine().accuse(resident.address(), letter.event().label(), beside);
+        host.quarantine().accuse(activation.address(), letter.event.label(), beside);
   }
 
   private void askForTrial(long nowNanos) {
-    trialPutOff = !host.quarantine().mayTry(resident.address(), nowNanos);
+    trialPutOff = !host.quarantine().mayTry(activation.address(), nowNanos);
     if (!trialPutOff) {
       trials.add(this, nowNanos);
     }
@@ -201,7 +200,7 @@ final class Supervisor {
 
   private void onSlow(Letter slow) {
     if (slowEvent.equals(Label.NONE)) {
-      slowEvent = slow.event().label();
+      slowEvent = slow.event.label();
     }
     accuseIfRoom(slow, slowEvent);
   }

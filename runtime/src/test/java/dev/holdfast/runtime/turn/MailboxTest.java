@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.guard.ApplicationException;
-import dev.holdfast.runtime.port.Limits;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.turn.Mailbox.Receipt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,82 +13,79 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MailboxTest {
   private static final long TURN_NANOS = 30_000;
+  private static final long MILLI = 1_000_000;
 
   private final Mailbox mailbox = new Mailbox();
 
   @Test
   void onlyOneWorkerIsSentUntilItFindsTheMailboxEmpty() {
-    assertThat(mailbox.add(new Knock(), 0)).isTrue();
-    assertThat(mailbox.take(0)).isNotNull();
-    assertThat(mailbox.add(new Knock(), 0)).isFalse();
+    assertThat(add(new Knock(), 0)).isEqualTo(Receipt.SEND_WORKER);
     assertThat(mailbox.take(0)).isNotNull();
     assertThat(mailbox.take(0)).isNull();
-    assertThat(mailbox.add(new Knock(), 0)).isTrue();
+    assertThat(add(new Knock(), 0)).isEqualTo(Receipt.NOTHING);
+    assertThat(mailbox.leave()).isFalse();
+    assertThat(mailbox.take(0)).isNotNull();
+    assertThat(mailbox.take(0)).isNull();
+    assertThat(mailbox.leave()).isTrue();
+    assertThat(add(new Knock(), 0)).isEqualTo(Receipt.SEND_WORKER);
   }
 
   @Test
-  void whatIsOwedLetsArrivalsPassUntilItsPatienceEndsOrNoneIsLeft() {
-    Event first = new Knock();
-    Event second = new Knock();
-    var arrivals = List.of(new Knock(), new Knock());
-    mailbox.owe(first, 0, 100);
-    mailbox.owe(second, 50, 100);
-    arrivals.forEach(arrival -> mailbox.add(arrival, 60));
-
-    assertThat(takeAt(99)).isSameAs(arrivals.get(0));
-    assertThat(takeAt(100)).isSameAs(first);
-    assertThat(takeAt(101)).isSameAs(arrivals.get(1));
-    assertThat(takeAt(102)).isSameAs(second);
-  }
-
-  @Test
-  void anEventWithNoPatienceGoesBeforeArrivalsAndSoDoThoseAheadOfIt() {
-    Event ahead = new Chore();
-    Event timer = new Chore();
-    Event behind = new Chore();
-    var arrival = new Knock();
-    mailbox.add(arrival, 0);
-    mailbox.owe(ahead, 0, 100);
-    mailbox.owe(timer, 0, 0);
-    mailbox.owe(behind, 0, 100);
-
-    assertThat(takeAt(1)).isSameAs(ahead);
-    assertThat(takeAt(2)).isSameAs(timer);
-    assertThat(takeAt(3)).isSameAs(arrival);
-    assertThat(takeAt(4)).isSameAs(behind);
-  }
-
-  @Test
-  void timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment() {
-    mailbox.owe(new Chore(), 0, 0);
+  void answersThatNeverLetUpShareTheTimeWithArrivals() {
     int arrivalTurns = 0;
-    for (long now = 0; now < TimeUnit.SECONDS.toNanos(1); now += 5_000_000) {
-      mailbox.owe(new Chore(), now, 0);
-      mailbox.add(new Knock(), now);
+    for (long now = 0; now < 200 * MILLI; now += MILLI) {
+      add(new Answer(), now);
+      add(new Answer(), now);
+      add(new Knock(), now);
       arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
     }
-    assertThat(arrivalTurns).isBetween(70, 80);
+
+    assertThat(arrivalTurns).isEqualTo(100);
+  }
+
+  @Test
+  void anArrivalPassesNoAnswerThatHadRunOutOfPatienceWhenItCame() {
+    for (int i = 0; i < 3; i++) {
+      add(new Answer(), 0);
+    }
+    add(new Answer(), MILLI);
+    add(new Knock(), 250 * MILLI);
+
+    assertThat(LongStream.range(250, 255).mapToObj(at -> takeAt(at * MILLI) instanceof Arrival))
+        .containsExactly(false, false, false, true, false);
+  }
+
+  @Test
+  void anArrivalPassesNoEarlierEventThatCannotWaitNorThoseAheadOfThat() {
+    add(new Answer(), 0);
+    add(new Answer(), 0);
+    add(new Chore(), 0);
+    add(new Answer(), 0);
+    add(new Knock(), 0);
+
+    assertThat(LongStream.range(0, 5).mapToObj(at -> takeAt(at * MILLI) instanceof Arrival))
+        .containsExactly(false, false, false, true, false);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterAStallQuickTimersStillKeepUpBesideSlowReads(boolean stallsInATimer) {
-    long readNanos = TimeUnit.MILLISECONDS.toNanos(20);
-    long stallNanos = TimeUnit.MILLISECONDS.toNanos(600);
+    long readNanos = 20 * MILLI;
+    long stallNanos = 600 * MILLI;
     for (int i = 0; i < 400; i++) {
-      mailbox.add(new Knock(), 0);
+      add(new Knock(), 0);
     }
     long dueAt = 0;
     long longestWait = 0;
     boolean stalled = false;
-    for (long now = 0; now < TimeUnit.SECONDS.toNanos(8); ) {
-      for (; dueAt <= now; dueAt += TimeUnit.MILLISECONDS.toNanos(5)) {
-        mailbox.owe(new Chore(), dueAt, 0);
+    for (long now = 0; now < 8000 * MILLI; ) {
+      for (; dueAt <= now; dueAt += 5 * MILLI) {
+        add(new Chore(), dueAt);
       }
-      Mailbox.Letter next = requireNonNull(mailbox.take(now));
-      boolean isTimer = !(next.event() instanceof Arrival);
+      Letter next = requireNonNull(mailbox.take(now));
+      boolean isTimer = !(next.event instanceof Arrival);
       if (isTimer) {
-        longestWait = Math.max(longestWait, now - next.postedAtNanos());
+        longestWait = Math.max(longestWait, now - next.postedAtNanos);
       }
       now += isTimer ? TURN_NANOS : readNanos;
       if (!stalled && now > 5 * readNanos && isTimer == stallsInATimer) {
@@ -97,93 +93,44 @@ class MailboxTest {
         now += stallNanos;
       }
     }
+
     assertThat(longestWait).isBetween(stallNanos - readNanos, stallNanos + 2 * readNanos);
   }
 
   @Test
-  void aWorkerThatComesLateBeginsWithWhatIsOwed() {
-    mailbox.owe(new Chore(), 0, 0);
+  void aWorkerThatComesLateBeginsWithAnInternalEvent() {
+    add(new Chore(), 0);
     takeAt(0);
     assertThat(mailbox.take(0)).isNull();
-    Event timer = new Chore();
-    mailbox.owe(timer, 0, 0);
-    mailbox.add(new Knock(), 0);
+    Event answer = new Answer();
+    add(answer, 0);
+    add(new Knock(), 0);
 
-    assertThat(takeAt(TimeUnit.SECONDS.toNanos(1))).isSameAs(timer);
-  }
-
-  @Test
-  void arrivalsDoNotQueueWhileTurnsAreBrieflyTooSlowForThemAndTheirAnswers() {
-    long patience = new Backlog(Limits.DEFAULTS, 0).patienceNanos();
-    long pairNanos = 3 * TURN_NANOS / 2;
-    long longestWait = 0;
-    long postedAt = 0;
-    for (long now = 0; now < TimeUnit.MILLISECONDS.toNanos(200); now += TURN_NANOS) {
-      for (; postedAt <= now; postedAt += pairNanos) {
-        mailbox.owe(new Chore(), postedAt, patience);
-        mailbox.add(new Knock(), postedAt);
-      }
-      Mailbox.Letter next = requireNonNull(mailbox.take(now));
-      if (next.event() instanceof Arrival) {
-        longestWait = Math.max(longestWait, now - next.postedAtNanos());
-      }
-    }
-    assertThat(longestWait).isLessThanOrEqualTo(TURN_NANOS);
-  }
-
-  @Test
-  void atThreeTimesItsCapacityAnObjectStaysBusyAndItsQueueShort() {
-    long longestLateWait = 0;
-    for (long now = 0; now < TimeUnit.SECONDS.toNanos(10); now += TURN_NANOS) {
-      for (int i = 0; i < 3; i++) {
-        if (mailbox.forecastNanos(now, Limits.DEFAULTS) <= Limits.DEFAULTS.queueDelayNanos()) {
-          mailbox.add(new Knock(), now);
-        }
-      }
-      Mailbox.Letter next = mailbox.take(now);
-      assertThat(next).isNotNull();
-      if (now > TimeUnit.SECONDS.toNanos(4)) {
-        longestLateWait = Math.max(longestLateWait, now - next.postedAtNanos());
-      }
-    }
-    assertThat(longestLateWait).isLessThan(2 * Limits.DEFAULTS.queueDelayNanos());
+    assertThat(takeAt(1000 * MILLI)).isSameAs(answer);
   }
 
   @Test
   void urgentArrivalsPassTheQueueButTakeOnlyHalfOfTheTime() {
     for (int i = 0; i < 1_000; i++) {
-      mailbox.add(new Knock(), 0);
-      mailbox.add(new Urgent(), 0);
+      add(new Knock(), 0);
+      add(new Urgent(), 0);
     }
-
     assertThat(takeAt(0)).isInstanceOf(Urgent.class);
+
     long urgentTurns =
         LongStream.rangeClosed(1, 1_000)
             .filter(turn -> takeAt(turn * 10_000_000) instanceof Urgent)
             .count();
+
     assertThat(urgentTurns).isBetween(490L, 510L);
   }
 
-  private Event takeAt(long nowNanos) {
-    return requireNonNull(mailbox.take(nowNanos)).event();
+  private Receipt add(Event event, long nowNanos) {
+    return mailbox.add(new Letter(event, Letter.Source.LOOP, nowNanos));
   }
 
-  private static final class Urgent extends Chore implements Arrival {
-    @Override
-    public boolean isUrgent() {
-      return true;
-    }
-
-    @Override
-    public void refused() {}
-
-    @Override
-    public void abandoned() {}
-
-    @Override
-    public int weightBytes() {
-      return 0;
-    }
+  private Event takeAt(long nowNanos) {
+    return requireNonNull(mailbox.take(nowNanos)).event;
   }
 
   private static class Chore implements Event {
@@ -192,5 +139,29 @@ class MailboxTest {
 
     @Override
     public void failed(Turn turn, ApplicationException failure) {}
+  }
+
+  private static final class Answer extends Chore {
+    @Override
+    public boolean canWait() {
+      return true;
+    }
+  }
+
+  private static class Knock extends Chore implements Arrival {
+    @Override
+    public void refused(Refusal reason) {}
+
+    @Override
+    public int weightBytes() {
+      return 0;
+    }
+  }
+
+  private static final class Urgent extends Knock {
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
   }
 }

@@ -57,7 +57,7 @@ final class VitalsMeter {
     private final long refusedBefore = refused();
     private final Waits waitsBefore = metrics.gateWaits();
     private final Supplier<Map<ObjectAddress, Long>> events =
-        node.shards().residents().watchLatest(OBJECTS_WATCHED);
+        node.shards().activations().watchLatest(OBJECTS_WATCHED);
 
     void end() {
       double perSecond = 1e9 / (System.nanoTime() - beganAtNanos);

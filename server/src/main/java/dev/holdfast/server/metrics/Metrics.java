@@ -109,7 +109,12 @@ public final class Metrics implements RuntimeMetrics {
 
   @Override
   public void count(Count what) {
-    counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + 1);
+    count(what, 1);
+  }
+
+  @Override
+  public void count(Count what, int times) {
+    counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + times);
   }
 
   @Override

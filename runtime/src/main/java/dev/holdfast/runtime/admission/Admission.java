@@ -1,0 +1,93 @@
+package dev.holdfast.runtime.admission;
+
+import dev.holdfast.runtime.port.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** What one activation holds, and whether it is within its share of memory and of time. */
+public final class Admission {
+  private final ShardRoom shard;
+  private final Budget arrivals;
+  private final Budget results;
+  private final Budget footprint;
+  private final CoDel queue;
+
+  /** Makes the account of an object that holds nothing. */
+  public Admission(ShardRoom shard) {
+    this.shard = shard;
+    arrivals = shard.arrivals.share();
+    results = shard.results.share();
+    footprint = shard.busyObjects.share();
+    queue = new CoDel(shard.node.limits, shard.ownedSinceNanos);
+  }
+
+  /** For the loop: returns why there is no room for an arrival, or null if there is. */
+  public @Nullable Refusal whyNoRoomFor(int weightBytes, boolean mayWrite) {
+    shard.refresh();
+    if (!shard.logHasRoom(mayWrite)) {
+      return Refusal.LOG_FULL;
+    }
+    if (!arrivals.fits(weightBytes)) {
+      return arrivals.bytes() > 0 ? Refusal.OBJECT_FULL : Refusal.NODE_FULL;
+    }
+    return whyNoRoomForResults();
+  }
+
+  /**
+   * For the loop: returns whether an arrival must not join the object's queue.
+   *
+   * @param stuck whether others already wait behind a turn that shows no sign of ending
+   */
+  public boolean isOverloaded(boolean stuck, long nowNanos) {
+    boolean overloaded = stuck || queue.refuses(nowNanos);
+    if (overloaded) {
+      shard.node.onOverload(nowNanos);
+    }
+    return overloaded;
+  }
+
+  /** For any thread: returns why no batch may begin, or null if one may. */
+  public @Nullable Refusal whyNoRoomForResults() {
+    if (results.fits(0)) {
+      return null;
+    }
+    return results.bytes() > 0 ? Refusal.OBJECT_FULL : Refusal.NODE_FULL;
+  }
+
+  /** For any thread: returns whether the log has room for a turn. New writes stop first. */
+  public boolean logHasRoom(boolean forNewWrite) {
+    return shard.logHasRoom(forNewWrite);
+  }
+
+  /** For any thread: returns whether an arrival may have the first turn, which loads the object. */
+  public boolean mayLoad() {
+    return shard.busyObjects.fits(0);
+  }
+
+  /** For the loop: returns the judge of the object's queue, which must hear how that moves. */
+  public CoDel queue() {
+    return queue;
+  }
+
+  /** Counts arrivals that are admitted, or that are answered if the change is negative. */
+  public void addArrivalBytes(long change) {
+    arrivals.add(change);
+  }
+
+  /** Counts a batch that is sealed, or that has passed the gate if the change is negative. */
+  public void addResultBytes(long change) {
+    results.add(change);
+  }
+
+  /** Sets how much memory the activation keeps from being evicted. */
+  public void setBusyBytes(long bytes) {
+    // Without a cap, one huge object would keep all others from being loaded.
+    footprint.set(Math.min(bytes, shard.node.limits.nodeWaitingBytes()));
+  }
+
+  /** Gives back all that an activation held, once nothing more can be added. */
+  public void close() {
+    arrivals.set(0);
+    results.set(0);
+    footprint.set(0);
+  }
+}

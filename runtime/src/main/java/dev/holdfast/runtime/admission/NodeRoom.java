@@ -1,0 +1,49 @@
+package dev.holdfast.runtime.admission;
+
+import dev.holdfast.runtime.port.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** The memory that a node's unfinished work may hold, which its shards share. For the loop only. */
+public final class NodeRoom {
+  /** Overload is reported for this many intervals, so that a load balancer's checks see it. */
+  private static final int REPORTED_INTERVALS = 5;
+
+  final Limits limits;
+
+  /** Requests and messages, from their admission until they are answered. */
+  final Budget arrivals;
+
+  /**
+   * What turns have written or emitted, until it is logged or released. It is counted apart because
+   * it drains with no further turn, so turns may safely wait for it.
+   */
+  final Budget results;
+
+  /** Activations that cannot be evicted until their work is done and the store has it. */
+  final Budget busyObjects;
+
+  private @Nullable Long overloadedAtNanos;
+
+  /** Makes the room of a node that holds nothing. */
+  public NodeRoom(Limits limits) {
+    this.limits = limits;
+    arrivals = new Budget(limits.nodeWaitingBytes());
+    results = new Budget(limits.nodeWaitingBytes());
+    busyObjects = new Budget(limits.nodeCacheBytes() + 2 * limits.nodeWaitingBytes());
+  }
+
+  /** Returns how much is in mailboxes and behind gates. */
+  public long waitingBytes() {
+    return arrivals.bytes() + results.bytes();
+  }
+
+  /** Returns whether some object has lately turned requests away because it could not keep up. */
+  public boolean hasOverloadedObject(long nowNanos) {
+    return overloadedAtNanos != null
+        && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
+  }
+
+  void onOverload(long nowNanos) {
+    overloadedAtNanos = nowNanos;
+  }
+}

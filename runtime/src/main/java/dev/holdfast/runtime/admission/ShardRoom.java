@@ -1,0 +1,51 @@
+package dev.holdfast.runtime.admission;
+
+import dev.holdfast.replication.Tenure;
+
+/** One shard's share of its {@link NodeRoom}, and the room in its log, for one tenure. */
+public final class ShardRoom {
+  final NodeRoom node;
+  final Budget arrivals;
+  final Budget results;
+  final Budget busyObjects;
+  final long ownedSinceNanos;
+  private final Tenure tenure;
+
+  private volatile boolean logHasRoom = true;
+  private volatile boolean logTakesNewWrites = true;
+
+  /** Makes the share of a tenure that begins now. */
+  public ShardRoom(NodeRoom node, Tenure tenure, long nowNanos) {
+    this.node = node;
+    this.tenure = tenure;
+    arrivals = node.arrivals.shareForShard();
+    results = node.results.shareForShard();
+    busyObjects = node.busyObjects.shareForShard();
+    ownedSinceNanos = nowNanos;
+  }
+
+  /** For the loop: asks the log how much room it has, on behalf of the workers. */
+  public void refresh() {
+    boolean takesNewWrites = tenure.hasRoomForNewWrites();
+    boolean hasRoom = takesNewWrites || tenure.hasRoom();
+    // Workers read these in every turn, and a needless write would cost each a cache miss.
+    if (takesNewWrites != logTakesNewWrites || hasRoom != logHasRoom) {
+      logTakesNewWrites = takesNewWrites;
+      logHasRoom = hasRoom;
+    }
+  }
+
+  /** An object's size is known only once it is loaded, so those admitted have a margin to grow. */
+  public boolean mayLoadAnother() {
+    return busyObjects.room() > node.limits.nodeWaitingBytes() / 4 * 3;
+  }
+
+  /** Returns a share for arrivals that wait outside a mailbox. */
+  public Budget shareForArrivals() {
+    return arrivals.share();
+  }
+
+  boolean logHasRoom(boolean forNewWrite) {
+    return forNewWrite ? logTakesNewWrites : logHasRoom;
+  }
+}

@@ -1,0 +1,409 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.admission.Admission;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.turn.Letter.Source;
+import dev.holdfast.runtime.turn.Mailbox.Receipt;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object in memory, as the loop sees it: events go in, and sealed batches come out and wait at
+ * its gate. Its {@link TurnRunner} is the worker's side. Other threads call only the methods that
+ * say so.
+ */
+final class Activation implements Postbox {
+  /** The runtime's parts of an object, and ten or so declarations, as a heap histogram shows. */
+  static final int EMPTY_BYTES = 4096;
+
+  private final ObjectHost host;
+  private final Activations node;
+  private final ObjectAddress address;
+  private final RuntimePorts ports;
+  private final Admission admission;
+  private final Mailbox mailbox = new Mailbox();
+  private final Batcher batcher;
+  private final TurnRunner runner;
+  private final Screen screen;
+  private final Supervisor supervisor;
+
+  /** The output gate: the batches that the loop has taken, and has yet to release. */
+  private final ArrayDeque<Batch> gate = new ArrayDeque<>(1);
+
+  private final AtomicBoolean supervised = new AtomicBoolean();
+
+  private final ArrayDeque<Integer> unappliedTurns = new ArrayDeque<>(1);
+  private volatile long appliedSections;
+  private long objectBytes;
+  private long usedAtNanos;
+  private long turns;
+  private boolean loaded;
+  private boolean pinned;
+
+  /** The worker has left the mailbox attended, and must be sent back once a turn has room. */
+  private boolean awaitsRoom;
+
+  /** Whether it has been evicted, given up or fenced. */
+  private volatile boolean over;
+
+  /** What its worker keeps alive, once its turn has been given up and another has its place. */
+  private volatile long givenUpBytes;
+
+  Activation(ObjectHost host, Activations node, ObjectAddress address, long nowNanos) {
+    this.host = host;
+    this.node = node;
+    this.address = address;
+    usedAtNanos = nowNanos;
+    admission = new Admission(host.room());
+    ports = host.ports();
+    Turn turn = host.newTurn(address, this::isOver);
+    batcher = new Batcher(turn, admission);
+    screen = new Screen(host.quarantine().restrictionOf(address), host.crashLoop());
+    runner = new TurnRunner(this, node, mailbox, batcher, screen, turn);
+    supervisor = new Supervisor(this, mailbox, node.trials());
+    resize(EMPTY_BYTES);
+  }
+
+  @Override
+  public void postAll(List<? extends Event> events) {
+    Receipt receipt = mailbox.addAll(events, Source.POSTBOX, ports.clock().nanos());
+    if (receipt == Receipt.SEND_WORKER) {
+      sendWorker();
+    } else if (receipt == Receipt.ABANDON && !events.isEmpty()) {
+      List<Event> late = List.copyOf(events);
+      ports.loop().execute(() -> late.forEach(Event::abandoned));
+    }
+  }
+
+  /** For the worker: has the loop take the batches that are sealed. */
+  void handBack() {
+    ports.loop().execute(() -> host.collectAtFlush(this));
+  }
+
+  /** For the worker: how many of the object's sections the store has. */
+  long appliedSections() {
+    return appliedSections;
+  }
+
+  /** For any thread: what the worker keeps alive if its turn was given up, or else 0. */
+  long givenUpBytes() {
+    return givenUpBytes;
+  }
+
+  /** For any thread: whether nothing that the worker does counts any more. */
+  boolean isOver() {
+    return over || host.isFenced();
+  }
+
+  /** Returns why an arrival must be refused, or null if it may be {@linkplain #add added}. */
+  @Nullable Refusal refusalOf(Arrival arrival, long nowNanos) {
+    Refusal noRoom = admission.whyNoRoomFor(arrival.weightBytes(), !arrival.isRead());
+    if (noRoom != null || arrival.isUrgent()) {
+      return noRoom;
+    }
+    // Turning requests away would not bring a majority back, so a wait for the log is no overload.
+    boolean stuck = isStuck(nowNanos) && mailbox.hasArrivals() && !supervisor.awaitsLog();
+    return admission.isOverloaded(stuck, nowNanos) ? Refusal.OVERLOADED : null;
+  }
+
+  void add(Event event, long nowNanos) {
+    var letter = new Letter(event, Source.LOOP, nowNanos);
+    admission.addArrivalBytes(letter.weightBytes);
+    if (letter.queues) {
+      admission.queue().onQueued();
+    }
+    if (mailbox.add(letter) == Receipt.SEND_WORKER) {
+      usedAtNanos = nowNanos;
+      admission.setBusyBytes(objectBytes);
+      sendWorker();
+    }
+  }
+
+  /** Takes the sealed batches from the worker, and has them logged. */
+  void collect(OutputGates gates, long nowNanos) {
+    for (Batch batch = batcher.poll(); batch != null; batch = batcher.poll()) {
+      gate.add(batch);
+      if (batch.section != null) {
+        unappliedTurns.add(batch.writingTurns);
+        // From here on it counts against the room in the log.
+        admission.addResultBytes(-batch.section.length);
+        batch.resultBytes -= batch.section.length;
+      }
+      takeNoteOf(batch, nowNanos);
+      gates.add(this, batch, nowNanos);
+      for (Batch.Refused refused : batch.refused) {
+        refuse(refused.letter(), refused.reason());
+      }
+      batch.refused.clear();
+    }
+    if (!loaded) {
+      loaded = true;
+      node.loads().onLoaded(this, nowNanos);
+    }
+  }
+
+  /** A batch is in the log, and knows what it waits for, which may be nothing. */
+  void onLogged(long nowNanos) {
+    supervisor.onLogged(nowNanos);
+    release(nowNanos);
+  }
+
+  /** Releases the batches that no failure can make untrue any more, in their order. */
+  void release(long nowNanos) {
+    while (!gate.isEmpty() && host.gates().isOpenFor(gate.element())) {
+      Batch batch = gate.remove();
+      admission.addArrivalBytes(-batch.arrivalBytes);
+      admission.addResultBytes(-batch.resultBytes);
+      admission.queue().onAnswered(batch.queuedArrivals);
+      batch.outputs.release();
+      for (int i = 0; batch.awaited && i < batch.letters.size(); i++) {
+        ports.metrics().gateWait(nowNanos - batch.letters.get(i).endedAtNanos);
+      }
+    }
+    resumeIfRoom();
+    releaseMemoryIfIdle();
+  }
+
+  /** The store has one more of the object's sections. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+  void onApplied() {
+    appliedSections += unappliedTurns.remove();
+    releaseMemoryIfIdle();
+  }
+
+  /** Looks at the worker's progress, and returns whether to do so again at the next tick. */
+  boolean inspect(long nowNanos) {
+    if (isOver()) {
+      return false;
+    }
+    if (batcher.sealIfOverdue(nowNanos)) {
+      host.collectAtFlush(this);
+    }
+    resumeIfRoom();
+    supervisor.inspect(nowNanos);
+    if (screen.isStopped() && stuckFor(node.limits().burstNanos()).isPresent()) {
+      giveUpTurn();
+    }
+    // In this order, or a post from another thread could go unsupervised.
+    supervised.set(false);
+    return mailbox.isAttended() && supervised.compareAndSet(false, true);
+  }
+
+  /** The worker has stopped, and must be sent back once a turn has room. */
+  void awaitRoom() {
+    awaitsRoom = true;
+  }
+
+  /** The same, when the turn that has no room is an internal event's, which cannot be refused. */
+  void refuseAllAndAwaitRoom(Refusal reason) {
+    awaitRoom();
+    refuseOlderThan(ports.clock().nanos() + 1, reason);
+  }
+
+  /** Refuses the arrivals that have waited in the mailbox since before then. */
+  void refuseOlderThan(long thenNanos, Refusal reason) {
+    mailbox.takeArrivalsPostedBefore(thenNanos).forEach(letter -> refuse(letter, reason));
+  }
+
+  /** Ends the activation if all its work is done and the store has it (E5), and says so. */
+  boolean tryEvict() {
+    if (pinned || !isSaved() || !mailbox.closeIfIdleAnd(batcher::isEmpty)) {
+      return false;
+    }
+    leaveMemory();
+    host.companions().evicted(address);
+    return true;
+  }
+
+  /** If only its companion keeps it in memory, has it drop its instance and cache, and says so. */
+  boolean shrinkIfPinned() {
+    boolean shrinks = pinned && isIdle();
+    if (shrinks && runner.shrink()) {
+      wake();
+    }
+    return shrinks;
+  }
+
+  /** G4: fails all that waits, on either side of the object, and the turn that is running. */
+  void fence() {
+    List<Letter> waiting = mailbox.close();
+    gate.addAll(batcher.close());
+    var unanswered = new ArrayList<Letter>();
+    for (Batch batch : gate) {
+      unanswered.addAll(batch.letters);
+      batch.refused.forEach(it -> unanswered.add(it.letter()));
+    }
+    gate.clear();
+    waiting.stream().filter(it -> !it.ended).forEach(unanswered::add);
+    leaveMemory();
+    supervisor.fence();
+    unanswered.forEach(Activation::abandon);
+  }
+
+  void restrict(@Nullable Restriction restriction) {
+    screen.restrict(restriction);
+  }
+
+  void onGreedy(Runnable proceed) {
+    if (isOver()) {
+      proceed.run();
+    } else {
+      supervisor.onGreedy(proceed, ports.clock().nanos());
+    }
+  }
+
+  /** The worker has left a letter that must be accused before it runs. */
+  void hold(Letter letter, boolean alone) {
+    if (!isOver()) {
+      supervisor.hold(letter, alone, ports.clock().nanos());
+    }
+  }
+
+  /** Sends a worker back to the mailbox, which the last one left attended. */
+  void resume() {
+    ports.workers().execute(runner);
+  }
+
+  Optional<StoppedObject> stuckFor(long nanos) {
+    return isOver() ? Optional.empty() : supervisor.stuckFor(nanos);
+  }
+
+  /** Returns whether it has work, and has begun no turn for longer than a burst may last. */
+  boolean isStuck(long nowNanos) {
+    long nanosMax = node.limits().burstNanos();
+    // The first test spares a busy object's worker the contention for its mailbox.
+    return nowNanos - usedAtNanos > nanosMax / 2 && mailbox.stalledNanos(nowNanos) > nanosMax;
+  }
+
+  /** Returns the weight of the arrival whose turn is running, or 0 if there is none. */
+  long runningBytes() {
+    Letter current = mailbox.current();
+    return current == null ? 0 : current.weightBytes;
+  }
+
+  ObjectHost host() {
+    return host;
+  }
+
+  ObjectAddress address() {
+    return address;
+  }
+
+  Admission admission() {
+    return admission;
+  }
+
+  long turns() {
+    return turns;
+  }
+
+  long usedAtNanos() {
+    return usedAtNanos;
+  }
+
+  private void sendWorker() {
+    if (supervised.compareAndSet(false, true)) {
+      node.supervise(this);
+    }
+    resume();
+  }
+
+  private void takeNoteOf(Batch batch, long nowNanos) {
+    usedAtNanos = nowNanos;
+    turns += batch.letters.size();
+    pinned = batch.pinned;
+    resize(batch.objectBytes);
+    admission.queue().onBatch(batch.busyNanos, batch.queuedArrivals, nowNanos);
+    RuntimeMetrics metrics = ports.metrics();
+    metrics.count(Count.WRITE_TURNS, batch.writingTurns);
+    metrics.count(Count.READ_TURNS, batch.letters.size() - batch.writingTurns);
+    metrics.count(Count.FAILED_TURNS, batch.failedTurns);
+    for (Letter letter : batch.letters) {
+      metrics.queueWait(Math.max(0, letter.beganAtNanos - letter.postedAtNanos));
+    }
+  }
+
+  private void refuse(Letter letter, Refusal reason) {
+    admission.addArrivalBytes(-letter.weightBytes);
+    if (letter.queues) {
+      admission.queue().onDropped();
+    }
+    ((Arrival) letter.event).refused(reason);
+  }
+
+  private void resumeIfRoom() {
+    if (awaitsRoom) {
+      host.room().refresh();
+      boolean hasRoom = admission.logHasRoom(false) && admission.whyNoRoomForResults() == null;
+      // Arrivals do not wait for room: the worker refuses them.
+      if (hasRoom || mailbox.hasArrivals()) {
+        awaitsRoom = false;
+        resume();
+      }
+    }
+  }
+
+  /** Until the store has all of an object's writes, its memory is the only place to read them. */
+  private boolean isSaved() {
+    return gate.isEmpty() && unappliedTurns.isEmpty();
+  }
+
+  private boolean isIdle() {
+    return isSaved() && mailbox.isIdle() && batcher.isEmpty();
+  }
+
+  private void releaseMemoryIfIdle() {
+    if (isIdle()) {
+      admission.setBusyBytes(0);
+    }
+  }
+
+  /**
+   * A thread cannot be killed, so it is left with this activation, and the events go to a new one.
+   * That reads the store, so all earlier turns must have reached it.
+   */
+  private void giveUpTurn() {
+    if (!isSaved() || !batcher.closeIfEmpty()) {
+      return;
+    }
+    givenUpBytes = objectBytes + runningBytes();
+    supervisor.acquit();
+    leaveMemory();
+    host.companions().givenUp(address);
+    for (Letter letter : mailbox.close()) {
+      if (!letter.ended && letter.source == Source.LOOP) {
+        host.deliver(address, letter.event);
+      } else if (!letter.ended) {
+        abandon(letter);
+      }
+    }
+  }
+
+  private void leaveMemory() {
+    over = true;
+    node.remove(this);
+    admission.close();
+    resize(0);
+    runner.releaseBody();
+  }
+
+  private void resize(long bytes) {
+    node.addCachedBytes(bytes - objectBytes);
+    objectBytes = bytes;
+  }
+
+  private static void abandon(Letter letter) {
+    if (letter.source != Source.COMPANION) {
+      letter.event.abandoned();
+    }
+  }
+}

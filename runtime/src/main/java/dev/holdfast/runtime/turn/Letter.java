@@ -1,0 +1,39 @@
+package dev.holdfast.runtime.turn;
+
+/** An event on its way through an activation, from the mailbox to the gate. */
+final class Letter {
+  /** Where an event came from, which decides what becomes of it if its activation ends first. */
+  enum Source {
+    /** It is addressed to the object, so another activation can take it over. */
+    LOOP,
+    /** It is addressed to this activation, and its sender must hear if it is abandoned. */
+    POSTBOX,
+    /** It was made from the object's rows, where the next activation finds it again. */
+    COMPANION
+  }
+
+  final Event event;
+  final Source source;
+  final long postedAtNanos;
+
+  /** What it is charged. Internal events are bounded where they come from, and weigh nothing. */
+  final int weightBytes;
+
+  /** Whether it is an arrival that takes its place in the object's queue. */
+  final boolean queues;
+
+  // The worker sets these, and the loop reads them once it has the letter's batch.
+  long beganAtNanos;
+  long endedAtNanos;
+
+  /** Whether a batch has it. It is set under the {@link Batcher}'s lock. */
+  volatile boolean ended;
+
+  Letter(Event event, Source source, long postedAtNanos) {
+    this.event = event;
+    this.source = source;
+    this.postedAtNanos = postedAtNanos;
+    weightBytes = event instanceof Arrival arrival ? arrival.weightBytes() : 0;
+    queues = event instanceof Arrival arrival && !arrival.isUrgent();
+  }
+}

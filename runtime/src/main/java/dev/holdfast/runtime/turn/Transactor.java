@@ -1,0 +1,161 @@
+package dev.holdfast.runtime.turn;
+
+import dev.holdfast.runtime.codec.SchemaConflictException;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.Guard;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one turn at a time, and commits all of it or nothing. For an activation's worker. */
+final class Transactor {
+  private static final Logger LOG = LoggerFactory.getLogger(TurnRunner.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What became of a letter. */
+  enum Result {
+    /** The open batch has its turn, or the turn that took the place of one that threw. */
+    COMMITTED,
+    /** Its turn was undone because the application was reloaded, and must be run again. */
+    RELOADED,
+    /** Its turn was undone to save {@link RetiredCopies} first, and must be run again. */
+    SAVED_COPIES,
+    /** The activation ended during its turn. */
+    TOO_LATE
+  }
+
+  private final Turn turn;
+  private final Batcher batcher;
+  private final ObjectHost host;
+  private final RuntimePorts ports;
+  private @Nullable Long reportedAtNanos;
+  private int heapShortages;
+
+  /** The last letter whose turn was interrupted to free its thread. */
+  private volatile @Nullable Letter interrupted;
+
+  Transactor(Turn turn, Batcher batcher, ObjectHost host) {
+    this.turn = turn;
+    this.batcher = batcher;
+    this.host = host;
+    ports = host.ports();
+    heapShortages = ports.heapShortages().getAsInt();
+  }
+
+  /** For any thread: has a letter's turn fail at the next reload, as a repeat would block again. */
+  void beforeInterrupting(@Nullable Letter letter) {
+    interrupted = letter;
+  }
+
+  /** Runs the turn that has begun, in which {@code action} is done with the letter's event. */
+  Result run(Letter letter, BiConsumer<Event, Turn> action) {
+    byte[] writes;
+    try {
+      writes = Guard.<byte @Nullable []>call(() -> apply(letter.event, action));
+    } catch (ApplicationException failure) {
+      return recover(letter, failure);
+    }
+    return commit(letter, writes, false);
+  }
+
+  private Result recover(Letter letter, ApplicationException failure) {
+    if (letter == interrupted) {
+      interrupted = null;
+    } else if (turn.ranReplacedCode()) {
+      turn.undo();
+      turn.leaveTrace();
+      return Result.RELOADED;
+    }
+    if (savesCopiesBefore(letter)) {
+      return Result.SAVED_COPIES;
+    }
+    report(failure);
+    turn.undo();
+    SchemaConflictException conflict = turn.state().conflict();
+    if (conflict == null) {
+      letter.event.failed(turn, failure);
+    } else {
+      turn.emit(() -> host.waitingObjects().add(turn.address(), conflict));
+      letter.event.awaitAnotherJar(turn, failure);
+    }
+    return commit(letter, prepare(), true);
+  }
+
+  /** If the turn had no room for its {@link RetiredCopies}, saves some in its place. */
+  private boolean savesCopiesBefore(Letter letter) {
+    var rows = turn.state().copiesToSaveFirst();
+    if (rows.isEmpty()) {
+      return false;
+    }
+    var copies = new Letter(new RetiredCopies(rows), Letter.Source.COMPANION, letter.beganAtNanos);
+    copies.beganAtNanos = letter.beganAtNanos;
+    turn.undo();
+    byte[] writes;
+    try {
+      writes = Guard.<byte @Nullable []>call(() -> apply(copies.event, Event::run));
+    } catch (ApplicationException failure) {
+      report(failure);
+      return false;
+    }
+    // Its constructor may have read that the copies are absent.
+    turn.discardInstance();
+    var _ = commit(copies, writes, false);
+    return true;
+  }
+
+  private byte @Nullable [] apply(Event event, BiConsumer<Event, Turn> action) {
+    try {
+      action.accept(event, turn);
+      requireNoConflict();
+      turn.end();
+      requireNoConflict();
+    } catch (SchemaConflictException conflict) {
+      throw turn.state().doom(conflict);
+    }
+    if (turn.ranReplacedCode()) {
+      throw new IllegalStateException("the application was reloaded during this turn");
+    }
+    return prepare();
+  }
+
+  /** Does all of a commit that can fail. */
+  private byte @Nullable [] prepare() {
+    turn.companion().beforeCommit();
+    return turn.state().commit();
+  }
+
+  private Result commit(Letter letter, byte @Nullable [] writes, boolean failed) {
+    turn.leaveTrace();
+    discardInstanceIfHeapRanShort();
+    letter.endedAtNanos = ports.clock().nanos();
+    return batcher.commit(letter, writes, failed) ? Result.COMMITTED : Result.TOO_LATE;
+  }
+
+  /** Nobody can tell whose fields have grown, and any instance may be built again. */
+  private void discardInstanceIfHeapRanShort() {
+    int shortages = ports.heapShortages().getAsInt();
+    if (shortages != heapShortages) {
+      heapShortages = shortages;
+      turn.discardInstance();
+    }
+  }
+
+  /** A handler, or a feed's view, may have caught the conflict and carried on without the value. */
+  private void requireNoConflict() {
+    SchemaConflictException conflict = turn.state().conflict();
+    if (conflict != null) {
+      throw conflict;
+    }
+  }
+
+  private void report(ApplicationException failure) {
+    long now = ports.clock().nanos();
+    if (reportedAtNanos == null || now - reportedAtNanos >= LOG_INTERVAL_NANOS) {
+      reportedAtNanos = now;
+      LOG.warn("A turn of {} threw, and was undone", turn.address(), failure);
+    }
+  }
+}

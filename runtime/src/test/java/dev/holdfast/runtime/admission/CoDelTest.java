@@ -1,0 +1,155 @@
+package dev.holdfast.runtime.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class CoDelTest {
+  private static final long MILLI = 1_000_000;
+  private static final int DUE_PER_MILLI = 20;
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+  private static final int LONG_AGO = 60_000;
+  private static final int WAVE = 5000;
+
+  private CoDel queue = new CoDel(Limits.DEFAULTS, -LONG_AGO * MILLI);
+  private long now;
+  private int queued;
+  private int firstRefusalMillis = -1;
+  private int idleMillis;
+
+  @Test
+  void aQueueThatAStallLeftIsWorkedOffWithNoRefusal() {
+    play(LONG_AGO, 34_000, UNLIMITED, _ -> 26);
+
+    assertThat(firstRefusalMillis).isNegative();
+    assertThat(queued).isZero();
+  }
+
+  @Test
+  void aNewOwnerMayFallFurtherBehindWhileItIsCold() {
+    play(0, 14_000, UNLIMITED, millis -> millis < 2000 ? 10 : 30);
+
+    assertThat(firstRefusalMillis).isNegative();
+    assertThat(queued).isZero();
+  }
+
+  @Test
+  void aNewOwnerRefusesNothingThoughItCannotSeeItsQueueDrain() {
+    play(0, 34_000, 4000, _ -> 26);
+
+    assertThat(firstRefusalMillis).isNegative();
+    assertThat(queued).isZero();
+  }
+
+  @Test
+  void atThreeTimesItsCapacityAnObjectStaysBusyAndItsQueueIsCutBackAfterABurst() {
+    play(LONG_AGO, 0, 4000, _ -> 7);
+
+    assertThat(firstRefusalMillis).isBetween(1000, 1100);
+    assertThat(queued).isLessThan(7 * 50);
+    assertThat(idleMillis).isZero();
+  }
+
+  @Test
+  void aQueueThatStopsDrainingIsCutBack() {
+    play(LONG_AGO, 34_000, UNLIMITED, millis -> millis < 3000 ? 26 : 19);
+
+    assertThat(firstRefusalMillis).isBetween(3000, 4500);
+    assertThat(queued).isLessThan(19 * 50);
+  }
+
+  @Test
+  void aNewOwnerThatNeverCatchesUpShedsWhenItsTimeIsUp() {
+    play(0, 14_000, UNLIMITED, _ -> 15);
+
+    assertThat(firstRefusalMillis).isEqualTo(10_000);
+    assertThat(queued).isLessThan(15 * 50);
+  }
+
+  @Test
+  void notEvenANewOwnerAdmitsWhatWouldWaitPastTheDeadline() {
+    play(0, 14_000, UNLIMITED, _ -> 1);
+
+    assertThat(firstRefusalMillis).isEqualTo(1000);
+  }
+
+  @Test
+  void wavesOfQuickTurnsThatNeverLetUpAreACrowdToo() {
+    assertThat(waves(30, WAVE, 25)).isEqualTo(WAVE);
+    assertThat(waves(30, WAVE, 25)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
+  }
+
+  @Test
+  void anObjectThatKeepsUpOnASlowHostIsNotTakenForOverloadedWhenItHiccups() {
+    waves(4000, 300, 15);
+
+    assertThat(waves(1, WAVE, 100)).isEqualTo(WAVE);
+  }
+
+  @Test
+  void aQueueThatGoesAwayNowAndThenIsNotStanding() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(waves(35, WAVE, 25)).isEqualTo(WAVE);
+      waves(1, 300, 5);
+    }
+  }
+
+  @Test
+  void aBurstIsAdmittedWholeAndSoIsTheNext() {
+    assertThat(waves(8, WAVE, 100)).isEqualTo(WAVE);
+    now += 1000 * MILLI;
+    assertThat(waves(8, WAVE, 100)).isEqualTo(WAVE);
+  }
+
+  @Test
+  void aCrowdIsHeldBackForAsLongAsItStays() {
+    assertThat(waves(15, WAVE, 100)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
+    assertThat(waves(1000, WAVE, 8)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
+    now += 1000 * MILLI;
+    assertThat(waves(1, WAVE, 5)).isEqualTo(WAVE);
+  }
+
+  /**
+   * Plays 20 s, a millisecond at a time. Those who are due wait outside while all the clients'
+   * connections are in use.
+   */
+  private void play(int ownedMillis, int inherited, int connections, IntUnaryOperator turnsAt) {
+    queue = new CoDel(Limits.DEFAULTS, -ownedMillis * MILLI);
+    int outside = inherited;
+    for (int millis = 0; millis < 20_000; millis++) {
+      now = millis * MILLI;
+      for (outside += DUE_PER_MILLI; outside > 0 && queued < connections; outside--) {
+        if (!queue.refuses(now)) {
+          queue.onQueued();
+          queued++;
+        } else if (firstRefusalMillis < 0) {
+          firstRefusalMillis = millis;
+        }
+      }
+      int capacity = turnsAt.applyAsInt(millis);
+      int turns = Math.min(queued, capacity);
+      idleMillis += turns < capacity ? 1 : 0;
+      queued -= turns;
+      queue.onBatch(turns * MILLI / capacity, turns, now);
+      queue.onAnswered(turns);
+    }
+  }
+
+  /**
+   * Offers waves that each take the loop so long, and returns how much of the last was admitted.
+   */
+  private int waves(int count, int size, int millis) {
+    int admitted = 0;
+    for (int wave = 0; wave < count; wave++) {
+      for (admitted = 0; admitted < size && !queue.refuses(now); admitted++) {
+        queue.onQueued();
+      }
+      now += millis * MILLI;
+      queue.onBatch(admitted * 1000L, admitted, now);
+      queue.onAnswered(admitted);
+    }
+    return admitted;
+  }
+}
