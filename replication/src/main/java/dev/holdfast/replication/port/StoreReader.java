@@ -4,6 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's folded state. Any thread may call it, and it may block: the loop must not. */
 public interface StoreReader {
+  /**
+   * The length of a key's <em>prefix</em>: its kind of row, and its object's hash. A store may keep
+   * filters of prefixes, so that a scan within one is cheap, above all if it finds nothing.
+   */
+  int PREFIX_BYTES = 1 + Long.BYTES;
+
   /** Receives keys and values, until it returns false. */
   interface Cursor {
     boolean visit(byte[] key, byte[] value);

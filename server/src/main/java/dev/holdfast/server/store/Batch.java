@@ -1,54 +1,44 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.log.Changes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * One atomic write, in native memory, which writing it frees. It is filled a key at a time: to copy
- * a large one out of the heap in one piece would keep the collector, and so every thread, waiting.
+ * A write for the memtable, in native memory, which writing it frees. It is filled a key at a time:
+ * to copy a large one out of the heap in one piece would keep the collector, and so every thread,
+ * waiting.
  */
-final class Batch {
-  private final WriteBatch writes = new WriteBatch();
+final class Batch extends AtomicWrite {
+  private final WriteBatch writes;
 
-  /** A null value deletes. */
-  Batch write(Space space, byte[] key, byte @Nullable [] value) {
-    try {
-      if (value == null) {
-        writes.delete(space.qualify(key));
-      } else {
-        writes.put(space.qualify(key), value);
-      }
-      return this;
-    } catch (RocksDBException e) {
-      throw tooLarge(e);
-    }
+  Batch() {
+    this(0);
   }
 
-  /** Adds encoded changes as they come. */
-  Batch addAll(Space space, List<byte[]> changes) {
-    var visitor =
-        new Changes.Visitor() {
-          @Override
-          public void put(byte[] key, byte[] value) {
-            write(space, key, value);
-          }
+  Batch(long expectedBytes) {
+    writes = new WriteBatch(Math.toIntExact(expectedBytes));
+  }
 
-          @Override
-          public void delete(byte[] key) {
-            write(space, key, null);
-          }
+  @Override
+  void put(byte[] key, byte[] value) throws RocksDBException {
+    writes.put(key, value);
+  }
 
-          @Override
-          public void deleteRange(byte[] from, byte[] to) {
-            Batch.this.deleteRange(space, from, to);
-          }
-        };
-    changes.forEach(encoded -> Changes.read(encoded, visitor));
-    return this;
+  @Override
+  void put(ByteBuffer key, ByteBuffer value) throws RocksDBException {
+    writes.put(key, value);
+  }
+
+  @Override
+  void delete(byte[] key) throws RocksDBException {
+    writes.delete(key);
+  }
+
+  @Override
+  RuntimeException failure(RocksDBException cause) {
+    return new IllegalStateException("a batch has outgrown what RocksDB allows", cause);
   }
 
   void deleteRange(Space space, byte[] from, byte[] to) {
@@ -59,10 +49,6 @@ final class Batch {
   Batch deleteSpaces(Space from, Space to) {
     deleteBetween(from.start(), to.start());
     return this;
-  }
-
-  int count() {
-    return writes.count();
   }
 
   /** For whoever writes it, and must then close it. */
@@ -76,12 +62,8 @@ final class Batch {
       try {
         writes.deleteRange(from, to);
       } catch (RocksDBException e) {
-        throw tooLarge(e);
+        throw failure(e);
       }
     }
-  }
-
-  private static IllegalStateException tooLarge(RocksDBException cause) {
-    return new IllegalStateException("a batch has outgrown what RocksDB allows", cause);
   }
 }

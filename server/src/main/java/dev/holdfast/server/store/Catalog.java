@@ -3,7 +3,6 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,9 +21,9 @@ import org.rocksdb.Snapshot;
  * space is all it takes to install a snapshot.
  */
 public final class Catalog {
-  private static final int DISK = 0;
-  private static final int CHECKPOINT = 1;
-  private static final int SHARD = 2;
+  static final int DISK = 0;
+  static final int CHECKPOINT = 1;
+  static final int SHARD = 2;
 
   private final Database database;
   private final Map<Integer, Space> spaces = new TreeMap<>();
@@ -41,7 +40,7 @@ public final class Catalog {
     var catalog = new Catalog(Databases.create(folder));
     catalog.disk = disk;
     try {
-      catalog.database.write(put(new Batch(), key(DISK), new Encoder().number(disk)));
+      catalog.database.write(new CatalogEdit().putDisk(disk).writeTo(new Batch()));
       catalog.database.flush();
       return catalog;
     } catch (UncheckedIOException e) {
@@ -58,7 +57,7 @@ public final class Catalog {
   public static Catalog open(Path folder, long disk) throws IOException {
     var catalog = new Catalog(Databases.open(folder));
     try {
-      catalog.database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, catalog::read);
+      catalog.database.scan(Space.CATALOG.start(), Space.CATALOG.end(), null, catalog::read);
       if (catalog.disk != disk) {
         throw new MalformedException("it is not this disk's");
       }
@@ -76,7 +75,7 @@ public final class Catalog {
   /** The catalog as it was at a pin. */
   static Catalog at(Database database, Snapshot pin) {
     var catalog = new Catalog(database);
-    database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, pin, catalog::read);
+    database.scan(Space.CATALOG.start(), Space.CATALOG.end(), pin, catalog::read);
     return catalog;
   }
 
@@ -105,29 +104,6 @@ public final class Catalog {
     return spaces;
   }
 
-  static Batch putCheckpoint(Batch batch, Checkpoint checkpoint, long logSalt) {
-    var value = new Encoder().number(checkpoint.run()).number(checkpoint.offset()).number(logSalt);
-    return put(batch, key(CHECKPOINT), value);
-  }
-
-  static Batch putShard(Batch batch, int shard, Space space, LogPoint folded) {
-    var value = new Encoder().number(space.number());
-    folded.write(value);
-    return put(batch, key(SHARD).number(shard), value);
-  }
-
-  static Batch deleteShard(Batch batch, int shard) {
-    return batch.write(Space.CATALOG, key(SHARD).number(shard).toBytes(), null);
-  }
-
-  private static Encoder key(int kind) {
-    return new Encoder().tag(kind);
-  }
-
-  private static Batch put(Batch batch, Encoder key, Encoder value) {
-    return batch.write(Space.CATALOG, key.toBytes(), value.toBytes());
-  }
-
   private boolean read(byte[] qualifiedKey, byte[] encoded) {
     var key = new Decoder(Space.unqualify(qualifiedKey));
     var value = new Decoder(encoded);
@@ -153,14 +129,14 @@ public final class Catalog {
   private void sweep() {
     var bounds = new ArrayList<>(spaces.values());
     bounds.sort(Comparator.comparingInt(Space::number));
-    bounds.add(Space.LIMIT);
+    bounds.add(Space.UNUSED);
     var batch = new Batch();
     Space previous = Space.CATALOG;
     for (Space bound : bounds) {
       if (bound.number() <= previous.number()) {
         throw new MalformedException("a shard has a space that is reserved, or another's");
       }
-      if (database.scan(previous.end(), bound.start(), true, (_, _) -> false)) {
+      if (database.scan(previous.end(), bound.start(), null, (_, _) -> false)) {
         batch.deleteSpaces(previous.next(), bound);
       }
       previous = bound;

@@ -3,29 +3,42 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB, for any thread. Its errors are noted for the next start, and thrown unchecked. */
 final class Database implements AutoCloseable {
+  /** Ends the name of a table while it is being written, before RocksDB links to it. */
+  static final String NEW_TABLE_SUFFIX = ".new";
+
+  static final String NEW_TABLE = "table" + NEW_TABLE_SUFFIX;
+
   private static final long CLOSE_PATIENCE_SECONDS = 10;
 
+  private final Path folder;
   private final Tuning tuning;
   private final RocksDB rocks;
+  private final IteratorPool iterators;
   private final Diagnosis diagnosis;
 
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -34,23 +47,24 @@ final class Database implements AutoCloseable {
   private final ReadWriteLock life = new ReentrantReadWriteLock();
 
   private volatile Consumer<Throwable> onFailure = _ -> {};
+  private volatile boolean isCompacting;
   private boolean closed;
 
-  /** How a scan went. */
-  enum Scan {
-    NOT_BEGUN,
-    CUT_SHORT,
-    ENDED
-  }
-
   private interface Operation<T extends @Nullable Object> {
-    T run() throws RocksDBException;
+    T run() throws RocksDBException, IOException;
   }
 
-  Database(Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
+  /** Scans some ranges, all as of one moment. */
+  interface Reading {
+    boolean run(RowIterator rows) throws RocksDBException;
+  }
+
+  Database(Path folder, Tuning tuning, RocksDB rocks, Diagnosis diagnosis) {
+    this.folder = folder;
     this.tuning = tuning;
     this.rocks = rocks;
     this.diagnosis = diagnosis;
+    iterators = new IteratorPool(rocks);
   }
 
   /** From now on, an error stops the node before any caller can catch it and carry on. */
@@ -66,46 +80,46 @@ final class Database implements AutoCloseable {
     return this.<byte @Nullable []>use(() -> rocks.get(key));
   }
 
+  /** Lends {@code reading} an iterator for keys of one space from {@code from} to {@code to}. */
+  boolean read(byte[] from, byte[] to, Reading reading) {
+    return use(() -> {
+      try (IteratorPool.Loan loan = iterators.borrow(from, to)) {
+        return reading.run(loan.rows);
+      } finally {
+        if (isCompacting) {
+          iterators.expire();
+        }
+      }
+    });
+  }
+
   /**
-   * Visits a range, as it was at one moment, and returns whether it was cut short.
-   *
-   * @param bulk it is read once, so it should not push anything out of the cache
+   * Visits a long range as it is now, or as of a pin, and returns whether it was cut short. It
+   * pushes nothing out of the cache.
    */
-  boolean scan(byte[] from, byte[] to, boolean bulk, Cursor cursor) {
-    return scan(from, to, bulk, null, cursor);
+  boolean scan(byte[] from, byte[] to, @Nullable Snapshot pin, Cursor cursor) {
+    return iterate(from, to, pin, at -> cursor.visit(at.key(), at.value()));
   }
 
-  /** As the other {@code scan}, but as of a pin, if one is given. */
-  boolean scan(byte[] from, byte[] to, boolean bulk, @Nullable Snapshot pin, Cursor cursor) {
-    return scanIf(() -> true, from, to, bulk, pin, cursor) == Scan.CUT_SHORT;
-  }
-
-  /** Scans only if {@code wanted} holds just after the moment that the scan would show. */
-  Scan scanIf(
-      BooleanSupplier wanted,
-      byte[] from,
-      byte[] to,
-      boolean bulk,
-      @Nullable Snapshot pin,
-      Cursor cursor) {
+  /**
+   * As {@link #scan}, for a visitor that reads each row from the iterator, and does not move it.
+   */
+  boolean iterate(
+      byte[] from, byte[] to, @Nullable Snapshot pin, Predicate<RocksIterator> visitor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
-      return Scan.ENDED;
+      return false;
     }
     return use(() -> {
       try (var bound = new Slice(to);
-          var options =
-              new ReadOptions().setIterateUpperBound(bound).setFillCache(!bulk).setSnapshot(pin);
+          var options = inBulkBelow(bound).setSnapshot(pin);
           var keys = rocks.newIterator(options)) {
-        if (!wanted.getAsBoolean()) {
-          return Scan.NOT_BEGUN;
-        }
         for (keys.seek(from); keys.isValid(); keys.next()) {
-          if (!cursor.visit(keys.key(), keys.value())) {
-            return Scan.CUT_SHORT;
+          if (!visitor.test(keys)) {
+            return true;
           }
         }
         keys.status();
-        return Scan.ENDED;
+        return false;
       }
     });
   }
@@ -117,8 +131,8 @@ final class Database implements AutoCloseable {
   boolean surelyLacks(byte[] first, byte[] last, int tombstonesMax) {
     return use(() -> {
       try (var bound = new Slice(Arrays.copyOf(last, last.length + 1));
-          var options = new ReadOptions().setMaxSkippableInternalKeys(tombstonesMax);
-          var keys = rocks.newIterator(options.setIterateUpperBound(bound))) {
+          var options = inBulkBelow(bound).setMaxSkippableInternalKeys(tombstonesMax);
+          var keys = rocks.newIterator(options)) {
         keys.seek(first);
         keys.status();
         return !keys.isValid();
@@ -151,8 +165,63 @@ final class Database implements AutoCloseable {
     use(() -> {
       try (WriteBatch writes = batch.finish()) {
         rocks.write(unlogged, writes);
+        iterators.expire();
         return batch;
       }
+    });
+  }
+
+  /** RocksDB slows writes down while its compactions are behind, but not tables that it ingests. */
+  boolean hasRoomForTable() {
+    String tables = use(() -> rocks.getProperty("rocksdb.num-files-at-level0"));
+    return Integer.parseInt(tables) < tuning.options().level0SlowdownWritesTrigger();
+  }
+
+  /** Adds the rows that {@code fill} writes, after all earlier writes, and waits for the disk. */
+  void ingest(Consumer<Table> fill) {
+    Table table = newTable(NEW_TABLE);
+    try {
+      fill.accept(table);
+      table.finish();
+      use(() -> {
+        table.readIntoPageCache();
+        return table;
+      });
+      // Or else a crash could keep this table, and lose an earlier batch.
+      flush();
+      ingest(table);
+    } finally {
+      discard(table);
+    }
+  }
+
+  /** Begins a table, which the caller must {@link #discard} in the end, ingested or not. */
+  Table newTable(String name) {
+    Path path = folder.resolve(name);
+    return use(() -> {
+      // A crash can leave this name linked to a table that is in use, which must not be truncated.
+      Files.deleteIfExists(path);
+      SstFileWriter file = tuning.newTableWriter();
+      file.open(path.toString());
+      return new Table(path, file, this::fail);
+    });
+  }
+
+  /** Adds a finished table's rows, and returns once they are on disk. */
+  void ingest(Table table) {
+    use(() -> {
+      try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+        rocks.ingestExternalFile(List.of(table.path().toString()), options);
+        iterators.expire();
+        return table;
+      }
+    });
+  }
+
+  void discard(Table table) {
+    use(() -> {
+      table.delete();
+      return table;
     });
   }
 
@@ -172,11 +241,14 @@ final class Database implements AutoCloseable {
    */
   void compact() {
     use(() -> {
+      isCompacting = true;
+      iterators.expire();
       tuning.setDeletingAtOnce(true);
       try {
         rocks.compactRange();
       } finally {
         tuning.setDeletingAtOnce(false);
+        isCompacting = false;
       }
       return rocks;
     });
@@ -193,6 +265,14 @@ final class Database implements AutoCloseable {
         throw new RocksDBException("a table could not be written; the disk may be full");
       });
     }
+  }
+
+  /** Lets go of the tables that a compaction has replaced, and that only idle iterators keep. */
+  void closeIdleIterators() {
+    use(() -> {
+      iterators.expire();
+      return iterators;
+    });
   }
 
   long diskBytes() {
@@ -216,6 +296,7 @@ final class Database implements AutoCloseable {
             unlogged;
             rocks) {
           closed = true;
+          iterators.expire();
         } finally {
           life.writeLock().unlock();
         }
@@ -233,13 +314,31 @@ final class Database implements AutoCloseable {
       }
       return operation.run();
     } catch (RocksDBException e) {
-      diagnosis.record(e);
-      var failure = new IOException("the store has failed: " + e.getMessage(), e);
-      onFailure.accept(failure);
-      throw new UncheckedIOException(failure);
+      throw fail(e);
+    } catch (IOException e) {
+      throw stop(e);
+
     } finally {
       life.readLock().unlock();
     }
+  }
+
+  private UncheckedIOException fail(RocksDBException cause) {
+    diagnosis.record(cause);
+    return stop(cause);
+  }
+
+  private UncheckedIOException stop(Exception cause) {
+    var failure = new IOException("the store has failed: " + cause.getMessage(), cause);
+    onFailure.accept(failure);
+    return new UncheckedIOException(failure);
+  }
+
+  private static ReadOptions inBulkBelow(Slice bound) {
+    return new ReadOptions()
+        .setIterateUpperBound(bound)
+        .setTotalOrderSeek(true)
+        .setFillCache(false);
   }
 
   static long tableBytes(RocksDB rocks) throws RocksDBException {

@@ -24,7 +24,7 @@ public final class Databases {
     var tuning = new Tuning(true);
     try {
       var rocks = RocksDB.open(tuning.options(), folder.toString());
-      return new Database(tuning, rocks, new Diagnosis(folder));
+      return new Database(folder, tuning, rocks, new Diagnosis(folder));
     } catch (RocksDBException e) {
       tuning.close();
       throw new IOException("cannot make a store in " + folder + ": " + e.getMessage(), e);
@@ -39,6 +39,7 @@ public final class Databases {
     if (diagnosis.wasFoundCorrupt()) {
       throw new DamagedStoreException("an earlier run found it corrupt");
     }
+    deleteUnfinishedTables(folder);
     var tuning = new Tuning(false);
     RocksDB rocks = null;
     try {
@@ -47,13 +48,21 @@ public final class Databases {
         rocks.verifyChecksum();
         diagnosis.acquit();
       }
-      return new Database(tuning, rocks, diagnosis);
+      return new Database(folder, tuning, rocks, diagnosis);
     } catch (RocksDBException e) {
       if (rocks != null) {
         rocks.close();
       }
       tuning.close();
       throw diagnosis.explain(e);
+    }
+  }
+
+  private static void deleteUnfinishedTables(Path folder) throws IOException {
+    try (var tables = Files.newDirectoryStream(folder, "*" + Database.NEW_TABLE_SUFFIX)) {
+      for (Path table : tables) {
+        Files.delete(table);
+      }
     }
   }
 }

@@ -1,19 +1,20 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.port.Store;
-import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.HeapBudget;
+import dev.holdfast.server.store.buffer.ChangeSorter;
+import dev.holdfast.server.store.buffer.PrefixFilter;
+import dev.holdfast.server.store.buffer.WriteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * All that the store does for a while, which then goes to the database in one batch. So a crash
+ * All that the store does for a while, which then goes to the database in one write. So a crash
  * still loses only a suffix of the operations. One thread fills it, and then another drains it.
  */
 final class Generation {
@@ -21,49 +22,58 @@ final class Generation {
   private static final long BYTES_MAX =
       Math.min(HeapBudget.ofThisProcess().bytes(HeapBudget.Share.STORE_GENERATIONS) / 2, 96 << 20);
 
-  /** Every scan steps over a generation's deletions, which a trickle of writes must not prolong. */
+  /**
+   * Every scan steps over a generation's tombstones, which a trickle of writes must not prolong.
+   */
   private static final long AGE_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
 
-  /** Every read of a shard looks through all the ranges that its sieve has deleted. */
-  private static final int DELETED_RANGES_MAX = 256;
+  /** A smaller generation goes to the memtable, since a table costs syncs and a compaction. */
+  private static final long TABLE_BYTES_MIN = 4 << 20;
 
-  /** Asking the database about a range costs as much as some dozens of tombstones. */
-  private static final int FLEETING_RUN_MIN = 64;
+  /** A batch has whole keys. The part of its room that stays untouched costs no memory. */
+  private static final int BATCH_BYTES_PER_BYTE = 2;
 
-  private static final byte[] FIRST_KEY = {};
+  /** A filter for one prefix in so many bytes. If there are more, it only says "maybe" oftener. */
+  private static final int BYTES_PER_PREFIX = 512;
 
-  private final Map<Space, Sieve> sieves = new ConcurrentHashMap<>();
-  private final List<Consumer<Batch>> opening = new ArrayList<>();
+  /** Stands for the draining generation while there is none. Nothing is written to it. */
+  static final Generation NONE = new Generation();
+
+  private final PrefixFilter changed = new PrefixFilter((int) (BYTES_MAX / BYTES_PER_PREFIX));
+  private final Map<Space, WriteBuffer> buffers = new ConcurrentHashMap<>();
+  private final CatalogEdit catalog = new CatalogEdit();
+  private final List<Space> emptied = new ArrayList<>();
   private final List<Runnable> waiting = new ArrayList<>();
   private final AtomicLong bytes = new AtomicLong();
   private final long bornAtNanos = System.nanoTime();
-  private int deletedRangesMost; // of any one sieve
 
-  /** As {@link Sieve#get}. */
-  byte @Nullable [] get(Space space, byte[] key) {
-    Sieve sieve = sieves.get(space);
-    return sieve == null ? Sieve.UNKNOWN : sieve.get(key);
+  /**
+   * Returns a buffer with all that has been written so far from one key to another, inclusive. Any
+   * thread may ask.
+   */
+  WriteBuffer buffer(Space space, byte[] from, byte[] to) {
+    WriteBuffer buffer = buffer(space);
+    return changed.mayHaveChanged(from, to) ? buffer : WriteBuffer.EMPTY;
   }
 
-  /** Returns how many changes there were. */
-  int fold(Space space, Store.Fold fold) {
-    long before = sieves.containsKey(space) ? sieves.get(space).bytes() : 0;
-    Sieve sieve = sieves.computeIfAbsent(space, _ -> new Sieve(fold.shard()));
-    int changes = sieve.fold(fold.changes(), fold.through());
-    bytes.addAndGet(sieve.bytes() - before);
-    deletedRangesMost = Math.max(deletedRangesMost, sieve.deletedRanges());
-    return changes;
+  /** Applies encoded changes, which readers see all at once. */
+  void write(Space space, List<byte[]> changes, ChangeSorter sorter) {
+    WriteBuffer before = buffer(space);
+    WriteBuffer after = sorter.apply(before, changes, changed);
+    buffers.put(space, after);
+    bytes.addAndGet(after.bytes() - before.bytes());
   }
 
-  /** Deletes all of a space that is no longer live. */
+  /** Returns the changes to the catalog that reach the database with this generation's rows. */
+  CatalogEdit catalog() {
+    return catalog;
+  }
+
+  /** Deletes all of a space that is no longer in use. */
   void empty(Space space) {
-    sieves.remove(space);
-    beginWith(batch -> batch.deleteSpaces(space, space.next()));
-  }
-
-  /** Adds writes that go before those of the sieves. */
-  void beginWith(Consumer<Batch> writes) {
-    opening.add(writes);
+    bytes.addAndGet(-buffer(space).bytes());
+    buffers.remove(space);
+    emptied.add(space);
   }
 
   /** Asks for a drain soon. {@code done} runs on the draining thread. */
@@ -71,24 +81,17 @@ final class Generation {
     waiting.add(done);
   }
 
-  /** Returns a cursor that lays the sieve's writes in a range over what it is given. */
-  Merge layOver(Space space, byte[] from, byte @Nullable [] to, Cursor cursor) {
-    Sieve sieve = sieves.get(space);
-    return new Merge(sieve == null ? Selection.ofNothing() : sieve.select(from, to), cursor);
-  }
-
   long bytes() {
     return bytes.get();
   }
 
   boolean isEmpty() {
-    return sieves.isEmpty();
+    return buffers.isEmpty() && catalog.isEmpty();
   }
 
   boolean isDue() {
     boolean isOld = !isEmpty() && System.nanoTime() - bornAtNanos >= AGE_NANOS_MAX;
-    boolean isFull = bytes() >= BYTES_MAX || deletedRangesMost >= DELETED_RANGES_MAX;
-    return isOld || isFull || !opening.isEmpty() || !waiting.isEmpty();
+    return isOld || bytes() >= BYTES_MAX || !emptied.isEmpty() || !waiting.isEmpty();
   }
 
   /** Whether folds must wait for the generation before this one to drain. */
@@ -96,55 +99,41 @@ final class Generation {
     return bytes() >= BYTES_MAX + BYTES_MAX / 2;
   }
 
-  /** Returns how many keys were left to write. Nothing else may be writing to these spaces. */
-  int drainInto(Database database) {
-    var batch = new Batch();
-    opening.forEach(writes -> writes.accept(batch));
-    int before = batch.count();
-    sieves.forEach((space, sieve) -> drain(space, sieve.select(FIRST_KEY, null), batch, database));
-    int written = batch.count() - before;
-    sieves.forEach(
-        (space, sieve) -> Catalog.putShard(batch, sieve.shard(), space, sieve.through()));
+  /** Nothing else may be writing to this generation's spaces. */
+  void drainInto(Database database, LongAdder keysWritten) {
+    boolean deletesRanges =
+        !emptied.isEmpty() || buffers.values().stream().anyMatch(WriteBuffer::deletesRanges);
+    if (bytes() >= TABLE_BYTES_MIN && !deletesRanges && database.hasRoomForTable()) {
+      database.ingest(table -> keysWritten.add(writeRows(table, database)));
+      return;
+    }
+    var batch = new Batch(BATCH_BYTES_PER_BYTE * bytes());
+    emptied.forEach(space -> batch.deleteSpaces(space, space.next()));
+    buffers.forEach((space, buffer) ->
+        buffer
+            .deletedRanges()
+            .forEach(range -> batch.deleteRange(space, range.from(), range.to())));
+    keysWritten.add(writeRows(batch, database));
     database.write(batch);
-    return written;
   }
 
   void drained() {
     waiting.forEach(Runnable::run);
   }
 
-  /**
-   * The order of the keys makes each insert cheaper. Rows of a queue are made and deleted in that
-   * order too, and most need not even leave a tombstone.
-   */
-  private static void drain(Space space, Selection all, Batch batch, Database database) {
-    all.deleted().forEach(range -> batch.deleteRange(space, range.from(), range.to()));
-    Pages pages = all.pages();
-    var fleeting = new ArrayList<byte[]>();
-    for (byte[] key = all.key(); key != null; key = all.key()) {
-      int write = all.take();
-      if (write == Pages.NONE) {
-        continue; // It went with a range.
-      }
-      if (pages.isDelete(write) && pages.previous(write) != Pages.NONE) {
-        fleeting.add(key);
-      } else {
-        bury(space, fleeting, batch, database);
-        batch.write(space, key, pages.value(write));
-      }
+  /** Writes in ascending order, and returns how many of the shards' keys were left to write. */
+  private int writeRows(AtomicWrite target, Database database) {
+    catalog.writeTo(target);
+    var spaces = new ArrayList<>(buffers.keySet());
+    spaces.sort(Comparator.comparingInt(Space::number));
+    int written = 0;
+    for (Space space : spaces) {
+      written += new Drain(space, target, database).writeAll(buffer(space).rows());
     }
-    bury(space, fleeting, batch, database);
+    return written;
   }
 
-  /**
-   * Deletes some neighbouring keys, unless the database never had any of them, and forgets them.
-   */
-  private static void bury(Space space, List<byte[]> keys, Batch batch, Database database) {
-    if (keys.size() < FLEETING_RUN_MIN
-        || !database.surelyLacks(
-            space.qualify(keys.getFirst()), space.qualify(keys.getLast()), keys.size())) {
-      keys.forEach(key -> batch.write(space, key, null));
-    }
-    keys.clear();
+  private WriteBuffer buffer(Space space) {
+    return buffers.getOrDefault(space, WriteBuffer.EMPTY);
   }
 }

@@ -30,7 +30,6 @@ public final class PinnedStore implements AutoCloseable {
     database.scan(
         space.qualify(from),
         space.end(),
-        true,
         pin,
         (key, value) -> chunk.visit(Space.unqualify(key), value));
     return chunk.build();

@@ -7,7 +7,6 @@ import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
-import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -47,6 +46,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final BlockingQueue<Tidying> untidy = new ArrayBlockingQueue<>(1);
   private final List<Thread> threads;
   private volatile boolean closed;
+  private long checkedAtNanos = System.nanoTime();
 
   private interface Step {
     void run() throws InterruptedException;
@@ -86,7 +86,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void checkpoint(Checkpoint checkpoint, Runnable done) {
     submit(() -> {
-      writeBack.filling().beginWith(batch -> Catalog.putCheckpoint(batch, checkpoint, logSalt));
+      writeBack.filling().catalog().putCheckpoint(checkpoint, logSalt);
       afterFlush(done);
     });
   }
@@ -196,7 +196,11 @@ public final class RocksStore implements Store, AutoCloseable {
       operation.run();
     }
     writeBack.turnOverIfDue(operation == null);
-    database.checkBackgroundWork();
+    if (System.nanoTime() - checkedAtNanos >= TimeUnit.SECONDS.toNanos(CHECK_SECONDS)) {
+      checkedAtNanos = System.nanoTime();
+      database.checkBackgroundWork();
+      database.closeIdleIterators();
+    }
   }
 
   private void drain() throws InterruptedException {
@@ -214,7 +218,6 @@ public final class RocksStore implements Store, AutoCloseable {
   private Thread repeat(String name, Step step, Consumer<Throwable> stopNode) {
     Runnable body =
         () -> {
-          Precedence.workInBulk();
           try {
             while (!closed) {
               step.run();

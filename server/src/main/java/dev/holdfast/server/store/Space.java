@@ -10,8 +10,8 @@ record Space(int number) {
   /** Holds no shard, but the catalog. */
   static final Space CATALOG = new Space(0);
 
-  /** Is never used, and so bounds all that are. */
-  static final Space LIMIT = new Space(Integer.MAX_VALUE);
+  /** Is always empty, and is above all spaces that are in use. */
+  static final Space UNUSED = new Space(Integer.MAX_VALUE - 1);
 
   Space next() {
     return new Space(Math.incrementExact(number));

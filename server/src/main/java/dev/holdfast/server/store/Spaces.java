@@ -5,6 +5,8 @@ import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.store.buffer.ChangeSorter;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Spaces implements StoreReader {
   private final Database database;
   private final WriteBack writeBack;
+  private final ChangeSorter sorter = new ChangeSorter();
   private final Map<Integer, Space> live;
   private final Map<Integer, Space> staged = new HashMap<>();
   private final LongAdder folds = new LongAdder();
@@ -58,7 +61,10 @@ final class Spaces implements StoreReader {
     long began = System.nanoTime();
     for (Fold fold : shardFolds) {
       Space space = live.computeIfAbsent(fold.shard(), _ -> newSpace());
-      changes.add(writeBack.filling().fold(space, fold));
+      long before = sorter.changes();
+      writeBack.filling().write(space, fold.changes(), sorter);
+      changes.add(sorter.changes() - before);
+      writeBack.filling().catalog().putShard(fold.shard(), space, fold.through());
     }
     folds.increment();
     foldNanos.add(System.nanoTime() - began);
@@ -66,30 +72,29 @@ final class Spaces implements StoreReader {
 
   Chunk readChunk(int shard, byte[] from, int bytesMax) {
     var chunk = new ChunkBuilder(bytesMax);
-    visit(shard, from, null, chunk);
+    var pastAllKeys = new byte[StoreReader.PREFIX_BYTES];
+    Arrays.fill(pastAllKeys, (byte) 0xFF);
+    visit(shard, from, pastAllKeys, chunk);
     return chunk.build();
   }
 
   void clearStaging(int shard) {
-    Space space = staged.remove(shard);
-    if (space != null) {
-      database.write(new Batch().deleteSpaces(space, space.next()));
-    }
+    retire(staged.remove(shard));
   }
 
   void stage(int shard, List<byte[]> stagedChanges) {
     Space space = staged.computeIfAbsent(shard, _ -> newSpace());
-    database.write(new Batch().addAll(space, stagedChanges));
+    writeBack.filling().write(space, stagedChanges, sorter);
   }
 
   void install(int shard, LogPoint through) {
     Space space = staged.containsKey(shard) ? staged.remove(shard) : newSpace();
-    writeBack.filling().fold(space, new Fold(shard, List.of(), through));
+    writeBack.filling().catalog().putShard(shard, space, through);
     retire(live.put(shard, space));
   }
 
   void drop(int shard) {
-    writeBack.filling().beginWith(batch -> Catalog.deleteShard(batch, shard));
+    writeBack.filling().catalog().deleteShard(shard);
     retire(live.remove(shard));
     clearStaging(shard);
   }
@@ -104,10 +109,11 @@ final class Spaces implements StoreReader {
         database.memoryBytes() + writeBack.memoryBytes());
   }
 
-  private void visit(int shard, byte[] from, byte @Nullable [] to, Cursor cursor) {
+  private void visit(int shard, byte[] from, byte[] to, Cursor cursor) {
     while (true) {
       Space space = live.get(shard);
       if (space == null
+          || Arrays.compareUnsigned(from, to) >= 0
           || writeBack.tryScan(space, from, to, () -> live.get(shard) == space, cursor)) {
         return;
       }

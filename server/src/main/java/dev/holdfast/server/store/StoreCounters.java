@@ -4,7 +4,7 @@ package dev.holdfast.server.store;
  * What the store has done in this run, and what it takes up now.
  *
  * @param changes those that were folded
- * @param keysWritten what was left of them once they had been through the sieves
+ * @param keysWritten what was left of them to write to the database
  */
 public record StoreCounters(
     long folds, long changes, long keysWritten, long foldNanos, long diskBytes, long memoryBytes) {}

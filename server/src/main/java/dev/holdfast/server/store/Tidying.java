@@ -31,8 +31,8 @@ final class Tidying {
     boolean isTooMuch =
         database.scan(
             Space.CATALOG.start(),
-            Space.LIMIT.start(),
-            true,
+            Space.UNUSED.start(),
+            null,
             (key, value) -> {
               liveBytes += key.length + value.length + ROW_BYTES;
               return liveBytes <= bytesMax;

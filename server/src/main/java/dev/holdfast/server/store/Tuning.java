@@ -1,21 +1,28 @@
 package dev.holdfast.server.store;
 
+import dev.holdfast.replication.port.StoreReader;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileWriter;
 
 /** RocksDB's options, and the native objects that must live as long as the database does. */
 final class Tuning implements AutoCloseable {
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
+
+  /** The most that the store asks of the disk at once. */
+  static final int SIP_BYTES = 256 << 10;
+
   private static final long MEMTABLE_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 128 * MIB;
   private static final long DELETED_BYTES_PER_SECOND = 128 * MIB;
@@ -28,6 +35,7 @@ final class Tuning implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final SstFileManager tables = slowDeleter();
   private final Options options = new Options();
+  private final EnvOptions tableWriting = new EnvOptions();
 
   Tuning(boolean create) {
     options.setCreateIfMissing(create).setErrorIfExists(create);
@@ -40,6 +48,11 @@ final class Tuning implements AutoCloseable {
 
   Options options() {
     return options;
+  }
+
+  /** Returns a writer of tables like RocksDB's own, which the caller must close. */
+  SstFileWriter newTableWriter() {
+    return new SstFileWriter(tableWriting, options);
   }
 
   long cachedBytes() {
@@ -74,8 +87,9 @@ final class Tuning implements AutoCloseable {
             .setPartitionFilters(true));
   }
 
-  /** Most reads on the hot path look for an idempotency key that is not there. */
+  /** Most reads look for an object or a request key that is in few of the tables, or in none. */
   private void makeMissesCheap() {
+    options.useCappedPrefixExtractor(Space.PREFIX_BYTES + StoreReader.PREFIX_BYTES);
     options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.03);
     // The first read after a range deletion sorts all of those that its memtable holds.
     options.setMemtableMaxRangeDeletions(1_000);
@@ -88,7 +102,11 @@ final class Tuning implements AutoCloseable {
    */
   private void yieldToTheLog() {
     options.setSstFileManager(tables);
-    options.setBytesPerSync(256 * KIB).setWritableFileMaxBufferSize(256 * KIB);
+    options.setBytesPerSync(SIP_BYTES).setWritableFileMaxBufferSize(SIP_BYTES);
+    tableWriting
+        .setBytesPerSync(SIP_BYTES)
+        .setWritableFileMaxBufferSize(SIP_BYTES)
+        .setAllowFallocate(false);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION).setMaxBackgroundJobs(3);
   }
 
@@ -114,6 +132,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    tableWriting.close();
     tables.close();
     filter.close();
     cache.close();

@@ -1,25 +1,30 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.store.buffer.MergedScan;
+import dev.holdfast.server.store.buffer.WriteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * The database, with the latest folds in front of it. The store's thread fills one {@link
  * Generation} while another thread drains the one before. Any thread may read.
  */
 final class WriteBack {
+  private static final int[] STEP_ROWS = {64, 1024};
+
   private final Database database;
   private final Semaphore drained = new Semaphore(1);
   private final BlockingQueue<Generation> drains = new ArrayBlockingQueue<>(1);
   private final LongAdder keysWritten = new LongAdder();
 
   /** Replaced only by the thread that holds {@link #drained}. */
-  private volatile Layers layers = new Layers(new Generation(), new Generation());
+  private volatile Layers layers = new Layers(new Generation(), Generation.NONE);
 
   private record Layers(Generation filling, Generation draining) {}
 
@@ -29,36 +34,38 @@ final class WriteBack {
 
   byte @Nullable [] get(Space space, byte[] key) {
     Layers seen = layers;
-    byte[] value = seen.filling.get(space, key);
-    if (value == Sieve.UNKNOWN) {
-      value = seen.draining.get(space, key);
+    byte[] value = seen.filling.buffer(space, key, key).get(key);
+    if (value == WriteBuffer.UNKNOWN) {
+      value = seen.draining.buffer(space, key, key).get(key);
     }
-    return value == Sieve.UNKNOWN ? database.get(space.qualify(key)) : value;
+    return value == WriteBuffer.UNKNOWN ? database.get(space.qualify(key)) : value;
   }
 
   /**
    * Visits a range as it was at one moment. Returns false, having visited nothing, if the layers
    * moved before it could begin, or if the space is no longer live.
    *
-   * @param to null for the end of the space, which is read in bulk
+   * <p>The iterator may or may not show the draining generation, which makes no difference under
+   * its buffer. But it must show nothing of the filling one, which is so if that is still filling.
    */
-  boolean tryScan(
-      Space space, byte[] from, byte @Nullable [] to, BooleanSupplier isLive, Cursor cursor) {
+  boolean tryScan(Space space, byte[] from, byte[] to, BooleanSupplier isLive, Cursor cursor) {
     Layers seen = layers;
-    Merge upper = seen.filling.layOver(space, from, to, cursor);
-    Merge lower = seen.draining.layOver(space, from, to, upper);
-    Database.Scan outcome =
-        database.scanIf(
-            () -> layers == seen && isLive.getAsBoolean(),
-            space.qualify(from),
-            to == null ? space.end() : space.qualify(to),
-            to == null,
-            null,
-            (key, value) -> lower.visit(Space.unqualify(key), value));
-    if (outcome == Database.Scan.ENDED && lower.finish()) {
-      upper.finish();
-    }
-    return outcome != Database.Scan.NOT_BEGUN;
+    WriteBuffer buffer =
+        seen.filling.buffer(space, from, to).after(seen.draining.buffer(space, from, to));
+    return database.read(
+        from,
+        to,
+        rows -> {
+          if (layers.filling != seen.filling || !isLive.getAsBoolean()) {
+            return false;
+          }
+          if (buffer == WriteBuffer.EMPTY) {
+            rows.scan(space, from, to, cursor);
+          } else {
+            merge(rows, space, from, to, buffer.scan(from, to, cursor));
+          }
+          return true;
+        });
   }
 
   /** For the store's thread. */
@@ -84,8 +91,8 @@ final class WriteBack {
   /** For the draining thread. */
   void drainNext() throws InterruptedException {
     Generation generation = drains.take();
-    keysWritten.add(generation.drainInto(database));
-    layers = new Layers(layers.filling, new Generation());
+    generation.drainInto(database, keysWritten);
+    layers = new Layers(layers.filling, Generation.NONE);
     drained.release();
     generation.drained();
   }
@@ -97,5 +104,21 @@ final class WriteBack {
   long memoryBytes() {
     Layers seen = layers;
     return seen.filling.bytes() + seen.draining.bytes();
+  }
+
+  /**
+   * To find its next row, RocksDB steps over every tombstone, and over every row of a drain that is
+   * under way. A reader who stops early may never need that row, so at first RocksDB is asked only
+   * as far as a few of the buffer's rows reach.
+   */
+  private static void merge(
+      RowIterator rows, Space space, byte[] from, byte[] to, MergedScan merged)
+      throws RocksDBException {
+    byte[] start = from;
+    for (int step = 0; start != null; step++) {
+      byte[] bound = step < STEP_ROWS.length ? merged.keyAhead(STEP_ROWS[step]) : null;
+      boolean isCutShort = rows.scan(space, start, bound == null ? to : bound, merged);
+      start = isCutShort || !merged.finishBelow(bound) ? null : bound;
+    }
   }
 }

@@ -39,19 +39,25 @@ class CatalogFuzzTest {
 
   private static void writeMutant(Path store, Random random) throws IOException {
     try (var database = Catalog.create(store, 7).database()) {
-      var batch = Catalog.putCheckpoint(new Batch(), new Checkpoint(3, 70_000), -5);
-      Catalog.putShard(batch, 0, new Space(1), new LogPoint(2, 300));
-      database.write(Catalog.putShard(batch, 200, new Space(3), LogPoint.ORIGIN));
+      var rows =
+          new CatalogEdit()
+              .putCheckpoint(new Checkpoint(3, 70_000), -5)
+              .putShard(0, new Space(1), new LogPoint(2, 300))
+              .putShard(200, new Space(3), LogPoint.ORIGIN);
+      database.write(rows.writeTo(new Batch()));
 
       var keys = new ArrayList<byte[]>();
-      database.scan(Space.CATALOG.start(), Space.CATALOG.end(), true, (key, _) -> keys.add(key));
+      database.scan(Space.CATALOG.start(), Space.CATALOG.end(), null, (key, _) -> keys.add(key));
       byte[] qualified = keys.get(random.nextInt(keys.size()));
       byte[] key = Space.unqualify(qualified);
       byte[] value = database.get(qualified);
-      database.write(
-          random.nextBoolean()
-              ? new Batch().write(Space.CATALOG, Mutations.of(key, random), value)
-              : new Batch().write(Space.CATALOG, key, Mutations.of(value, random)));
+      var mutant = new Batch();
+      if (random.nextBoolean()) {
+        mutant.write(Space.CATALOG, Mutations.of(key, random), value);
+      } else {
+        mutant.write(Space.CATALOG, key, Mutations.of(value, random));
+      }
+      database.write(mutant);
       database.flush();
     }
   }

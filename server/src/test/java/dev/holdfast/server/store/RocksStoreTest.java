@@ -10,6 +10,7 @@ import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +37,7 @@ class RocksStoreTest {
   private static final byte[] KEY = {1};
   private static final byte[] PAST_ALL_KEYS = {-1, -1, -1, -1, -1};
 
+  private static final int TABLE_BYTES = 5 << 20;
   private static final LogPoint POINT = new LogPoint(1, 1);
 
   @TempDir Path folder;
@@ -94,31 +95,167 @@ class RocksStoreTest {
     }
   }
 
-  @Test
-  void aGenerationIsDueOnceDeletedRangesSlowEveryRead() {
-    var generation = new Generation();
-    var ranges = new Changes();
-    IntStream.range(0, 1_000).forEach(i -> ranges.deleteRange(value(2 * i), value(2 * i + 1)));
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void scansOfOneObjectSeeWhatTheyWouldInASortedMap(long seed) throws IOException {
+    var random = new Random(seed);
+    var model = new Model();
+    for (int position = 1; position <= 400; position++) {
+      var changes = new Changes();
+      for (int object = 0; object < 3; object++) {
+        changes.section(label(random.nextInt(40))).put(objectKey(random), value(position));
+        changes.put(objectKey(random), value(position)).delete(objectKey(random));
+      }
+      switch (random.nextInt(40)) {
+        case 0 -> changes.deleteRange(objectKey(random), objectKey(random));
+        case 1 -> changes.section(new byte[0]).deleteRange(wholeKey(random), wholeKey(random));
+        default -> {}
+      }
+      Changes.read(changes.toBytes(), model);
+      fold(0, changes.toBytes(), position);
+      switch (random.nextInt(30)) {
+        case 0, 1 -> drainWithoutFlush();
+        case 2 -> fold(1, enoughForATable(), position);
+        case 3 -> {
+          checkpoint();
+          restart();
+        }
+        default -> {}
+      }
 
-    generation.fold(new Space(1), new Fold(0, List.of(ranges.toBytes()), POINT));
-
-    assertThat(generation.isDue()).isTrue();
+      for (int object = 0; object < 50; object++) {
+        byte[] from = Changes.qualify(label(object), objectKey(random));
+        byte[] to = Changes.qualify(label(object), objectKey(random));
+        var seen = new TreeMap<String, String>();
+        store.scan(
+            0,
+            from,
+            to,
+            (key, value) -> seen.put(HEX.formatHex(key), HEX.formatHex(value)) == null);
+        var expected = new TreeMap<>(model.contents.tailMap(HEX.formatHex(from)));
+        assertThat(seen).isEqualTo(expected.headMap(HEX.formatHex(to)));
+      }
+    }
   }
 
   @Test
-  void deletingRangesTakesNoRoomHoweverManyKeysTheyHold() {
-    var sieve = new Sieve(0);
-    var rows = new Changes();
-    IntStream.range(0, 2_000).forEach(i -> rows.put(Arrays.copyOf(value(i), 1_000), KEY));
-    sieve.fold(List.of(rows.toBytes()), POINT);
-    long bytes = sieve.bytes();
-    var ranges = new Changes();
-    IntStream.range(0, 200).forEach(_ -> ranges.deleteRange(new byte[0], PAST_ALL_KEYS));
+  void rowsThatComeAndGoNeverReachTheDatabaseThoughSomeAmongThemStay() {
+    var changes = new Changes();
+    for (int row = 0; row < 1000; row++) {
+      changes.put(value(row), value(row));
+      if (row % 10 != 0) {
+        changes.delete(value(row));
+      }
+    }
+    fold(0, changes.toBytes(), 1);
+    checkpoint();
 
-    sieve.fold(List.of(ranges.toBytes()), POINT);
+    assertThat(scan(0)).hasSize(100);
+    assertThat(store.counters().keysWritten()).isEqualTo(100);
+  }
 
-    assertThat(sieve.bytes()).isEqualTo(bytes);
-    assertThat(sieve.get(Arrays.copyOf(value(7), 1_000))).isNull();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeGenerationsAndSmallOnesBetweenThemLeaveWhatTheyWouldInASortedMap(boolean withRanges)
+      throws IOException {
+    var random = new Random(1);
+    var model = new Model();
+    for (int position = 1; position <= 6; position++) {
+      var changes = new Changes();
+      for (int i = 0; i < 2000; i++) {
+        changes.put(value(random.nextInt(3000)), randomKey(random));
+        changes.delete(value(random.nextInt(3000)));
+      }
+      if (withRanges) {
+        changes.deleteRange(value(300 * position), value(300 * position + 100));
+      }
+      Changes.read(changes.toBytes(), model);
+      fold(0, changes.toBytes(), position);
+      if (position % 3 != 0) {
+        fold(1, enoughForATable(), position);
+      }
+      drainWithoutFlush();
+      assertThat(scan(0)).isEqualTo(model.contents);
+    }
+    checkpoint();
+    restart();
+
+    assertThat(scan(0)).isEqualTo(model.contents);
+    assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(1, 6), 1, new LogPoint(1, 5)));
+  }
+
+  @Test
+  void aCrashThatKeepsATableKeepsTheSmallWritesBeforeIt() throws IOException {
+    fold(1, put(1), 1);
+    checkpoint();
+    // Staged rows come with no row of the catalog, so they lie outside the keys of the next table.
+    stage(0, put(9));
+    drainWithoutFlush();
+    fold(1, enoughForATable(), 2);
+    drainWithoutFlush();
+    store.close();
+
+    try (var database = Databases.open(folder)) {
+      assertThat(database.get(new Space(1).qualify(KEY))).hasSize(TABLE_BYTES);
+      assertThat(database.get(new Space(2).qualify(KEY))).isEqualTo(value(9));
+    }
+  }
+
+  @Test
+  void aNewTableDoesNotOverwriteOneThatACrashLeftLinkedToItsName() throws IOException {
+    fold(0, put(1), 1);
+    checkpoint();
+    try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
+      Files.createLink(folder.resolve(Database.NEW_TABLE), tables.iterator().next());
+    }
+
+    fold(1, enoughForATable(), 1);
+    checkpoint();
+    restart();
+
+    assertThat(store.get(0, KEY)).isEqualTo(value(1));
+  }
+
+  @Test
+  void theInterruptThatClosesTheStoreDoesNotFailATable() {
+    try {
+      Thread.currentThread().interrupt();
+      catalog.database().ingest(table -> table.write(new Space(1), KEY, value(1)));
+    } finally {
+      Thread.interrupted();
+    }
+
+    assertThat(stops).isEmpty();
+  }
+
+  @Test
+  void aScanThatStopsAnywhereHasSeenTheStoredAndTheBufferedRowsInOrder() {
+    var model = new Model();
+    for (int stride : new int[] {2, 3}) {
+      checkpoint();
+      var changes = new Changes();
+      for (int row = 0; row < 6_000; row += stride) {
+        changes.put(value(row), value(stride)).delete(value(5 * row));
+      }
+      Changes.read(changes.toBytes(), model);
+      fold(0, changes.toBytes(), stride);
+    }
+    List<Map.Entry<String, String>> expected = List.copyOf(model.contents.entrySet());
+
+    for (int rows = 1; rows < expected.size(); rows += 1 + rows / 100) {
+      var seen = new Model();
+      int limit = rows;
+      store.scan(
+          0,
+          new byte[0],
+          PAST_ALL_KEYS,
+          (key, value) -> {
+            assertThat(seen.contents.put(HEX.formatHex(key), HEX.formatHex(value))).isNull();
+            return seen.contents.size() < limit;
+          });
+      assertThat(List.copyOf(seen.contents.entrySet())).isEqualTo(expected.subList(0, rows));
+    }
+    assertThat(scan(0)).isEqualTo(model.contents);
   }
 
   @Test
@@ -374,6 +511,32 @@ class RocksStoreTest {
 
   private static byte[] put(int number) {
     return new Changes().put(KEY, value(number)).toBytes();
+  }
+
+  private void drainWithoutFlush() {
+    store.pin().close();
+  }
+
+  private static byte[] enoughForATable() {
+    return new Changes().put(KEY, new byte[TABLE_BYTES]).toBytes();
+  }
+
+  private static byte[] label(int object) {
+    return ByteBuffer.allocate(Long.BYTES + 1).putLong(object).array();
+  }
+
+  /** Some are longer than an iterator's buffers. */
+  private static byte[] objectKey(Random random) {
+    byte[] tail = randomKey(random);
+    var key = new byte[1 + 600 * random.nextInt(2) + tail.length];
+    Arrays.fill(key, (byte) -random.nextInt(2));
+    key[0] = 8;
+    System.arraycopy(tail, 0, key, key.length - tail.length, tail.length);
+    return key;
+  }
+
+  private static byte[] wholeKey(Random random) {
+    return Changes.qualify(label(random.nextInt(40)), objectKey(random));
   }
 
   private static byte[] comingAndGoing(int from, int to) {

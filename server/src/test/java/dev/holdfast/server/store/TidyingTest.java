@@ -104,13 +104,19 @@ class TidyingTest {
     for (int row = 0; row < 8; row++) {
       var value = new byte[MIB];
       new Random(row).nextBytes(value);
-      database.write(new Batch().write(SPACE, new byte[] {(byte) row}, value));
+      write(database, row, value);
     }
   }
 
   private static void delete(Database database, int from, int to) {
     for (int row = from; row < to; row++) {
-      database.write(new Batch().write(SPACE, new byte[] {(byte) row}, null));
+      write(database, row, null);
     }
+  }
+
+  private static void write(Database database, int row, byte[] value) {
+    var batch = new Batch();
+    batch.write(SPACE, new byte[] {(byte) row}, value);
+    database.write(batch);
   }
 }
