@@ -39,6 +39,7 @@ final class Database implements AutoCloseable {
   private final Tuning tuning;
   private final RocksDB rocks;
   private final IteratorPool iterators;
+  private final StoredPrefixes prefixes = new StoredPrefixes();
   private final Diagnosis diagnosis;
 
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -72,6 +73,11 @@ final class Database implements AutoCloseable {
     onFailure = stopNode;
   }
 
+  /** Whoever writes a shard's rows must add them to this. */
+  StoredPrefixes prefixes() {
+    return prefixes;
+  }
+
   boolean wasFoundCorrupt() {
     return diagnosis.wasFoundCorrupt();
   }
@@ -98,12 +104,20 @@ final class Database implements AutoCloseable {
    * pushes nothing out of the cache.
    */
   boolean scan(byte[] from, byte[] to, @Nullable Snapshot pin, Cursor cursor) {
-    return iterate(from, to, pin, at -> cursor.visit(at.key(), at.value()));
+    return iterate(
+        from,
+        to,
+        pin,
+        at -> {
+          boolean wantsMore = cursor.visit(at.key(), at.value());
+          if (wantsMore) {
+            at.next();
+          }
+          return wantsMore;
+        });
   }
 
-  /**
-   * As {@link #scan}, for a visitor that reads each row from the iterator, and does not move it.
-   */
+  /** As {@link #scan}, for a visitor that reads from the iterator, and moves it on. */
   boolean iterate(
       byte[] from, byte[] to, @Nullable Snapshot pin, Predicate<RocksIterator> visitor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
@@ -113,7 +127,7 @@ final class Database implements AutoCloseable {
       try (var bound = new Slice(to);
           var options = inBulkBelow(bound).setSnapshot(pin);
           var keys = rocks.newIterator(options)) {
-        for (keys.seek(from); keys.isValid(); keys.next()) {
+        for (keys.seek(from); keys.isValid(); ) {
           if (!visitor.test(keys)) {
             return true;
           }

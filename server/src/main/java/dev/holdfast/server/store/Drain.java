@@ -1,5 +1,6 @@
 package dev.holdfast.server.store;
 
+import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.server.store.buffer.MergingCursor;
 import dev.holdfast.server.store.buffer.Row;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class Drain {
   int writeAll(MergingCursor rows) {
     while (rows.next()) {
       Row row = rows.row();
+      if (rows.sharedBytes() < StoreReader.PREFIX_BYTES) {
+        database.prefixes().add(row);
+      }
       if (row.isTombstone() || group.size() < 2 * tombstones) {
         group.add(new Held(row.key(), row.value()));
         if (row.isTombstone() && ++tombstones == TOMBSTONES_MAX) {

@@ -53,7 +53,7 @@ final class Generation {
    */
   WriteBuffer buffer(Space space, byte[] from, byte[] to) {
     WriteBuffer buffer = buffer(space);
-    return changed.mayHaveChanged(from, to) ? buffer : WriteBuffer.EMPTY;
+    return changed.mayHave(from, to) ? buffer : WriteBuffer.EMPTY;
   }
 
   /** Applies encoded changes, which readers see all at once. */

@@ -7,6 +7,7 @@ import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
  * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
- * all who are waiting share one. A fourth is idle unless the disk is short of room.
+ * all who are waiting share one. A fourth scans for {@link StoredPrefixes}, and is then idle unless
+ * the disk is short of room.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /**
@@ -43,9 +45,10 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Executor loop;
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
-  private final BlockingQueue<Tidying> untidy = new ArrayBlockingQueue<>(1);
+  private final BlockingQueue<Runnable> chores = new ArrayBlockingQueue<>(1);
   private final List<Thread> threads;
   private volatile boolean closed;
+  private boolean hasScanned;
   private long checkedAtNanos = System.nanoTime();
 
   private interface Step {
@@ -65,7 +68,7 @@ public final class RocksStore implements Store, AutoCloseable {
             repeat("store", this::operate, stopNode),
             repeat("store-drain", this::drain, stopNode),
             repeat("store-flush", this::flush, stopNode),
-            repeat("store-tidy", () -> untidy.take().run(), stopNode));
+            repeat("store-chores", this::doChore, stopNode));
   }
 
   @Override
@@ -140,7 +143,7 @@ public final class RocksStore implements Store, AutoCloseable {
    */
   public void tidy(LongSupplier spareBytes) {
     var tidying = new Tidying(database, spareBytes);
-    submit(() -> writeBack.filling().whenDrained(() -> untidy.offer(tidying)));
+    submit(() -> writeBack.filling().whenDrained(() -> chores.offer(tidying::run)));
   }
 
   /**
@@ -206,6 +209,15 @@ public final class RocksStore implements Store, AutoCloseable {
   private void drain() throws InterruptedException {
     writeBack.drainNext();
     submit(() -> {}); // The next generation may have come due meanwhile.
+  }
+
+  private void doChore() throws InterruptedException {
+    if (!hasScanned) {
+      hasScanned = true;
+      Precedence.workInBulk();
+      database.prefixes().scan(database, () -> closed);
+    }
+    chores.take().run();
   }
 
   private void flush() throws InterruptedException {

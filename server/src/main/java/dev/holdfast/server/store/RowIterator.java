@@ -68,14 +68,8 @@ final class RowIterator implements AutoCloseable {
 
   /** Sets the bound to {@code end}, or if that is too long to the least shorter key above it. */
   private void setBound(byte[] end) {
-    int length = Math.min(end.length, KEY_BYTES);
-    boundBytes.put(0, end, 0, length);
-    if (length < end.length) {
-      while (end[length - 1] == (byte) 0xFF) {
-        length--; // It stops at the latest in the space's number, which is positive.
-      }
-      boundBytes.put(length - 1, (byte) (end[length - 1] + 1));
-    }
-    bound.setLength(length);
+    byte[] fitting = end.length <= KEY_BYTES ? end : Space.pastPrefix(end, KEY_BYTES);
+    boundBytes.put(0, fitting);
+    bound.setLength(fitting.length);
   }
 }

@@ -32,4 +32,17 @@ record Space(int number) {
   static byte[] unqualify(byte[] key) {
     return Arrays.copyOfRange(key, PREFIX_BYTES, key.length);
   }
+
+  /**
+   * Returns the least key above all that begin like a qualified key's first {@code length} bytes.
+   */
+  static byte[] pastPrefix(byte[] key, int length) {
+    int kept = length;
+    while (key[kept - 1] == (byte) 0xFF) {
+      kept--; // It stops at the latest in the space's number, which is not negative.
+    }
+    byte[] past = Arrays.copyOf(key, kept);
+    past[kept - 1]++;
+    return past;
+  }
 }

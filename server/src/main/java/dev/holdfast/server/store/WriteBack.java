@@ -38,7 +38,10 @@ final class WriteBack {
     if (value == WriteBuffer.UNKNOWN) {
       value = seen.draining.buffer(space, key, key).get(key);
     }
-    return value == WriteBuffer.UNKNOWN ? database.get(space.qualify(key)) : value;
+    if (value != WriteBuffer.UNKNOWN) {
+      return value;
+    }
+    return database.prefixes().mayHave(key, key) ? database.get(space.qualify(key)) : null;
   }
 
   /**
@@ -52,6 +55,13 @@ final class WriteBack {
     Layers seen = layers;
     WriteBuffer buffer =
         seen.filling.buffer(space, from, to).after(seen.draining.buffer(space, from, to));
+    if (!database.prefixes().mayHave(from, to)) {
+      boolean isStillLive = isLive.getAsBoolean();
+      if (isStillLive && buffer != WriteBuffer.EMPTY) {
+        buffer.scan(from, to, cursor).finishBelow(null);
+      }
+      return isStillLive;
+    }
     return database.read(
         from,
         to,

@@ -88,7 +88,7 @@ public final class ChangeSorter {
         row.setValue(entries.get(entryIndexes[index]), valueStarts[index], valueLengths[index]);
         writer.add(row, shared);
         if (shared < StoreReader.PREFIX_BYTES) {
-          changed.addKey(row.key, row.keyLength);
+          changed.add(row);
         }
         shared = sharedWithNext;
       }

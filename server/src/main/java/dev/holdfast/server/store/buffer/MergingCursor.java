@@ -81,7 +81,7 @@ public final class MergingCursor {
   }
 
   /** Returns the length of the prefix that the row's key shares with that of the row before. */
-  int sharedBytes() {
+  public int sharedBytes() {
     return sharedBytes;
   }
 

@@ -5,11 +5,9 @@ import static dev.holdfast.replication.port.StoreReader.PREFIX_BYTES;
 import java.util.Arrays;
 
 /**
- * A Bloom filter of the key prefixes that some {@link WriteBuffer}s have changed. One probe spares
- * the load of a cold object a search of every run.
- *
- * <p>One thread adds to it, before it publishes a buffer. A reader must take the buffer first and
- * then ask the filter, so that it sees every bit which that buffer needs.
+ * A Bloom filter of key prefixes. One probe spares the load of a cold object a search of every run
+ * or table. Any thread may add to it, and a reader sees what was added before the rows that it has
+ * in hand were published.
  */
 public final class PrefixFilter {
   private final RunFilter prefixes;
@@ -28,17 +26,20 @@ public final class PrefixFilter {
         && Arrays.equals(from, 0, PREFIX_BYTES, to, 0, PREFIX_BYTES);
   }
 
-  /** Returns false only if no key from {@code from} to {@code to}, inclusive, has been changed. */
-  public boolean mayHaveChanged(byte[] from, byte[] to) {
+  /** Returns false only if no key from {@code from} to {@code to}, inclusive, has been added. */
+  public boolean mayHave(byte[] from, byte[] to) {
     return isSaturated
         || !isOnePrefix(from, to)
         || prefixes.mayContain(RunFilter.hash(from, PREFIX_BYTES));
   }
 
-  /** Adds the key that is the first {@code length} bytes of {@code key}. */
-  void addKey(byte[] key, int length) {
+  public void add(Row row) {
+    addKey(row.key, row.keyLength);
+  }
+
+  private void addKey(byte[] key, int length) {
     if (length >= PREFIX_BYTES) {
-      prefixes.add(RunFilter.hash(key, PREFIX_BYTES));
+      prefixes.addAtomically(RunFilter.hash(key, PREFIX_BYTES));
     }
   }
 

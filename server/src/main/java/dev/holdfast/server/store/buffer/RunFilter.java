@@ -1,5 +1,7 @@
 package dev.holdfast.server.store.buffer;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.zip.CRC32C;
 
 /**
@@ -11,6 +13,8 @@ final class RunFilter {
   private static final int KEYS_PER_WORD = 4;
   private static final int BITS_PER_KEY = 5;
   private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final long[] words;
 
@@ -28,12 +32,14 @@ final class RunFilter {
 
   void addAll(long[] hashes, int count) {
     for (int i = 0; i < count; i++) {
-      add(hashes[i]);
+      words[wordOf(hashes[i])] |= bitsOf(hashes[i]);
     }
   }
 
-  void add(long hash) {
-    words[wordOf(hash)] |= bitsOf(hash);
+  void addAtomically(long hash) {
+    if (!mayContain(hash)) {
+      var _ = (long) WORDS.getAndBitwiseOr(words, wordOf(hash), bitsOf(hash));
+    }
   }
 
   boolean mayContain(long hash) {
