@@ -3,11 +3,13 @@
 import csv
 import math
 from pathlib import Path
-from typing import Callable, NamedTuple
+from typing import Callable, Iterator, NamedTuple
 
 HERE = Path(__file__).parent
 PALE_BLUE, PALE_RED, GREY, BLUE, RED, GREEN = "#9db8d9", "#e6b08f", "#7a7a7a", "#1f5fa8", "#c2450f", "#2e7d4f"
 WIDTH, HEIGHT, TOP = 320, 190, 30
+
+Series = dict[str, list[dict[str, str]]]
 
 
 class Axis(NamedTuple):
@@ -15,23 +17,23 @@ class Axis(NamedTuple):
 
     title: str
     column: str
-    ticks: list
-    scale: Callable = float
+    ticks: list[int]
+    scale: Callable[[float], float] = float
 
-    def share(self, value):
+    def share(self, value: float | str) -> float:
         low, high = self.scale(self.ticks[0]), self.scale(self.ticks[-1])
         return (self.scale(float(value)) - low) / (high - low)
 
 
-def text(x, y, words, anchor="middle"):
+def text(x: float, y: float, words: str, anchor: str = "middle") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}">{words}</text>'
 
 
-def panel(series, colours, left, width, across, up):
-    def x(value):
+def panel(series: Series, colours: list[str], left: int, width: int, across: Axis, up: Axis) -> Iterator[str]:
+    def x(value: float | str) -> float:
         return left + width * across.share(value)
 
-    def y(value):
+    def y(value: float | str) -> float:
         return TOP + HEIGHT * (1 - up.share(value))
 
     yield text(left, TOP - 12, up.title, "start")
@@ -50,16 +52,16 @@ def panel(series, colours, left, width, across, up):
             yield f'<circle cx="{px:.0f}" cy="{py:.0f}" r="4" fill="{colour}"/>'
 
 
-def legend(series, colours):
+def legend(series: Series, colours: list[str]) -> Iterator[str]:
     step = min(150, 780 // len(series))
     for i, (colour, name) in enumerate(zip(colours, series)):
         yield f'<circle cx="{24 + step * i}" cy="276" r="4" fill="{colour}"/>'
         yield text(32 + step * i, 280, name, "start")
 
 
-def draw(name, colours, across, *ups):
+def draw(name: str, colours: list[str], across: Axis, *ups: Axis) -> None:
     """One wide panel, or two side by side."""
-    series = {}
+    series: Series = {}
     with open(HERE / f"{name}.tsv", newline="") as table:
         for row in csv.DictReader(table, delimiter="\t"):
             series.setdefault(row["series"], []).append(row)
@@ -73,7 +75,7 @@ def draw(name, colours, across, *ups):
     (HERE / f"{name}.svg").write_text("\n".join(parts), encoding="utf-8")
 
 
-def main():
+def main() -> None:
     draw(
         "fleet",
         [PALE_BLUE, PALE_RED, GREY, BLUE, RED, GREEN],
@@ -85,7 +87,12 @@ def main():
         "onsale",
         [BLUE, GREY],
         Axis("seconds", "second", list(range(0, 301, 60))),
-        Axis("Buyers' p99 in each second of the worst run, ms (the goal is 10)", "p99_ms", [3, 10, 100, 1000, 20000], math.log),
+        Axis(
+            "Buyers' p99 in each second of the worst run, ms (the goal is 10)",
+            "p99_ms",
+            [3, 10, 100, 1000, 20000],
+            math.log,
+        ),
     )
     draw(
         "holds",

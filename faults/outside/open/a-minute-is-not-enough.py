@@ -4,7 +4,15 @@
 It overloads one core, and not the machine: the whole cluster shares that core with busy loops. See journal/bugs/slow-start-and-moving-shards.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
-import contextlib, json, os, signal, subprocess, sys, tempfile, time, urllib.request
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
 from pathlib import Path
 
 BUSY_LOOPS = 24
@@ -24,7 +32,7 @@ def within(seconds, condition):
     while time.monotonic() < deadline:
         if condition():
             return True
-        time.sleep(.5)
+        time.sleep(0.5)
     return False
 
 
@@ -41,19 +49,26 @@ def confine(pid):
 
 
 def start_confined(command, processes):
-    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, preexec_fn=lambda: os.sched_setaffinity(0, CORE))
+    process = subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, preexec_fn=lambda: os.sched_setaffinity(0, CORE)
+    )
     processes.callback(process.wait)
     processes.callback(process.kill)
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as processes:
-    cluster = subprocess.Popen(["./holdfast", "cluster", "--dir", name + "/cluster", "--base-port", "26220", "--nodes", "3", "--heap", "256m"],
-                               stdout=subprocess.DEVNULL)
+    cluster = subprocess.Popen(
+        ["./holdfast", "cluster", "--dir", name + "/cluster", "--base-port", "26220", "--nodes", "3", "--heap", "256m"],
+        stdout=subprocess.DEVNULL,
+    )
     processes.callback(cluster.wait)
     processes.callback(cluster.terminate)
     description = Path(name, "cluster/cluster.json")
-    require(within(120, lambda: description.exists() or cluster.poll() is not None) and description.exists(), "the cluster did not start")
+    require(
+        within(120, lambda: description.exists() or cluster.poll() is not None) and description.exists(),
+        "the cluster did not start",
+    )
     victim, *others = json.loads(description.read_text())["nodes"]
     require(within(40, lambda: is_whole(others[0])), "the cluster was never at full strength")
     os.kill(victim["pid"], signal.SIGKILL)

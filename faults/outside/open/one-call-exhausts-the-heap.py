@@ -5,7 +5,14 @@ The commonest such calls, as ByteBuffer.allocate, meet a checkpoint, and Checkpo
 A feed's fold meets the same checkpoints, and has the same gap: see journal/bugs/091-greedy-fold.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
-import http.client, json, os, shutil, subprocess, sys, tempfile, time
+import http.client
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
 from pathlib import Path
 
 SOURCE = """import dev.holdfast.api.*;
@@ -41,15 +48,32 @@ with tempfile.TemporaryDirectory() as name:
     (folder / "app/META-INF/services/dev.holdfast.api.Application").write_text("Greedy")
     jdks = [*Path("/usr/lib/jvm").glob("*25*"), *filter(None, [os.environ.get("JAVA_HOME")])]
     javac = f"{jdks[0]}/bin/javac" if jdks else "javac"
-    built = subprocess.run([javac, "-proc:none", "-cp", "api/target/*:api/target/classes", "-d", folder / "app", folder / "Greedy.java"])
+    built = subprocess.run(
+        [javac, "-proc:none", "-cp", "api/target/*:api/target/classes", "-d", folder / "app", folder / "Greedy.java"]
+    )
     require(built.returncode == 0, "the application does not compile")
     jar = shutil.make_archive(folder / "app", "zip", folder / "app")
-    cluster = subprocess.Popen(["./holdfast", "cluster", "--dir", folder / "cluster", "--base-port", "26120", "--nodes", "3", "--heap", "256m",
-                                "--app", jar], stdout=subprocess.DEVNULL)
+    cluster = subprocess.Popen(
+        [
+            "./holdfast",
+            "cluster",
+            "--dir",
+            folder / "cluster",
+            "--base-port",
+            "26120",
+            "--nodes",
+            "3",
+            "--heap",
+            "256m",
+            "--app",
+            jar,
+        ],
+        stdout=subprocess.DEVNULL,
+    )
     try:
         description, deadline = folder / "cluster/cluster.json", time.monotonic() + 120
         while not description.exists() and cluster.poll() is None and time.monotonic() < deadline:
-            time.sleep(.2)
+            time.sleep(0.2)
         require(description.exists(), "the cluster did not start")
         node = json.loads(description.read_text())["nodes"][0]
         require(any(status(node, 8) == 204 for _ in range(10)), "a modest token is not served")
