@@ -1,10 +1,8 @@
 package dev.holdfast.replication.log;
 
-import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,30 +45,6 @@ public final class Changes {
   public static long sizeOf(byte[] key, byte @Nullable [] value) {
     long keyBytes = 1L + Encoder.sizeOf(key.length) + key.length;
     return value == null ? keyBytes : keyBytes + Encoder.sizeOf(value.length) + value.length;
-  }
-
-  /**
-   * Visits the puts, and with a null value the deletions, of keys from {@code from} to below {@code
-   * to}. The changes must have no labels.
-   */
-  public static void readBetween(
-      byte[] changes, byte[] from, byte[] to, BiConsumer<byte[], byte @Nullable []> visitor) {
-    var in = new Decoder(changes);
-    while (in.hasMore()) {
-      int kind = in.tag();
-      int length = in.count();
-      int start = in.skip(length);
-      boolean wanted =
-          kind != DELETE_RANGE
-              && Arrays.compareUnsigned(changes, start, start + length, from, 0, from.length) >= 0
-              && Arrays.compareUnsigned(changes, start, start + length, to, 0, to.length) < 0;
-      if (wanted) {
-        visitor.accept(
-            Arrays.copyOfRange(changes, start, start + length), kind == PUT ? in.bytes() : null);
-      } else if (kind != DELETE) {
-        in.skip(in.count());
-      }
-    }
   }
 
   /** Returns the whole key that {@code key} stands for in a section with this label. */

@@ -47,7 +47,7 @@ public final class Clerk {
     Question next = waiting.peek();
     if (!reading && next != null && next.position <= host.tenure().folded()) {
       reading = true;
-      host.read(store -> Json.write(new PageScan(next.query).read(store)), this::onRead);
+      host.read(store -> Json.write(ShardPage.read(store, next.query)), this::onRead);
     }
   }
 

@@ -23,7 +23,6 @@ public final class Lister {
   private final Consumer<Response> done;
   private final List<String> ids = new ArrayList<>();
   private int shardsAsked;
-  private int scans;
 
   private record Page(List<String> ids, @Nullable String next) {}
 
@@ -38,7 +37,7 @@ public final class Lister {
   /** Goes on from where {@code query} says, until the page is full or there are no more. */
   public void fill(PageQuery query) {
     boolean more = query.shard() < map.shardCount();
-    boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX || scans >= PageScan.SCANS_PER_PAGE_MAX;
+    boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX;
     if (!more || query.limit() == 0 || isSpent) {
       done.accept(new Response(200, Json.write(new Page(ids, more ? query.cursor() : null))));
     } else {
@@ -51,13 +50,12 @@ public final class Lister {
       done.accept(answer.retryable() ? answer : Problems.HANDLER_FAILED);
       return;
     }
-    var found = Json.read(answer.body(), PageScan.Found.class);
+    var found = Json.read(answer.body(), ShardPage.class);
     ids.addAll(found.ids());
-    scans += found.scans();
     int left = query.limit() - found.ids().size();
     fill(
-        found.lastId() != null
-            ? new PageQuery(query.type(), query.shard(), found.lastId(), left)
+        left == 0
+            ? new PageQuery(query.type(), query.shard(), ids.getLast(), left)
             : new PageQuery(query.type(), query.shard() + 1, "", left));
   }
 

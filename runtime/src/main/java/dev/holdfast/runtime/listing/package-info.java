@@ -1,4 +1,4 @@
-/** Lists the objects of a type, a shard at a time, from the store itself: there is no index. */
+/** Lists the objects of a type, a shard at a time, from each shard's directory. */
 @NullMarked
 package dev.holdfast.runtime.listing;
 

@@ -22,7 +22,7 @@ import java.util.Map;
 public record AskedQuestions(long since) {
   /** Within the turn that asks. It reads nothing. */
   void add(Turn turn, MessageNumber question) {
-    turn.state().write(prefixOf(turn).number(since), question.write(new Encoder(20)).toBytes());
+    turn.state().write(Layout.ASKED.number(since), question.write(new Encoder(20)).toBytes());
   }
 
   /** Within a turn of the asker. It reads the store only for a question of an earlier timeline. */
@@ -30,7 +30,7 @@ public record AskedQuestions(long since) {
     if (question.tenure() > since) {
       return true;
     }
-    Key prefix = prefixOf(turn);
+    Key prefix = Layout.ASKED;
     return turn
         .state()
         .scan(prefix, prefix.number(question.tenure()), Integer.MAX_VALUE)
@@ -38,9 +38,5 @@ public record AskedQuestions(long since) {
         .stream()
         .map(Map.Entry::getValue)
         .anyMatch(last -> !question.isAfter(MessageNumber.read(new Decoder(last))));
-  }
-
-  private static Key prefixOf(Turn turn) {
-    return Layout.Part.ASKED.of(turn.address());
   }
 }

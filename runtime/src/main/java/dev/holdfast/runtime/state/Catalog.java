@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -10,7 +11,7 @@ import java.util.Set;
  * the row of the object's {@link Life}, which every load reads anyway, and changes in the same
  * entry as the state that it describes. See journal/an-objects-catalog.md.
  */
-final class Catalog {
+public final class Catalog {
   /**
    * A jar that lacked {@code behind} has written {@code ahead}, and no jar has written {@code
    * behind} since.
@@ -37,8 +38,16 @@ final class Catalog {
 
   private Catalog() {}
 
-  /** An object without a catalog is scanned, unless {@code coverage} shows that it is empty. */
-  static Catalog read(ObjectState state, Life life, CatalogCoverage coverage) {
+  /** Encodes the catalog of an object that a release which kept none has stored. */
+  public static byte[] inheriting(List<String> cells, List<String> maps, List<String> feeds) {
+    var catalog = new Catalog();
+    cells.forEach(name -> catalog.inherited.add(new StateName(StateName.Kind.CELL, name)));
+    maps.forEach(name -> catalog.inherited.add(new StateName(StateName.Kind.MAP, name)));
+    feeds.forEach(name -> catalog.inherited.add(new StateName(StateName.Kind.FEED, name)));
+    return catalog.encode();
+  }
+
+  static Catalog read(ObjectState state, Life life) {
     var catalog = new Catalog();
     Decoder in = life.catalogIn(state);
     if (in.hasMore()) {
@@ -46,23 +55,21 @@ final class Catalog {
       catalog.written.addAll(in.list(StateName::read));
       catalog.lags.addAll(in.list(_ -> new Lag(StateName.read(in), StateName.read(in), in.flag())));
       catalog.moves.addAll(in.list(_ -> new Move(in.text(), StateName.read(in))));
-    } else if (!coverage.isComplete()) {
-      for (StateName.Kind kind : StateName.Kind.values()) {
-        catalog.inherit(kind, state, life);
-      }
     }
     return catalog;
   }
 
   void write(ObjectState state, Life life) {
-    life.writeCatalog(
-        state,
-        new Encoder()
-            .list(inherited, StateName::write)
-            .list(written, StateName::write)
-            .list(lags, (it, out) -> it.ahead.write(it.behind.write(out)).flag(it.explained))
-            .list(moves, (it, out) -> it.to.write(out.text(it.from)))
-            .toBytes());
+    life.writeCatalog(state, encode());
+  }
+
+  private byte[] encode() {
+    return new Encoder()
+        .list(inherited, StateName::write)
+        .list(written, StateName::write)
+        .list(lags, (it, out) -> it.ahead.write(it.behind.write(out)).flag(it.explained))
+        .list(moves, (it, out) -> it.to.write(out.text(it.from)))
+        .toBytes();
   }
 
   Set<StateName> names() {
@@ -72,19 +79,5 @@ final class Catalog {
     var all = new LinkedHashSet<>(inherited);
     all.addAll(written);
     return all;
-  }
-
-  /** Reads one row of each name. The feeds' versions turn up first as a cell with no name. */
-  private void inherit(StateName.Kind kind, ObjectState state, Life life) {
-    if (kind == StateName.Kind.FEED && !inherited.remove(new StateName(StateName.Kind.CELL, ""))) {
-      return;
-    }
-    Key prefix = kind.prefixIn(life);
-    var next = state.scan(prefix, prefix.end(), 1).list();
-    while (!next.isEmpty()) {
-      String name = next.getFirst().getKey().after(prefix).text();
-      inherited.add(new StateName(kind, name));
-      next = state.scan(prefix.name(name).end(), prefix.end(), 1).list();
-    }
   }
 }

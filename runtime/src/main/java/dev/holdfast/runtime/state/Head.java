@@ -14,7 +14,6 @@ public final class Head {
   private final Map<Key, byte[]> records = new HashMap<>();
   private final Map<ObjectAddress, byte[]> restrictions = new LinkedHashMap<>();
   private boolean hasRequestKeys;
-  private boolean hasUncataloguedObjects;
 
   private Head() {}
 
@@ -23,9 +22,7 @@ public final class Head {
     var head = new Head();
     store.scan(
         Layout.HEAD, Layout.HEAD.end(), (key, value) -> head.records.put(key, value) == null);
-    head.hasRequestKeys = hasAny(store, Layout.REQUEST_KEYS);
-    head.hasUncataloguedObjects =
-        head.recordOf(Layout.OBJECTS).isEmpty() && hasAny(store, Layout.OBJECTS);
+    head.hasRequestKeys = store.scan(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS_END, 1).isFull();
     store.scan(
         Layout.RESTRICTIONS,
         Layout.RESTRICTIONS.end(),
@@ -38,7 +35,12 @@ public final class Head {
 
   /** Returns the record that describes the keys under {@code prefix}, if one was ever saved. */
   public Optional<Decoder> recordOf(Key prefix) {
-    return Optional.ofNullable(records.get(Layout.headOf(prefix))).map(Decoder::new);
+    return record(Layout.headOf(prefix));
+  }
+
+  /** Returns the record with this key, if one was ever saved. */
+  public Optional<Decoder> record(Key key) {
+    return Optional.ofNullable(records.get(key)).map(Decoder::new);
   }
 
   /** Returns the objects that have a record of their own, for their keys under {@code prefix}. */
@@ -66,22 +68,5 @@ public final class Head {
   /** Returns whether the shard remembers any idempotency key. */
   public boolean hasRequestKeys() {
     return hasRequestKeys;
-  }
-
-  /** Returns whether a release that kept no {@link Catalog} may have stored objects here. */
-  boolean hasUncataloguedObjects() {
-    return hasUncataloguedObjects;
-  }
-
-  private static boolean hasAny(ShardStore store, Key prefix) {
-    var first = new Rows(1);
-    store.scan(
-        prefix,
-        prefix.end(),
-        (key, value) -> {
-          first.add(key, value);
-          return false;
-        });
-    return first.isFull();
   }
 }

@@ -80,7 +80,47 @@ public final class Key implements Comparable<Key> {
 
   /** Returns a decoder of what follows {@code prefix} in this key. */
   public Decoder after(Key prefix) {
-    return new Decoder(Arrays.copyOfRange(bytes, prefix.length(), bytes.length));
+    return new Decoder(bytesAfter(prefix));
+  }
+
+  /** Returns what follows {@code prefix} in this key. */
+  public byte[] bytesAfter(Key prefix) {
+    return Arrays.copyOfRange(bytes, prefix.length(), bytes.length);
+  }
+
+  /** Returns whether this key is {@code prefix}, or lies under it. */
+  public boolean startsWith(Key prefix) {
+    return compareToPrefix(prefix) == 0;
+  }
+
+  /** Returns the first byte, which is the kind of row. */
+  int kind() {
+    return bytes[0] & 0xFF;
+  }
+
+  Key first(int length) {
+    return new Key(Arrays.copyOf(bytes, length));
+  }
+
+  /** As {@link #compareTo}, but all the keys under {@code prefix} are equal to it. */
+  int compareToPrefix(Key prefix) {
+    for (int i = 0; i < prefix.bytes.length; i++) {
+      int order = i == bytes.length ? -1 : Byte.compareUnsigned(bytes[i], prefix.bytes[i]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the eight bytes from {@code offset}, padded with zeros, as a number in their order. */
+  long headAfter(int offset) {
+    int length = Math.min(Long.BYTES, bytes.length - offset);
+    long head = 0;
+    for (int i = 0; i < length; i++) {
+      head |= (bytes[offset + i] & 0xFFL) << (Long.SIZE - Byte.SIZE * (i + 1));
+    }
+    return head + Long.MIN_VALUE;
   }
 
   /** Reads what {@link #number} appended. */
@@ -128,6 +168,10 @@ public final class Key implements Comparable<Key> {
   /** Returns the lower of this key and {@code other}. */
   public Key min(Key other) {
     return isBelow(other) ? this : other;
+  }
+
+  Key max(Key other) {
+    return isBelow(other) ? other : this;
   }
 
   @Override

@@ -25,7 +25,10 @@ import java.nio.ByteBuffer;
  */
 public final class Layout {
   public static final Key HEAD = space(0);
-  public static final Key REQUEST_KEYS = space(2);
+
+  /** The present generation of request keys, and its age. */
+  public static final Key KEY_GENERATION = HEAD.tag(2);
+
   public static final Key TIMERS = space(3);
   public static final Key CALLS = space(4);
   public static final Key MESSAGES = space(5);
@@ -39,9 +42,6 @@ public final class Layout {
   /** The object's {@link Life}, and then its {@link Catalog}. */
   public static final Key LIFE = STATE.tag(0);
 
-  /** The prefix of a map: the key below which that map is empty. */
-  static final Key FLOORS = STATE.tag(1);
-
   /** What the object has among the {@link #WORK}. */
   public static final Key WORK_SUMMARY = STATE.tag(2);
 
@@ -53,6 +53,15 @@ public final class Layout {
 
   /** Name: the value. */
   public static final Key CELLS = STATE.tag('c');
+
+  /**
+   * Feed: its version. These cells are kept together, so that a jar finds even those of feeds that
+   * it does not declare. No other cell has an empty name.
+   */
+  public static final Key FEED_VERSIONS = CELLS.name("");
+
+  /** The prefix of a map: the key below which that map is empty. See {@link Floors}. */
+  static final Key FLOORS = STATE.tag('f');
 
   /** Sender: the highest number accepted from it, and the places of its parked messages. */
   public static final Key MARKS = STATE.tag('i');
@@ -66,6 +75,9 @@ public final class Layout {
   /** Sender, place in the queue: the envelope. */
   public static final Key PARKED_MESSAGES = WORK.tag('p');
 
+  /** The rows that an author's timers have by their names. */
+  public static final Key TIMER_NAMES = WORK.tag(0x40);
+
   /** One row, while the object has work. */
   public static final Key WAKE = space(10);
 
@@ -78,45 +90,30 @@ public final class Layout {
   /** Why the object is suspect or stopped. */
   public static final Key RESTRICTION = ATTENTION.tag('s');
 
+  /** The first of the kinds that the generations of request keys take in turn. */
+  public static final Key REQUEST_KEYS = space(13);
+
+  /** Is above every request key. */
+  public static final Key REQUEST_KEYS_END = space(16);
+
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);
 
   /** The parts of one object's keys. */
   public enum Part {
-    /** name: the value. */
-    CELL('c'),
-    /** name, key: the value. */
-    MAP('m'),
     /** family, name: when it is due, and what it guards. The family #waiting has timers' queues. */
     TIMER('t'),
-    /** Nothing more: the object's {@link Life}, and then its {@link Catalog}. */
-    LIFE('l'),
-    /** Nothing more: the schemas of the object's values. See {@link SchemaTable}. */
-    SCHEMAS('S'),
     /** number, and then one of the first three parts: those, after a deletion. */
     LATER_LIVES('L'),
-    /** the ordinal after which a timeline began: the number of the last question asked in it. */
-    ASKED('q'),
-    /** sender: the highest number accepted from it, and the places of its parked messages. */
-    INBOX('i'),
-    /** sender, place in the queue: the envelope. */
-    PARKED('p'),
     /** idempotency key: the call and its answer. */
     PARKED_ANSWER('a'),
     /** due, name of the event: nothing. A parked timer that a replay has yet to try. */
-    TIMER_ORDER('o'),
-    /** Nothing reads or writes this part, but data of format 5 may have rows in it. */
-    ANSWERED('w');
+    TIMER_ORDER('o');
 
     private final char tag;
 
     Part(char tag) {
       this.tag = tag;
-    }
-
-    /** Returns whether a part's tag is that of what an author stores, and not of bookkeeping. */
-    public static boolean isOwnState(int tag) {
-      return tag == CELL.tag || tag == MAP.tag || tag == TIMER.tag || tag == LATER_LIVES.tag;
     }
 
     /** Returns the prefix of this part of an object. */
@@ -171,8 +168,50 @@ public final class Layout {
     return in;
   }
 
+  /** Returns an object's key in the {@link #DIRECTORY}. */
+  public static Key listingOf(ObjectAddress object) {
+    return DIRECTORY.name(object.type()).raw(hashOf(object)).text(object.id());
+  }
+
+  /** Returns the prefix of an object's request keys of one generation. */
+  public static Key requestKeysOf(long generation) {
+    return kindOfGeneration(generation).number(generation);
+  }
+
+  /** Returns the prefix, in the store, of all the request keys of one generation. */
+  public static Key kindOfGeneration(long generation) {
+    int first = REQUEST_KEYS.kind();
+    return space(first + Math.floorMod(generation, REQUEST_KEYS_END.kind() - first));
+  }
+
   static boolean isRequestKey(Key key) {
-    return key.bytes()[0] == REQUEST_KEYS.bytes()[0];
+    return key.kind() >= REQUEST_KEYS.kind() && key.kind() < REQUEST_KEYS_END.kind();
+  }
+
+  static long generationOf(Key requestKey) {
+    return Key.readNumber(requestKey.after(REQUEST_KEYS));
+  }
+
+  /** Returns whether the store has this key with its object's label after the first byte. */
+  static boolean isLabelled(Key key) {
+    return key.kind() >= STATE.kind() && key.kind() != DIRECTORY.kind();
+  }
+
+  static boolean isReadByTurns(Key key) {
+    return !key.startsWith(DIRECTORY);
+  }
+
+  /** Returns the prefix of the table that one of an object's keys lies in. */
+  static Key tableOf(Key key) {
+    if (key.startsWith(MAPS)) {
+      var in = new Decoder(key.bytes());
+      in.skip(MAPS.length());
+      in.skip(in.length());
+      return key.first(key.length() - in.remaining());
+    } else if (isRequestKey(key)) {
+      return requestKeysOf(generationOf(key));
+    }
+    return key.first(key.startsWith(STATE) || key.startsWith(WORK) ? 2 : 1);
   }
 
   private static Key space(int tag) {

@@ -8,22 +8,18 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * An object from one deletion to the next. Each life keeps its state under a prefix of its own, so
- * nothing that is cached or not yet folded of one life can ever be read in the next.
+ * An object from one deletion to the next.
  *
  * @param number how often the object has been deleted
  * @param feedFloor the version at which its feeds start, above all that watchers have seen
  */
 public record Life(ObjectAddress object, long number, long feedFloor) {
-  /** Each range deletion slows the store's reads until it is compacted, so few keys go singly. */
-  private static final int SINGLE_DELETIONS_MAX = 32;
-
   /** Far more feeds than all the versions of one type could declare. */
   private static final int FEEDS_MAX = 4096;
 
   /** Reads an object's present life. An object that was never written has no record. */
   public static Life read(ObjectAddress object, ObjectState state) {
-    byte[] stored = state.get(Part.LIFE.of(object));
+    byte[] stored = state.get(Layout.LIFE);
     if (stored == null) {
       return new Life(object, 0, 0);
     }
@@ -31,7 +27,7 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return new Life(object, in.number(), in.number());
   }
 
-  /** Returns the prefix of this life's cells, maps or timers. */
+  /** Returns the prefix of this life's timers. */
   public Key prefixOf(Part part) {
     return number == 0 ? part.of(object) : part.within(Part.LATER_LIVES.of(object).number(number));
   }
@@ -57,33 +53,33 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
 
   /** Returns whether this life has nothing in its cells and maps. */
   public boolean isEmptyIn(ObjectState state) {
-    return Stream.of(Part.CELL, Part.MAP)
-        .map(this::prefixOf)
+    return Stream.of(Layout.CELLS, Layout.MAPS)
         .allMatch(prefix -> state.scan(prefix, prefix.end(), 1).list().isEmpty());
   }
 
   /** Returns whether the present turn has written to this life's cells or maps. */
   public boolean isChangedIn(ObjectState state) {
-    return state.hasWritesUnder(prefixOf(Part.CELL)) || state.hasWritesUnder(prefixOf(Part.MAP));
+    return state.hasWritesUnder(Layout.CELLS) || state.hasWritesUnder(Layout.MAPS);
   }
 
   /** Like {@link #isChangedIn}, but removals do not count. */
   boolean isFilledIn(ObjectState state) {
-    return state.hasPutUnder(prefixOf(Part.CELL)) || state.hasPutUnder(prefixOf(Part.MAP));
+    return state.hasPutUnder(Layout.CELLS) || state.hasPutUnder(Layout.MAPS);
   }
 
-  /**
-   * Returns the prefix of the cells that hold the versions of this life's feeds. They are kept
-   * together so that a jar finds even those of feeds that it does not declare. No other cell has an
-   * empty name.
-   */
-  public Key feedVersions() {
-    return prefixOf(Part.CELL).name("");
+  /** Returns whether this life's row is sure to be stored once the present turn has committed. */
+  public boolean isStoredIn(ObjectState state) {
+    return isFilledIn(state) || state.get(Layout.LIFE) != null;
+  }
+
+  /** Returns the value of {@link Layout#LIFE}. */
+  public static byte[] rowOf(long number, long feedFloor, byte[] catalog) {
+    return new Encoder(2 + catalog.length).number(number).number(feedFloor).raw(catalog).toBytes();
   }
 
   /** Returns the part of this life's row that holds its {@link Catalog}, which may be nothing. */
   Decoder catalogIn(ObjectState state) {
-    byte[] stored = state.get(Part.LIFE.of(object));
+    byte[] stored = state.get(Layout.LIFE);
     if (stored == null) {
       return new Decoder(new byte[0]);
     }
@@ -93,32 +89,22 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
   }
 
   void writeCatalog(ObjectState state, byte[] catalog) {
-    var row = new Encoder().number(number).number(feedFloor).raw(catalog);
-    state.write(Part.LIFE.of(object), row.toBytes());
+    state.write(Layout.LIFE, rowOf(number, feedFloor, catalog));
   }
 
   /** Within a turn: records the next life, whose feeds start above every version of this one. */
   public void writeNext(ObjectState state) {
-    Key prefix = feedVersions();
+    Key prefix = Layout.FEED_VERSIONS;
     long highest = feedFloor;
     for (var row : state.scan(prefix, prefix.end(), FEEDS_MAX).list()) {
       highest = Math.max(highest, StoredCounter.valueOf(row.getValue()));
     }
-    var next = new Encoder().number(number + 1).number(highest + 1);
-    state.write(Part.LIFE.of(object), next.toBytes());
+    state.write(Layout.LIFE, rowOf(number + 1, highest + 1, new byte[0]));
   }
 
   /** At the very end of a turn: deletes all that this life has stored. */
   public void erase(ObjectState state) {
-    state.write(Part.SCHEMAS.of(object), null);
-    for (Part part : List.of(Part.CELL, Part.MAP, Part.TIMER)) {
-      Key prefix = prefixOf(part);
-      Rows first = state.scan(prefix, prefix.end(), SINGLE_DELETIONS_MAX + 1);
-      if (first.isFull()) {
-        state.abandon(prefix);
-      } else {
-        first.list().forEach(row -> state.write(row.getKey(), null));
-      }
-    }
+    List.of(Layout.SCHEMAS, Layout.CELLS, Layout.FLOORS, Layout.MAPS, prefixOf(Part.TIMER))
+        .forEach(state::deleteAll);
   }
 }

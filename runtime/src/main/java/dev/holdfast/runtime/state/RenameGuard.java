@@ -16,31 +16,23 @@ import java.util.Set;
  */
 public final class RenameGuard {
   /** The keys of a name that this instance has yet to write. */
-  private record Unwritten(StateName name, Key from, Key to) {}
+  private record Unwritten(StateName name, Key prefix) {}
 
   private final ObjectState state;
   private final Life life;
-  private final CatalogCoverage coverage;
   private final FormerNames former;
   private final List<StateName> declared;
   private final List<Move> moves = new ArrayList<>();
   private final List<Unwritten> unwritten = new ArrayList<>();
 
   /** Makes the guard of an instance whose constructor has returned. */
-  public RenameGuard(
-      StateNames names,
-      FormerNames former,
-      ObjectState state,
-      Life life,
-      CatalogCoverage coverage) {
+  public RenameGuard(StateNames names, FormerNames former, ObjectState state, Life life) {
     this.state = state;
     this.life = life;
-    this.coverage = coverage;
     this.former = former;
     declared = names.declared;
     for (StateName name : declared) {
-      Key prefix = name.prefixIn(life);
-      unwritten.add(new Unwritten(name, prefix, prefix.end()));
+      unwritten.add(new Unwritten(name, name.prefix()));
       former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
     }
     moves.removeIf(move -> declared.stream().anyMatch(move::isFrom));
@@ -52,7 +44,7 @@ public final class RenameGuard {
    * @throws SchemaConflictException if it must wait for another jar
    */
   public void requireNoRename() {
-    Catalog catalog = Catalog.read(state, life, coverage);
+    Catalog catalog = Catalog.read(state, life);
     Set<StateName> known = catalog.names();
     catalog.moves.forEach(this::requireUndeclared);
     catalog.lags.forEach(this::requireHarmless);
@@ -72,14 +64,14 @@ public final class RenameGuard {
   public void endTurn() {
     var written = new ArrayList<StateName>();
     for (Unwritten candidate : unwritten) {
-      if (state.hasWritesIn(candidate.from, candidate.to)) {
+      if (state.hasWritesUnder(candidate.prefix)) {
         written.add(candidate.name);
       }
     }
     if (written.isEmpty()) {
       return;
     }
-    Catalog catalog = Catalog.read(state, life, coverage);
+    Catalog catalog = Catalog.read(state, life);
     // Otherwise each removal from an object that never held anything would leave a row for good.
     if (catalog.names().isEmpty() && !life.isFilledIn(state)) {
       return;
@@ -184,7 +176,7 @@ public final class RenameGuard {
 
   /** This scans the store, so it is asked last, when the object would otherwise have to wait. */
   private boolean holdsData(StateName name) {
-    Key prefix = name.prefixIn(life);
+    Key prefix = name.prefix();
     return !state.scan(prefix, prefix.end(), 1).list().isEmpty();
   }
 

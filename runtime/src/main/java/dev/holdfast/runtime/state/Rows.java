@@ -12,6 +12,7 @@ public final class Rows {
   private final List<Map.Entry<Key, byte[]>> found = new ArrayList<>();
   private final int limit;
   private long bytes;
+  private boolean ended;
 
   Rows(int limit) {
     this.limit = limit;
@@ -24,7 +25,26 @@ public final class Rows {
 
   /** Returns whether the scan stopped at a bound, so that its range may have more. */
   public boolean isFull() {
-    return found.size() >= limit || bytes >= BYTES_MAX;
+    return ended || found.size() >= limit || bytes >= BYTES_MAX;
+  }
+
+  /** Returns the key below which a scan that would have ended at {@code to} has found all. */
+  public Key reached(Key to) {
+    return isFull() ? found.getLast().getKey().successor() : to;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean wouldBeFullWith(Rows more) {
+    return found.size() + more.found.size() >= limit || bytes + more.bytes >= BYTES_MAX;
+  }
+
+  /** Stops the scan short of its bounds if {@code isEnough}, and returns that. */
+  boolean endIf(boolean isEnough) {
+    ended = isEnough;
+    return ended;
   }
 
   /** Returns whether there is room for another. */

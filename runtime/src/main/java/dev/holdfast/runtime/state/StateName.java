@@ -2,7 +2,6 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.state.Layout.Part;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -14,11 +13,11 @@ record StateName(Kind kind, String name) {
     MAP,
     FEED;
 
-    Key prefixIn(Life life) {
+    Key prefix() {
       return switch (this) {
-        case CELL -> life.prefixOf(Part.CELL);
-        case MAP -> life.prefixOf(Part.MAP);
-        case FEED -> life.feedVersions();
+        case CELL -> Layout.CELLS;
+        case MAP -> Layout.MAPS;
+        case FEED -> Layout.FEED_VERSIONS;
       };
     }
   }
@@ -36,8 +35,8 @@ record StateName(Kind kind, String name) {
     return out.choice(kind).text(name);
   }
 
-  Key prefixIn(Life life) {
-    return kind.prefixIn(life).name(name);
+  Key prefix() {
+    return kind.prefix().name(name);
   }
 
   /** The runtime's own are a feed's marks, the last writer, and values that it has kept. */

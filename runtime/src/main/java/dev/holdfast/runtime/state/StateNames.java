@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.state.Layout.Part;
 import dev.holdfast.runtime.state.StateName.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +21,15 @@ public final class StateNames {
   final List<StateName> declared = new ArrayList<>();
 
   /**
-   * Notes a declaration.
+   * Notes a declaration among the {@link Layout#CELLS} or the {@link Layout#MAPS}.
    *
    * @throws IllegalArgumentException if no cell or map may have that name
    */
-  public void add(Part part, String name) {
+  public void add(Key part, String name) {
     if (name.contains("#")) {
       ObjectAddress.requireName(KEPT.matcher(name).replaceFirst(""));
     } else {
-      Kind kind = part == Part.CELL ? Kind.CELL : Kind.MAP;
+      Kind kind = part.equals(Layout.CELLS) ? Kind.CELL : Kind.MAP;
       declared.add(new StateName(kind, ObjectAddress.requireName(name)));
     }
   }

@@ -3,40 +3,47 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the present turn has written, in order. It is emptied for each turn. */
+/**
+ * What the present turn has written, over the object's committed {@link Tables}. Nothing else knows
+ * of these writes until the turn commits, so undoing it is forgetting them.
+ */
 final class Writes {
-  /** Few turns write more keys than this, and a look at each is cheaper than a table. */
-  private static final int UNINDEXED_MAX = 16;
-
   /** The rest of their entry is for what feeds note of any write. */
   private static final int COPIES_BYTES_MAX = Tenure.ENTRY_BYTES_MAX - (64 << 10);
 
-  private static final int ABSENT = -1;
+  private final Tables tables;
+  private final Section section;
+  private final TreeMap<Key, byte @Nullable []> rows = new TreeMap<>();
 
-  private Key[] keys = new Key[0];
-  private byte[] @Nullable [] values = new byte[0][];
-  private boolean[] readable = new boolean[0];
-  private int count;
-  private long heldBytes;
-  private List<Key> abandoned = List.of();
-  private @Nullable Map<Key, Integer> index;
+  /** The prefixes under which all committed rows are deleted. The {@link #rows} came later. */
+  private List<Key> cleared = List.of();
+
+  private long bytes;
   private boolean overflowed;
 
-  /** The places of the writes that could be saved without the others. Few turns have any. */
-  private @Nullable BitSet copies;
+  /** The writes that could be saved without the others. Few turns have any. */
+  private @Nullable Map<Key, byte[]> copies;
 
   /** How many changes have begun and not ended. A stack can overflow in the middle of any. */
   private int unfinished;
+
+  // What the last scan found empty, so that a turn which drains a queue passes each deletion once.
+  private Key emptyFrom = Layout.END;
+  private Key emptyTo = Layout.END;
+
+  Writes(Tables tables, Section section) {
+    this.tables = tables;
+    this.section = section;
+  }
 
   void beginChange() {
     unfinished++;
@@ -51,48 +58,97 @@ final class Writes {
   }
 
   boolean isEmpty() {
-    return count == 0 && abandoned.isEmpty();
+    return rows.isEmpty() && cleared.isEmpty();
   }
 
-  boolean hasAnyIn(Key from, Key to, boolean countsDeletions) {
-    for (int i = 0; i < count; i++) {
-      if ((countsDeletions || values[i] != null) && keys[i].isIn(from, to)) {
-        return true;
-      }
+  /** Returns a view of the single writes from {@code from} up to but not {@code to}. */
+  SortedMap<Key, byte @Nullable []> between(Key from, Key to) {
+    return rows.subMap(from, to);
+  }
+
+  boolean hasAnyUnder(Key prefix) {
+    Key first = rows.ceilingKey(prefix);
+    return (first != null && first.startsWith(prefix)) || clearedOver(prefix) != null;
+  }
+
+  boolean hasPutUnder(Key prefix) {
+    var row = rows.ceilingEntry(prefix);
+    while (row != null && row.getKey().startsWith(prefix) && row.getValue() == null) {
+      row = rows.higherEntry(row.getKey());
     }
-    return false;
+    return row != null && row.getKey().startsWith(prefix);
   }
 
-  @Nullable Version get(Key key) {
-    int at = indexOf(key);
-    return at == ABSENT ? null : new Version(key, values[at]);
+  byte @Nullable [] get(Key key) {
+    byte[] value = rows.getOrDefault(key, Table.UNKNOWN);
+    if (value != Table.UNKNOWN) {
+      return value;
+    }
+    return clearedOver(key) != null ? null : tables.get(key);
+  }
+
+  Rows scan(Key from, Key to, int limit) {
+    Key firstWritten = rows.ceilingKey(from);
+    if (cleared.isEmpty() && (firstWritten == null || !firstWritten.isBelow(to))) {
+      return tables.scan(from, to, limit);
+    }
+    var found = new Rows(limit);
+    Key next = from.isIn(emptyFrom, emptyTo) ? emptyTo : from;
+    while (!found.isFull() && next.isBelow(to)) {
+      Rows committed = tables.scan(next, to, limit - found.list().size());
+      Key reached = committed.reached(to);
+      Key gone = clearedOver(reached);
+      reached = gone == null ? reached : gone.end().min(to);
+      merge(committed.list(), between(next, reached), found);
+      next = reached;
+    }
+    emptyTo = found.list().isEmpty() ? next : found.list().getFirst().getKey();
+    emptyFrom = from;
+    return found;
   }
 
   /** Replaces any earlier write of the key. */
   void put(Key key, byte @Nullable [] value) {
-    int at = indexOf(key);
-    if (at != ABSENT) {
-      hold(lengthOf(value) - lengthOf(values[at]));
-      if (copies != null) {
-        copies.clear(at);
-      }
-      values[at] = value;
-      return;
+    long size = section.sizeOf(key, value);
+    // A turn that is far too large to be saved fails before its writes have filled the heap.
+    if (bytes + size > 2L * Tenure.ENTRY_BYTES_MAX) {
+      throw tooLarge(bytes + size);
     }
-    append(key, value, true);
+    beginChange();
+    int count = rows.size();
+    byte[] earlier = rows.put(key, value);
+    bytes += size - (rows.size() == count ? section.sizeOf(key, earlier) : 0);
+    if (copies != null) {
+      copies.remove(key);
+    }
+    if (value != null && key.isIn(emptyFrom, emptyTo)) {
+      emptyTo = key;
+    }
+    endChange();
   }
 
   /** Writes to a free key. If only this turn has freed it, the write cannot be saved without it. */
   void putCopy(Key key, byte[] value) {
-    int at = count;
+    boolean wasFree = !rows.containsKey(key);
     put(key, value);
-    if (count > at) {
-      copies = copies == null ? new BitSet() : copies;
-      copies.set(at);
+    if (wasFree) {
+      copies = copies == null ? new LinkedHashMap<>() : copies;
+      copies.put(key, value);
     }
   }
 
-  /** Returns whether a write, or the entry, has been refused as too large. */
+  /** Deletes every key under a prefix, with one range deletion. */
+  void clear(Key prefix) {
+    beginChange();
+    var replaced = between(prefix, prefix.end());
+    replaced.forEach((key, value) -> bytes -= section.sizeOf(key, value));
+    replaced.clear();
+    cleared = Stream.concat(cleared.stream(), Stream.of(prefix)).toList();
+    bytes += section.sizeOf(prefix, prefix.end().bytes());
+    endChange();
+  }
+
+  /** Returns whether a write, or the whole turn, has been refused as too large. */
   boolean hasOverflowed() {
     return overflowed;
   }
@@ -100,135 +156,85 @@ final class Writes {
   /** Returns as many copies as one entry holds, and at least one if there is any. */
   List<Map.Entry<Key, byte[]>> firstCopies() {
     var first = new ArrayList<Map.Entry<Key, byte[]>>();
-    long bytes = 0;
-    for (int at : copies == null ? new int[0] : copies.stream().toArray()) {
-      bytes += Changes.sizeOf(keys[at].bytes(), values[at]);
-      if (bytes > COPIES_BYTES_MAX && !first.isEmpty()) {
+    long total = 0;
+    for (var copy : (copies == null ? Map.<Key, byte[]>of() : copies).entrySet()) {
+      total += Changes.sizeOf(copy.getKey().bytes(), copy.getValue());
+      if (total > COPIES_BYTES_MAX && !first.isEmpty()) {
         break;
       }
-      first.add(Map.entry(keys[at], Objects.requireNonNull(values[at])));
+      first.add(copy);
     }
     return first;
   }
 
-  /** Adds a write that only the log will see. */
-  void putUnread(Key key, byte @Nullable [] value) {
-    append(key, value, false);
+  /**
+   * Returns the most that these writes add to a section.
+   *
+   * @throws IllegalStateException if no entry has room for them
+   */
+  int requireFit() {
+    long total = section.headerBytes() + bytes;
+    if (total > Tenure.ENTRY_BYTES_MAX) {
+      throw tooLarge(total);
+    }
+    return (int) total;
   }
 
-  /** Adds the deletion of all under a prefix, which only the log will see, and sees last. */
-  void abandon(Key prefix) {
-    abandoned = Stream.concat(abandoned.stream(), Stream.of(prefix)).toList();
+  /** Puts the writes into the tables and the open section. */
+  void commit() {
+    for (Key prefix : cleared) {
+      tables.clear(prefix, section.nextStamp());
+      section.clear(prefix);
+    }
+    rows.forEach(this::commit);
   }
 
-  /** Visits the writes that turns may read. */
-  void forEachReadable(BiConsumer<Key, byte @Nullable []> visitor) {
-    for (int i = 0; i < count; i++) {
-      if (readable[i]) {
-        visitor.accept(keys[i], values[i]);
-      }
-    }
-  }
-
-  private long entryBytes() {
-    long bytes = 0;
-    for (int i = 0; i < count; i++) {
-      bytes += Changes.sizeOf(keys[i].bytes(), values[i]);
-    }
-    for (Key prefix : abandoned) {
-      bytes += Changes.sizeOf(prefix.bytes(), prefix.end().bytes());
-    }
-    return bytes;
-  }
-
-  byte[] toEntry(int bytesMax) {
-    long bytes = entryBytes();
-    if (bytes > bytesMax) {
-      throw tooLarge(bytesMax, bytes);
-    }
-    var entry = new Changes((int) bytes);
-    for (int i = 0; i < count; i++) {
-      byte[] value = values[i];
-      if (value == null) {
-        entry.delete(keys[i].bytes());
-      } else {
-        entry.put(keys[i].bytes(), value);
-      }
-    }
-    for (Key prefix : abandoned) {
-      entry.deleteRange(prefix.bytes(), prefix.end().bytes());
-    }
-    return entry.toBytes();
-  }
-
-  void clear() {
-    Arrays.fill(keys, 0, count, null);
-    Arrays.fill(values, 0, count, null);
-    if (index != null) {
-      resize(UNINDEXED_MAX);
-      index = null;
-    }
-    abandoned = List.of();
-    count = 0;
+  /** Forgets the writes. */
+  void reset() {
+    rows.clear();
+    cleared = List.of();
     unfinished = 0;
-    heldBytes = 0;
+    bytes = 0;
     overflowed = false;
     copies = null;
+    emptyFrom = Layout.END;
   }
 
-  private void append(Key key, byte @Nullable [] value, boolean isReadable) {
-    hold(key.length() + lengthOf(value));
-    beginChange();
-    if (count == keys.length) {
-      resize(Math.max(UNINDEXED_MAX, 2 * count));
-    }
-    keys[count] = key;
-    values[count] = value;
-    readable[count++] = isReadable;
-    if (index != null) {
-      index.put(key, count - 1);
-    } else if (count > UNINDEXED_MAX) {
-      index = new HashMap<>();
-      for (int i = 0; i < count; i++) {
-        index.put(keys[i], i);
+  private void commit(Key key, byte @Nullable [] value) {
+    long stamp = section.nextStamp();
+    section.put(Layout.isReadByTurns(key) ? tables.put(key, value, stamp) : stamp, key, value);
+  }
+
+  private void merge(
+      List<Map.Entry<Key, byte[]>> committed, SortedMap<Key, byte @Nullable []> own, Rows into) {
+    Iterator<Map.Entry<Key, byte @Nullable []>> writes = own.entrySet().iterator();
+    var write = writes.hasNext() ? writes.next() : null;
+    for (int i = 0; !into.isFull() && (write != null || i < committed.size()); ) {
+      Key older = i < committed.size() ? committed.get(i).getKey() : Layout.END;
+      if (write == null || older.isBelow(write.getKey())) {
+        byte[] value = committed.get(i++).getValue();
+        var _ = clearedOver(older) == null && into.add(older, value);
+      } else {
+        i += older.equals(write.getKey()) ? 1 : 0;
+        byte[] value = write.getValue();
+        var _ = value != null && into.add(write.getKey(), value);
+        write = writes.hasNext() ? writes.next() : null;
       }
     }
-    endChange();
   }
 
-  /** Fails a turn that is far too large to be saved, before its writes have filled the heap. */
-  private void hold(long moreBytes) {
-    if (heldBytes + moreBytes > 2L * Tenure.ENTRY_BYTES_MAX) {
-      throw tooLarge(Tenure.ENTRY_BYTES_MAX, heldBytes + moreBytes);
+  private @Nullable Key clearedOver(Key key) {
+    for (int i = 0; i < cleared.size(); i++) {
+      if (key.startsWith(cleared.get(i))) {
+        return cleared.get(i);
+      }
     }
-    heldBytes += moreBytes;
+    return null;
   }
 
-  private IllegalStateException tooLarge(int bytesMax, long bytes) {
+  private IllegalStateException tooLarge(long total) {
     overflowed = true;
-    return new IllegalStateException("a turn may write " + bytesMax + " bytes, not " + bytes);
-  }
-
-  private static int lengthOf(byte @Nullable [] value) {
-    return value == null ? 0 : value.length;
-  }
-
-  private int indexOf(Key key) {
-    if (index != null) {
-      return index.getOrDefault(key, ABSENT);
-    }
-    for (int i = 0; i < count; i++) {
-      if (keys[i].equals(key)) {
-        return i;
-      }
-    }
-    return ABSENT;
-  }
-
-  private void resize(int capacity) {
-    // The keys' length is taken for all three, so it must not grow if the stack overflows here.
-    values = Arrays.copyOf(values, capacity);
-    readable = Arrays.copyOf(readable, capacity);
-    keys = Arrays.copyOf(keys, capacity);
+    return new IllegalStateException(
+        "a turn may write " + Tenure.ENTRY_BYTES_MAX + " bytes, not " + total);
   }
 }

@@ -6,88 +6,83 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.PageQuery;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.Layout.Part;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ListerTest {
-  private static final int SCANS_PER_PAGE_MAX = 512;
-
   private final Rig rig = new Rig();
   private int pages;
 
   record Page(List<String> ids, String next) {}
 
   @Test
-  void noPageDoesMuchWorkHoweverManyObjectsWereDeleted() {
-    IntStream.range(0, 100_000).forEach(i -> store("o" + i, Part.LIFE, 1));
-    List<String> left = IntStream.range(0, 10).mapToObj(i -> "o" + i * 9_999).toList();
-    left.forEach(id -> store(id, Part.MAP, 1));
+  void pagesListEachObjectOnceAndReadOneRowForEach() {
+    List<String> all = IntStream.range(0, 2_500).mapToObj(i -> "o" + i).toList();
+    all.forEach(id -> rig.turn(id, it -> it.items.put(it.count.next(), "item")));
+    rig.store.rowsScanned = 0;
 
-    assertThat(listAll()).containsExactlyInAnyOrderElementsOf(left);
-    assertThat(pages).isBetween(2, 10);
+    assertThat(listAll()).hasSameSizeAs(all).hasSameElementsAs(all);
+    assertThat(pages).isEqualTo(3);
+    assertThat(rig.store.rowsScanned).isEqualTo(all.size());
   }
 
   @Test
-  void aPageThatEndsInsideAnObjectsBookkeepingLosesNoObject() {
-    List<String> all = IntStream.range(0, 400).mapToObj(i -> "o" + i).toList();
-    store("a", Part.CELL, 200);
-    for (String id : all) {
-      store(id, Part.INBOX, 200);
-      store(id, Part.MAP, 200);
+  void deletedObjectsCostAListingNothing() {
+    for (int i = 0; i < 100; i++) {
+      rig.turn("o" + i, it -> it.count.next());
+      rig.turn("o" + i, it -> it.self.delete());
     }
+    rig.turn("o7", it -> it.count.next());
+    rig.store.rowsScanned = 0;
 
-    assertThat(listAll()).hasSize(all.size() + 1).containsAll(all);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"127, 1", "0, 200"})
-  void anObjectWhoseStateMovesFromAMapToACellDuringAPageIsListed(int rowsBefore, int senders) {
-    store("a", Part.CELL, rowsBefore);
-    store("b", Part.INBOX, senders);
-    store("b", Part.MAP, 1);
-    Key map = Part.MAP.of(new ObjectAddress("thing", "b"));
-    rig.store.beforeScan =
-        () -> {
-          if (rig.store.scannedFrom.contains(Layout.OBJECTS.name("thing"))) {
-            rig.store.deleteRange(map.bytes(), map.end().bytes());
-            store("b", Part.CELL, 1);
-          }
-        };
-
-    assertThat(listAll()).containsOnlyOnce("b");
+    assertThat(listAll()).containsExactly("o7");
+    assertThat(rig.store.rowsScanned).isOne();
   }
 
   @Test
-  void aPageLeapsOverTheStateOfALargeObject() {
-    store("a", Part.MAP, 50_000);
-    store("b", Part.MAP, 1);
+  void anObjectIsListedUntilTheLastOfItsStateIsRemoved() {
+    rig.turn("a", it -> it.items.put(1L, "item"));
+    rig.turn(
+        "a",
+        it -> {
+          it.items.remove(1L);
+          it.label.set("moved");
+        });
+    assertThat(listAll()).containsExactly("a");
 
-    assertThat(listAll()).containsExactly("a", "b");
-    assertThat(rig.store.rowsScanned).isLessThan(200);
+    rig.takeOver(rig.b);
+    rig.turn("a", it -> it.label.clear());
+    assertThat(listAll()).isEmpty();
   }
 
-  private void store(String id, Part part, int rows) {
-    for (int row = 0; row < rows; row++) {
-      rig.store.put(part.of(new ObjectAddress("thing", id)).number(row).bytes(), new byte[1]);
-    }
+  @Test
+  void anObjectThatHasOnlyATimerIsListedUntilThatIsCancelled() {
+    rig.turn("a", it -> it.timers.set("later", Duration.ofHours(1)));
+    assertThat(listAll()).containsExactly("a");
+
+    rig.takeOver(rig.b);
+    rig.turn("a", it -> it.timers.cancel("later"));
+    assertThat(listAll()).isEmpty();
+  }
+
+  @Test
+  void anObjectWhoseFirstWriteWasUndoneIsListedAfterItsNext() {
+    rig.turn("a", it -> it.items.get(it.count.next()).orElseThrow());
+    assertThat(listAll()).isEmpty();
+
+    rig.turn("a", it -> it.count.next());
+    assertThat(listAll()).containsExactly("a");
   }
 
   private List<String> listAll() {
     var ids = new ArrayList<String>();
     for (String cursor = "0_"; cursor != null; pages++) {
-      rig.store.scannedFrom.clear();
       Page page = pageAfter(cursor.substring("0_".length()));
-      assertThat(rig.store.scannedFrom.size()).isLessThanOrEqualTo(SCANS_PER_PAGE_MAX);
       ids.addAll(page.ids);
       cursor = page.next;
     }
@@ -99,7 +94,7 @@ class ListerTest {
     new Lister(
             new ShardMap(1),
             (question, done) -> {
-              Rig.Answer answer = rig.a.send(question);
+              Rig.Answer answer = rig.owner().send(question);
               done.accept(new Response(answer.status, answer.body.getBytes(UTF_8)));
             },
             answers::add)

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class MessagesAfterLossTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
   private static final ObjectAddress Y = new ObjectAddress("thing", "y");
-  private static final Key ROWS_OF_X = Layout.OBJECTS.address(X);
-  private static final Key ROWS_OF_Y = Layout.OBJECTS.address(Y);
+  private static final Key ROWS_OF_X = Layout.qualify(X, Layout.STATE);
+  private static final Key ROWS_OF_Y = Layout.qualify(Y, Layout.STATE);
 
   private final Rig rig = new Rig();
 
@@ -121,7 +121,8 @@ class MessagesAfterLossTest {
     rig.poison.add("bad");
     send("bad", "behind");
     rig.passMillis(3000);
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y, Layout.PARKED);
+    Runnable savepoint =
+        rig.store.savepoint(ROWS_OF_Y, Layout.qualify(Y, Layout.WORK), Layout.PARKED);
     send("lost");
 
     loseWritesSince(savepoint);

@@ -107,7 +107,8 @@ class RequestKeysTest {
     rig.takeOver(rig.b);
     rig.b.send(taken(234_567).withKey("b".repeat(32), true));
 
-    assertThat(rig.log.bytesOfLastEntry()).isLessThan(32 + 45);
+    int label = Layout.labelOf(increment.object()).length;
+    assertThat(rig.log.bytesOfLastEntry() - label).isLessThan(32 + 37);
   }
 
   @Test
@@ -161,7 +162,7 @@ class RequestKeysTest {
     var reads = new AtomicInteger();
     rig.store.beforeGet =
         key -> {
-          if (key.isIn(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS.end())
+          if (key.isIn(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS_END)
               && reads.incrementAndGet() == 1) {
             throw new OutOfMemoryError("while the kept answer is read");
           }
@@ -208,7 +209,7 @@ class RequestKeysTest {
         rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
       }
     }
-    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+    assertThat(rig.store.countRequestKeys()).isZero();
 
     rig.leap(Duration.ofHours(5));
     assertThat(rig.log.length()).isZero();
@@ -228,7 +229,7 @@ class RequestKeysTest {
       }
     }
 
-    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+    assertThat(rig.store.countRequestKeys()).isZero();
   }
 
   @ParameterizedTest
@@ -245,7 +246,7 @@ class RequestKeysTest {
       }
     }
 
-    assertThat(rig.store.count(Layout.REQUEST_KEYS)).isZero();
+    assertThat(rig.store.countRequestKeys()).isZero();
   }
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
@@ -257,7 +258,7 @@ class RequestKeysTest {
       rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
     }
 
-    assertThat(rig.store.count(Layout.REQUEST_KEYS)).as("the known bug is gone").isPositive();
+    assertThat(rig.store.countRequestKeys()).as("the known bug is gone").isPositive();
     Assumptions.abort("known bug: journal/bugs/keys-never-aged-under-short-lived-owners.md");
   }
 

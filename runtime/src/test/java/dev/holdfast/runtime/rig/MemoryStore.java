@@ -2,7 +2,9 @@ package dev.holdfast.runtime.rig;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,24 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
     return rows.subMap(prefix, prefix.end()).size();
   }
 
+  public int countRequestKeys() {
+    return rows.subMap(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS_END).size();
+  }
+
+  /** Stores an object's first life as a release that kept no catalogs did. */
+  public void revertToFirstFormat(ObjectAddress object) {
+    Key former = new Key(new byte[] {1}).address(object);
+    rows.remove(Layout.qualify(object, Layout.LIFE));
+    rows.remove(Layout.listingOf(object));
+    Map.of(Layout.SCHEMAS, 'S', Layout.CELLS, 'c', Layout.MARKS, 'i', Layout.MAPS, 'm')
+        .forEach((part, letter) -> {
+          Key prefix = Layout.qualify(object, part);
+          for (Key key : List.copyOf(rows.subMap(prefix, prefix.end()).keySet())) {
+            rows.put(former.tag(letter).raw(key.bytesAfter(prefix)), rows.remove(key));
+          }
+        });
+  }
+
   /** Returns an action that puts the rows under these prefixes back as they are now. */
   public Runnable savepoint(Key... prefixes) {
     var saved = new TreeMap<Key, byte[]>();
@@ -48,9 +68,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
 
   @Override
   public byte[] get(int shard, byte[] key) {
-    if (broken) {
-      throw new IllegalStateException("the disk is gone");
-    }
+    requireWhole();
     beforeGet.accept(new Key(key));
     gets++;
     return rows.get(new Key(key));
@@ -58,6 +76,7 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    requireWhole();
     beforeScan.run();
     scannedFrom.add(new Key(from));
     scannedTo.merge(new Key(from), new Key(to), (a, b) -> a.isBelow(b) ? b : a);
@@ -85,5 +104,11 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     rows.subMap(new Key(from), new Key(to)).clear();
+  }
+
+  private void requireWhole() {
+    if (broken) {
+      throw new IllegalStateException("the disk is gone");
+    }
   }
 }

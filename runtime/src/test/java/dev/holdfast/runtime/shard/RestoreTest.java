@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** A shard of a cluster that was made for a backup, before and after accepted losses (D4). */
 class RestoreTest implements RestoreRegistry {
-  private static final Key ROWS_OF_Y = Layout.OBJECTS.address(new ObjectAddress("thing", "y"));
+  private static final Key ROWS_OF_Y =
+      Layout.qualify(new ObjectAddress("thing", "y"), Layout.STATE);
 
   private final Rig rig = new Rig();
   private final List<byte[]> chunks = new ArrayList<>();

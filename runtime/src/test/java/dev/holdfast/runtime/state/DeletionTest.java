@@ -33,7 +33,7 @@ class DeletionTest {
 
       assertThat(contents()).isEqualTo(EMPTY);
       assertThat(storedKeys())
-          .containsExactly(Layout.Part.LIFE.of(new ObjectAddress("thing", "a")));
+          .containsExactly(Layout.qualify(new ObjectAddress("thing", "a"), Layout.LIFE));
     }
     rig.passMillis(2_000);
     assertThat(rig.diary("a")).as("timers that fired").isEmpty();
@@ -172,8 +172,7 @@ class DeletionTest {
 
   private List<Key> storedKeys() {
     var keys = new ArrayList<Key>();
-    new ShardStore(rig.store, 0)
-        .scan(Layout.OBJECTS, Layout.OBJECTS.end(), (key, _) -> keys.add(key));
+    new ShardStore(rig.store, 0).scan(Layout.STATE, Layout.REQUEST_KEYS, (key, _) -> keys.add(key));
     return keys;
   }
 }

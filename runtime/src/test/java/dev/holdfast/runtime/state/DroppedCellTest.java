@@ -116,8 +116,7 @@ class DroppedCellTest {
           x.notes.send(id, "a line of the diary");
         });
     add(100, BOTH);
-    rig.store.delete(Layout.Part.LIFE.of(new ObjectAddress("thing", id)).bytes());
-    rig.store.delete(Layout.headOf(Layout.OBJECTS).bytes());
+    rig.store.revertToFirstFormat(new ObjectAddress("thing", id));
     rig.isStateChecked = false;
 
     add(800, SILENT);

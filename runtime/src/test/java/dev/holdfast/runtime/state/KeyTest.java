@@ -24,9 +24,9 @@ class KeyTest {
 
   @Test
   void noObjectsKeysLieAmongAnothers() {
-    Key map = Layout.Part.MAP.of(new ObjectAddress("t", "a")).name("m");
-    Key longerId = Layout.Part.MAP.of(new ObjectAddress("t", "am")).name("m");
-    Key longerName = Layout.Part.MAP.of(new ObjectAddress("t", "a")).name("mm");
+    Key map = Layout.qualify(new ObjectAddress("t", "a"), Layout.MAPS).name("m");
+    Key longerId = Layout.qualify(new ObjectAddress("t", "am"), Layout.MAPS).name("m");
+    Key longerName = Layout.qualify(new ObjectAddress("t", "a"), Layout.MAPS).name("mm");
 
     assertThat(List.of(longerId, longerName)).noneMatch(key -> key.isIn(map, map.end()));
   }

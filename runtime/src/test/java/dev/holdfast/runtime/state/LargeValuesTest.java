@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ class LargeValuesTest {
         "a", thing -> thing.items.after(4L, 9).stream().map(Map.Entry::getKey).forEach(keys::add));
 
     assertThat(keys).isEqualTo(LongStream.rangeClosed(5, 13).boxed().toList());
-    assertThat(rig.store.rowsScanned).isLessThan(12);
+    assertThat(rig.store.rowsScanned).as("those, and three for the load").isEqualTo(9 + 3);
   }
 
   @Test
@@ -60,19 +61,22 @@ class LargeValuesTest {
     rig.turn("a", thing -> thing.self.delete());
 
     assertThat(rig.store.scanBytesMax).isLessThanOrEqualTo(HELD_BYTES_MAX);
-    assertThat(rig.store.count(Layout.OBJECTS)).as("only the record of its deletion").isOne();
+    assertThat(rig.store.count(Layout.STATE)).as("only the record of its deletion").isOne();
   }
 
   @Test
   void readingEachByItsKeyFillsNoCacheThoughTheLastWriteIsNotFolded() {
-    var state = new ObjectState(new ShardStore(rig.store, 0), () -> false, new KeyHash(1));
+    var store = new ShardStore(rig.store, 0);
+    var object = new ObjectAddress("thing", "a");
+    var state = new ObjectState(object, store, () -> false, new KeyHash(1), Runnable::run);
     state.begin(0, VALUE_BYTES);
-    state.write(Layout.TIMERS, new byte[VALUE_BYTES]);
+    state.write(Layout.CELLS.name("large"), new byte[VALUE_BYTES]);
+    state.prepareCommit();
     state.commit();
     state.begin(0, VALUE_BYTES);
 
-    new ShardStore(rig.store, 0)
-        .scan(Layout.OBJECTS, Layout.OBJECTS.end(), (key, _) -> state.get(key) != null);
+    store.scan(
+        Layout.STATE, Layout.STATE.end(), (key, _) -> state.get(Layout.unqualify(key)) != null);
 
     assertThat(state.weightBytes()).isLessThanOrEqualTo(2 * HELD_BYTES_MAX);
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
-import dev.holdfast.runtime.state.Layout.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Counts what it costs the store to load an object. */
@@ -18,55 +18,74 @@ class LoadReadsTest {
   private final List<Key> gets = new ArrayList<>();
 
   @Test
-  void aStoredObjectLoadsByReadingOneRow() {
+  void aStoredObjectLoadsInOneRead() {
     rig.turn("x", LoadReadsTest::fill);
 
-    assertLoadReadsOneRow();
+    assertLoadIsOneRead();
   }
 
   @Test
-  void aNewObjectLoadsWithoutAScanEvenUnderALaterOwner() {
+  void aNewObjectLoadsInOneReadEvenUnderALaterOwner() {
     rig.turn("other", LoadReadsTest::fill);
 
-    assertLoadReadsOneRow();
+    assertLoadIsOneRead();
   }
 
   @Test
-  void aDeletedObjectLoadsByReadingOneRow() {
+  void aDeletedObjectLoadsInOneRead() {
     rig.turn("x", LoadReadsTest::fill);
     rig.turn("x", x -> x.self.delete());
 
-    assertLoadReadsOneRow();
+    assertLoadIsOneRead();
   }
 
   @Test
-  void anObjectLoadsByReadingOneRowAfterARollback() {
+  void anObjectLoadsInOneReadAfterARollback() {
     var added = new ArrayList<Runnable>();
     rig.declarations = self -> added.add(self.counter("added")::next);
     rig.turn("x", _ -> added.getLast().run());
     rig.declarations = _ -> {};
 
-    assertLoadReadsOneRow();
+    assertLoadIsOneRead();
   }
 
   @Test
-  void anObjectOfAnEarlierReleaseIsScannedOnlyUntilItChanges() {
+  void anObjectOfAnEarlierReleaseLoadsInOneRead() {
     rig.turn("x", LoadReadsTest::fill);
-    rig.store.delete(Part.LIFE.of(X).bytes());
-    rig.store.delete(Layout.headOf(Layout.OBJECTS).bytes());
+    rig.store.revertToFirstFormat(X);
+
+    assertLoadIsOneRead();
+  }
+
+  @Test
+  void aNewObjectsFirstWriteNeedsNoReadButItsLoad() {
+    rig.store.scannedFrom.clear();
+
+    rig.turn("x", LoadReadsTest::fill);
+
+    assertThat(rig.store.scannedFrom).containsExactly(Layout.qualify(X, Layout.STATE));
+    assertThat(rig.store.gets).isZero();
+  }
+
+  @Test
+  void aBusyObjectSoonStopsAskingTheStoreAboutNewRequestKeys() {
+    IntStream.range(0, 500).forEach(_ -> rig.turn("x", x -> x.count.next()));
     load();
-    assertThat(rig.store.scannedFrom).hasSize(5);
+    IntStream.range(0, 20).forEach(_ -> rig.turn("x", x -> x.count.next()));
+    rig.store.scannedFrom.clear();
+    gets.clear();
 
-    rig.turn("x", x -> x.count.next());
+    IntStream.range(0, 2_000).forEach(_ -> rig.turn("x", x -> x.items.put(x.count.next(), "")));
 
-    assertLoadReadsOneRow();
+    assertThat(rig.store.scannedFrom).isEmpty();
+    assertThat(gets).as("the filter's false alarms").hasSizeLessThan(20);
   }
 
   @Test
   void removingFromAnObjectThatHoldsNothingLeavesNoRow() {
     rig.turn("x", x -> x.items.remove(1L));
 
-    assertThat(rig.store.count(Layout.OBJECTS)).isZero();
+    assertThat(rig.store.count(Layout.STATE)).isZero();
   }
 
   private static void fill(Thing thing) {
@@ -75,10 +94,14 @@ class LoadReadsTest {
     thing.items.put(1L, "item");
   }
 
-  private void assertLoadReadsOneRow() {
+  private static String readAll(Thing thing) {
+    return thing.count.get() + " " + thing.label.get() + thing.items.first(5) + thing.items.get(7L);
+  }
+
+  private void assertLoadIsOneRead() {
     load();
-    assertThat(rig.store.scannedFrom).isEmpty();
-    assertThat(gets).containsExactly(Part.LIFE.of(X));
+    assertThat(rig.store.scannedFrom).containsExactly(Layout.qualify(X, Layout.STATE));
+    assertThat(gets).isEmpty();
   }
 
   private void load() {
@@ -86,6 +109,6 @@ class LoadReadsTest {
     rig.store.scannedFrom.clear();
     gets.clear();
     rig.store.beforeGet = gets::add;
-    assertThat(rig.owner().send(rig.get("x", _ -> "")).status).isEqualTo(200);
+    assertThat(rig.owner().send(rig.get("x", LoadReadsTest::readAll)).status).isEqualTo(200);
   }
 }

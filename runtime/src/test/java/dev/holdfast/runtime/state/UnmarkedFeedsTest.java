@@ -49,12 +49,11 @@ class UnmarkedFeedsTest {
     if (publishes) {
       assertThat(rig.turn("x", _ -> news.publish("a")).status).isEqualTo(200);
     }
-    Key cells = Layout.Part.CELL.of(new ObjectAddress("thing", "x"));
-    Key mark = cells.name("news" + StateNames.FEED_MARK);
+    var object = new ObjectAddress("thing", "x");
+    Key mark = Layout.qualify(object, Layout.CELLS.name("news" + StateNames.FEED_MARK));
     assertThat(rig.store.count(mark)).isOne();
     rig.store.delete(mark.bytes());
-    rig.store.delete(Layout.Part.LIFE.of(new ObjectAddress("thing", "x")).bytes());
-    rig.store.delete(Layout.headOf(Layout.OBJECTS).bytes());
+    rig.store.revertToFirstFormat(object);
   }
 
   private void declareFeed(Context self) {

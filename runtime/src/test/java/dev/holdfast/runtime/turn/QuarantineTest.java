@@ -377,7 +377,7 @@ class QuarantineTest {
   void theEpochsThatARebuildSkipsMakeNoTurnWaitForAnAccusation() {
     rig.turn("x", x -> x.timers.set("timer", Duration.ofSeconds(1)));
     // Or the next owner would also log the age of that request's key.
-    rig.store.deleteRange(Layout.REQUEST_KEYS.bytes(), Layout.REQUEST_KEYS.end().bytes());
+    rig.store.deleteRange(Layout.REQUEST_KEYS.bytes(), Layout.REQUEST_KEYS_END.bytes());
     rig.rebuildCoordinator(rig.b);
     rig.passMillis(1100);
 

@@ -6,7 +6,6 @@ import dev.holdfast.api.Reply;
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +105,7 @@ class UncontainedTest {
       rig.a.send(refused.withKey("key" + i, true));
     }
 
-    expectBug(rig.store.count(Layout.REQUEST_KEYS) >= requests, "a-stranger-fills-the-disk");
+    expectBug(rig.store.countRequestKeys() >= requests, "a-stranger-fills-the-disk");
   }
 
   /** A real overflow could strike a class of the JDK's, which the other tests need. */

@@ -16,7 +16,6 @@ import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.Life;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.simulator.core.Time;
 import dev.holdfast.simulator.disk.ShardState;
@@ -103,7 +102,7 @@ public final class Oracle implements Insight {
     var reign = new Reign(owner.node(), epoch, cluster.scheduler().now());
     feeds.forEach((object, feed) -> {
       if (cluster.shardOf(object) == shard) {
-        reign.inherited.put(object, durableValue(object, feedVersionsOf(object), feed));
+        reign.inherited.put(object, durableValue(object, Layout.FEED_VERSIONS, feed));
       }
     });
     reigns.get(shard).add(reign);
@@ -140,13 +139,13 @@ public final class Oracle implements Insight {
 
   @Override
   public void released(ObjectAddress object, String counter, long value) {
-    requireDurable(object, Layout.Part.CELL.of(object), counter, value);
+    requireDurable(object, Layout.CELLS, counter, value);
   }
 
   @Override
   public void releasedVersion(ObjectAddress object, String feed, long version) {
     feeds.put(object, feed);
-    requireDurable(object, feedVersionsOf(object), feed, version);
+    requireDurable(object, Layout.FEED_VERSIONS, feed, version);
   }
 
   @Override
@@ -169,12 +168,11 @@ public final class Oracle implements Insight {
     return false;
   }
 
-  private static Key feedVersionsOf(ObjectAddress object) {
-    return new Life(object, 0, 0).feedVersions();
-  }
-
   private long durableValue(ObjectAddress object, Key prefix, String counter) {
-    byte[] stored = logs.get(cluster.shardOf(object)).state().get(prefix.name(counter).bytes());
+    byte[] stored =
+        logs.get(cluster.shardOf(object))
+            .state()
+            .get(Layout.qualify(object, prefix.name(counter)).bytes());
     return stored == null ? 0 : StoredCounter.valueOf(stored);
   }
 

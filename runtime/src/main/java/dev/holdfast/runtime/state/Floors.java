@@ -1,0 +1,87 @@
+package dev.holdfast.runtime.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores, for each map that has had many removals, a key below which it is empty. The store keeps a
+ * tombstone of each removal for a while, and without a floor each load of a queue would step over
+ * them all.
+ *
+ * <p>E1: the turn that puts a key below a floor lowers it. E2: raising one only saves work, and one
+ * removal in some dozens does it. That is chosen by its key's hash and not by a count, which an
+ * object that is often evicted would never reach.
+ */
+final class Floors {
+  private static final int REMOVALS_PER_RAISE = 64;
+
+  private final Tables tables;
+  private final Writes written;
+  private final KeyHash hash;
+
+  /** The keys whose removal in the present turn is to raise their map's floor. */
+  private final List<Key> chosen = new ArrayList<>();
+
+  private boolean mayHaveAny;
+
+  Floors(Tables tables, Writes written, KeyHash hash) {
+    this.tables = tables;
+    this.written = written;
+    this.hash = hash;
+  }
+
+  /** Tells the tables of an object that has just been loaded what lies below its floors. */
+  void load() {
+    for (var row : tables.scan(Layout.FLOORS, Layout.FLOORS.end(), Integer.MAX_VALUE).list()) {
+      Key map = new Key(row.getKey().bytesAfter(Layout.FLOORS));
+      tables.knownEmpty(map, map.raw(row.getValue()));
+      mayHaveAny = true;
+    }
+  }
+
+  /** Within a turn: comes before each write of a map's entry. */
+  void beforeWrite(Key key, byte @Nullable [] value) {
+    if (value == null) {
+      if (hash.of(key) % REMOVALS_PER_RAISE == 0 && tables.holds(key)) {
+        chosen.add(key);
+      }
+    } else if (mayHaveAny) {
+      Key map = Layout.tableOf(key);
+      Key floor = floorOf(map);
+      if (floor != null && key.isBelow(floor)) {
+        write(map, key);
+      }
+    }
+  }
+
+  /** Ends a turn that wrote. It reads no map from the store. */
+  void raise() {
+    for (Key removed : chosen) {
+      Key map = Layout.tableOf(removed);
+      Key bound = tables.knownFrom(map).min(removed);
+      List<Map.Entry<Key, byte[]>> first = written.scan(map, bound, 1).list();
+      Key floor = first.isEmpty() ? bound : first.getFirst().getKey();
+      Key stored = floorOf(map);
+      if (stored == null || stored.isBelow(floor)) {
+        write(map, floor);
+      }
+    }
+  }
+
+  /** Has the present turn's removals so far raise no floor. */
+  void reset() {
+    chosen.clear();
+  }
+
+  private @Nullable Key floorOf(Key map) {
+    byte[] floor = written.get(Layout.FLOORS.raw(map.bytes()));
+    return floor == null ? null : map.raw(floor);
+  }
+
+  private void write(Key map, Key floor) {
+    mayHaveAny = true;
+    written.put(Layout.FLOORS.raw(map.bytes()), floor.bytesAfter(map));
+  }
+}

@@ -1,0 +1,360 @@
+package dev.holdfast.runtime.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's committed rows: those that it has lately written or read, over the store. They
+ * include every write that the store may not have yet, and outlive the object's instance. Otherwise
+ * a rebuilt show would read a stale store, and sell a seat twice.
+ *
+ * <p>A row in memory is the truth. For any other key the store is, but it is not asked if the key
+ * lies in a <em>known range</em>, in which every value is in memory, or if a filter rules it out.
+ * So what a scan has once stepped over, deleted rows included, costs nothing again.
+ */
+final class Tables {
+  /** A read of the store takes this many small rows, since they cost less than another seek. */
+  private static final int READ_AHEAD_ROWS = 16;
+
+  private static final int READ_AHEAD_BYTES = 4 << 10;
+  private static final int LOADED_CELLS_BYTES = 64 << 10;
+  private static final int MISSES_UNTIL_FILTER = 16;
+  private static final long FILTERS_BYTES_MAX = 136 << 20;
+  private static final int INNER_RANGES_MAX = 64;
+
+  private final ObjectStore store;
+  private final KeyHash hash;
+  private final Executor workers;
+  private final KeyRanges known = new KeyRanges();
+  private final List<TableFilter> filters = new ArrayList<>();
+
+  /** In order. No table's prefix begins another's. */
+  private Table[] tables = {};
+
+  private long rowBytes;
+  private long rowBytesMax = Long.MAX_VALUE;
+
+  /** The store has every row whose stamp is below this. */
+  private long applied = Section.stampAfter(0);
+
+  /** Until the store has this range deletion, only a known range hides the rows that it deletes. */
+  private long lastClear = Section.STORED;
+
+  /** While this is {@link #applied}, no row can be evicted, and none need be looked for. */
+  private long exhaustedAt;
+
+  private Key evictedUpTo = Layout.END;
+
+  Tables(ObjectStore store, KeyHash hash, Executor workers) {
+    this.store = store;
+    this.hash = hash;
+    this.workers = workers;
+  }
+
+  /**
+   * Reads the object's head and cells in one scan, and its first few marks and entries too. A floor
+   * ends the scan, since many deleted rows may follow. Returns whether there was any row.
+   */
+  boolean load() {
+    var load =
+        new Predicate<Rows>() {
+          private int entries;
+
+          @Override
+          public boolean test(Rows read) {
+            Key last = read.list().getLast().getKey();
+            return last.isBelow(Layout.FLOORS)
+                ? read.bytes() >= LOADED_CELLS_BYTES
+                : last.startsWith(Layout.FLOORS)
+                    || ++entries == READ_AHEAD_ROWS
+                    || read.bytes() >= READ_AHEAD_BYTES;
+          }
+        };
+    return read(Layout.STATE, Layout.STATE.end(), load);
+  }
+
+  /** Notes how many sections the store has, and comes down to {@code bytesMax} if it can. */
+  void advance(long appliedSections, long bytesMax) {
+    applied = Section.stampAfter(appliedSections);
+    rowBytesMax = bytesMax;
+    trim();
+    if (filterBytes() > FILTERS_BYTES_MAX) {
+      Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
+    }
+  }
+
+  byte @Nullable [] get(Key key) {
+    int index = indexOf(key);
+    if (index < 0) {
+      return known.contains(key) ? null : read(tableOf(key), key);
+    }
+    Table table = tables[index];
+    byte[] value = table.get(key);
+    if (value != Table.UNKNOWN) {
+      return value;
+    }
+    if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
+      table.misses++;
+      return null;
+    }
+    return read(table, key);
+  }
+
+  /** Returns whether a key has a value in memory. */
+  boolean holds(Key key) {
+    int index = indexOf(key);
+    byte[] value = index < 0 ? null : tables[index].get(key);
+    return value != null && value != Table.UNKNOWN;
+  }
+
+  /** Returns the first rows of a range within one kind. */
+  Rows scan(Key from, Key to, int limit) {
+    var rows = new Rows(limit);
+    for (Key next = from; !rows.isFull() && next.isBelow(to); ) {
+      Key bound = known.nextBound(next).min(to);
+      if (known.contains(next)) {
+        for (int i = firstFrom(next); !rows.isFull() && startsBelow(i, bound); i++) {
+          tables[i].scan(next, bound, rows);
+        }
+        next = bound;
+      } else {
+        var _ = read(next, bound, read -> isEnough(read, rows));
+      }
+    }
+    trim();
+    return rows;
+  }
+
+  /** Returns how far a scan can go from a key without reading the store. */
+  Key knownFrom(Key key) {
+    return known.contains(key) ? known.nextBound(key) : key;
+  }
+
+  /** Notes that the store had no row in a range when the object was loaded. */
+  void knownEmpty(Key from, Key to) {
+    for (int i = firstFrom(from); startsBelow(i, to); i++) {
+      if (tables[i].hasEvicted) {
+        return;
+      }
+    }
+    if (from.isBelow(to) && !known.containsAll(from, to)) {
+      known.add(from, to);
+    }
+  }
+
+  /** Commits a write, as {@link Table#put} does. */
+  long put(Key key, byte @Nullable [] value, long stamp) {
+    Table table = tableOf(key);
+    // A request key is seldom read again, so it is worth no room once the store has it.
+    int full = Layout.isRequestKey(key) ? table.fullPageOf(key) : -1;
+    if (full >= 0) {
+      evict(table, full);
+    }
+    long before = table.weightBytes();
+    long kept = table.put(key, value, stamp, applied);
+    rowBytes += table.weightBytes() - before;
+    return kept;
+  }
+
+  /** Commits the deletion of every key under a prefix. */
+  void clear(Key prefix, long stamp) {
+    Key end = prefix.end();
+    for (int i = firstFrom(prefix); startsBelow(i, end); i++) {
+      rowBytes -= tables[i].weightBytes();
+      tables[i].clear(prefix, end);
+      rowBytes += tables[i].weightBytes();
+    }
+    known.add(prefix, end);
+    lastClear = stamp;
+  }
+
+  long weightBytes() {
+    return rowBytes + filterBytes();
+  }
+
+  private long filterBytes() {
+    long bytes = 0;
+    for (TableFilter filter : filters) {
+      bytes += filter.weightBytes();
+    }
+    return bytes;
+  }
+
+  private byte @Nullable [] read(Table table, Key key) {
+    byte[] stored = store.get(key);
+    if (stored == null && ++table.misses >= MISSES_UNTIL_FILTER && Layout.isLabelled(key)) {
+      TableFilter filter = table.filter != null ? table.filter : addFilter(table, table.prefix);
+      filter.onMiss(store, table.end, workers);
+    }
+    if (stored != null || !Layout.isRequestKey(key)) {
+      cache(table, key, stored);
+      trim();
+    }
+    return stored;
+  }
+
+  /**
+   * Reads from the store until it has enough, and knows that range. Returns whether it had rows.
+   */
+  private boolean read(Key from, Key to, Predicate<Rows> isEnough) {
+    var read = new Rows(Integer.MAX_VALUE);
+    store.scan(from, to, (key, value) -> read.add(key, value) && !read.endIf(isEnough.test(read)));
+    for (Map.Entry<Key, byte[]> row : read.list()) {
+      cache(tableOf(row.getKey()), row.getKey(), row.getValue());
+    }
+    known.add(from, read.reached(to));
+    return !read.list().isEmpty();
+  }
+
+  private static boolean isEnough(Rows read, Rows wanted) {
+    return wanted.wouldBeFullWith(read)
+        && (read.list().size() >= READ_AHEAD_ROWS || read.bytes() >= READ_AHEAD_BYTES);
+  }
+
+  private void cache(Table table, Key key, byte @Nullable [] value) {
+    long before = table.weightBytes();
+    table.cache(key, value);
+    rowBytes += table.weightBytes() - before;
+    exhaustedAt = Section.STORED;
+  }
+
+  private void trim() {
+    if (lastClear >= applied) {
+      return;
+    }
+    if (rowBytes > rowBytesMax && exhaustedAt != applied) {
+      evictFromLargest();
+    }
+    if (known.count() > INNER_RANGES_MAX + 2 * tables.length) {
+      known.removeIf(this::isInsideOneTable);
+    }
+  }
+
+  private void evictFromLargest() {
+    Table[] bySize = tables.clone();
+    Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
+    for (Table table : bySize) {
+      for (int left = 2 * table.pageCount(); left > 0; left--) {
+        int page = table.nextToEvict();
+        if (page >= 0) {
+          evict(table, page);
+        }
+        if (rowBytes <= rowBytesMax) {
+          return;
+        }
+      }
+    }
+    exhaustedAt = applied;
+  }
+
+  /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
+  private void evict(Table table, int page) {
+    List<Key> keys = table.evictable(page, applied);
+    if (!keys.isEmpty()) {
+      if (table.filter == null
+          && table.misses >= MISSES_UNTIL_FILTER
+          && known.containsAll(table.prefix, table.end)) {
+        var _ = addFilter(table, null);
+      }
+      if (table.filter != null) {
+        keys.forEach(table.filter::add);
+      }
+      table.hasEvicted = true;
+      forget(table, keys.getFirst(), keys.getLast().successor());
+    }
+    long before = table.weightBytes();
+    table.evict(page, applied);
+    rowBytes += table.weightBytes() - before;
+  }
+
+  /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
+  private void forget(Table table, Key from, Key to) {
+    if (Layout.isRequestKey(from)) {
+      known.remove(table.prefix, table.end);
+      return;
+    }
+    boolean follows =
+        evictedUpTo.isIn(table.prefix, from)
+            && known.beginsAt(evictedUpTo)
+            && known.containsAll(evictedUpTo, from);
+    known.remove(follows ? evictedUpTo : from, to);
+    evictedUpTo = to;
+  }
+
+  /**
+   * What is known of a table's ends is worth most: a queue empties at one, and grows at the other.
+   */
+  private boolean isInsideOneTable(Key from, Key to) {
+    int index = indexOf(from);
+    return index >= 0 && tables[index].prefix.isBelow(from) && to.isBelow(tables[index].end);
+  }
+
+  private TableFilter addFilter(Table table, @Nullable Key unread) {
+    var filter = new TableFilter(hash, unread);
+    filters.add(filter);
+    table.filter = filter;
+    return filter;
+  }
+
+  private Table tableOf(Key key) {
+    int index = indexOf(key);
+    if (index >= 0) {
+      return tables[index];
+    }
+    if (Layout.isRequestKey(key)) {
+      dropRequestKeysBefore(Layout.generationOf(key) - 1);
+      index = indexOf(key);
+    }
+    Table[] more = Arrays.copyOf(tables, tables.length + 1);
+    System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
+    more[~index] = new Table(Layout.tableOf(key));
+    tables = more;
+    return more[~index];
+  }
+
+  private void dropRequestKeysBefore(long generation) {
+    for (Table table : tables) {
+      if (Layout.isRequestKey(table.prefix) && Layout.generationOf(table.prefix) < generation) {
+        known.remove(table.prefix, table.end);
+        filters.remove(table.filter);
+        rowBytes -= table.weightBytes();
+        tables = Arrays.stream(tables).filter(it -> it != table).toArray(Table[]::new);
+      }
+    }
+  }
+
+  /** Returns the index of the first table that has keys from {@code key} on. */
+  private int firstFrom(Key key) {
+    int index = indexOf(key);
+    return index < 0 ? ~index : index;
+  }
+
+  private boolean startsBelow(int index, Key key) {
+    return index < tables.length && tables[index].prefix.isBelow(key);
+  }
+
+  /** Returns the index of a key's table, or else the complement of where that belongs. */
+  private int indexOf(Key key) {
+    int first = 0;
+    int last = tables.length - 1;
+    while (first <= last) {
+      int middle = (first + last) >>> 1;
+      int order = key.compareToPrefix(tables[middle].prefix);
+      if (order == 0) {
+        return middle;
+      } else if (order > 0) {
+        first = middle + 1;
+      } else {
+        last = middle - 1;
+      }
+    }
+    return ~first;
+  }
+}

@@ -1,0 +1,289 @@
+package dev.holdfast.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.rig.MemoryStore;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/** Drives one object's rows by hand, over a store that lags. */
+class TablesTest {
+  private static final ObjectAddress X = new ObjectAddress("thing", "x");
+  private static final Key QUEUE = Layout.MAPS.name("queue");
+  private static final Key LANES = Layout.WORK.tag('x');
+  private static final Key KEYS = Layout.requestKeysOf(1);
+  private static final List<Key> PREFIXES =
+      List.of(QUEUE, Layout.MAPS.name("z"), LANES.name("a long name"), LANES.name("b"), KEYS);
+
+  private final MemoryStore store = new MemoryStore();
+  private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private ObjectState state = newState();
+  private long applied;
+  private long cacheBytes = 64 << 10;
+
+  @RepeatedTest(30)
+  void readsMatchATreeMapThroughUndosEvictionsAndReloads(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition());
+    cacheBytes = List.of(0, 20_000, 200_000, 1 << 30).get(repetition.getCurrentRepetition() % 4);
+    int keys = List.of(30, 300, 5_000).get(repetition.getCurrentRepetition() % 3);
+    var committed = new TreeMap<Key, byte[]>();
+    for (int turn = 0; turn < 1_500; turn++) {
+      var model = new TreeMap<>(committed);
+      state.begin(applied, cacheBytes);
+      for (int left = random.nextInt(random.nextInt(20) == 0 ? 400 : 12); left >= 0; left--) {
+        step(random, keys, model);
+      }
+      if (random.nextInt(8) == 0) {
+        state.rollBack();
+      } else {
+        committed = model;
+      }
+      commit();
+      disturb(random);
+    }
+    reload();
+
+    var stored = new TreeMap<Key, byte[]>();
+    for (Key prefix : List.of(Layout.MAPS, LANES, KEYS)) {
+      Key from = Layout.qualify(X, prefix);
+      new ShardStore(store, 0)
+          .scan(from, from.end(), (key, value) -> stored.put(Layout.unqualify(key), value) == null);
+    }
+    assertThat(describe(stored.entrySet().stream()))
+        .isEqualTo(describe(committed.entrySet().stream()));
+    assertThat(store.count(Layout.DIRECTORY) == 0)
+        .isEqualTo(committed.subMap(Layout.MAPS, Layout.MAPS.end()).isEmpty());
+  }
+
+  @Test
+  void aSectionHasOnlyEachKeysLastCommittedValue() {
+    Key counter = LANES.name("counter");
+    LongStream.range(0, 100).forEach(n -> turn(() -> state.write(counter, new byte[] {(byte) n})));
+    state.begin(applied, cacheBytes);
+    state.write(counter, new byte[] {-1});
+
+    assertThat(state.openBytes()).isLessThan(40);
+    applyAll();
+    assertThat(store.get(0, Layout.qualify(X, counter).bytes())).containsExactly(99);
+  }
+
+  @Test
+  void aShortQueueNeverReadsTheStoreAndStaysSmall() {
+    cacheBytes = 1 << 30;
+    LongStream.range(0, 10).forEach(this::push);
+    for (long n = 10; n < 50_000; n++) {
+      push(n);
+      assertThat(pop()).isEqualTo(n - 10);
+    }
+
+    assertThat(store.scannedFrom).hasSize(1);
+    assertThat(store.gets).isZero();
+    assertThat(state.weightBytes()).isLessThan(32 << 10);
+  }
+
+  @Test
+  void aBacklogFarLargerThanMemoryIsReadOnce() {
+    LongStream.range(0, 50_000).forEach(this::push);
+    for (long n = 0; n < 50_000; n++) {
+      store.scannedFrom.clear();
+      assertThat(pop()).isEqualTo(n);
+      assertNoScanOfTheQueueBeganBefore(n - 1);
+      assertThat(state.weightBytes()).isLessThan(2 * cacheBytes);
+    }
+
+    assertThat(store.rowsScanned).isLessThan(55_000);
+  }
+
+  @Test
+  void aQueueThatIsLoadedForEachTurnStepsOverFewOfItsRemovals() {
+    push(0);
+    for (long n = 0; n < 5_000; n++) {
+      push(n + 1);
+      reload();
+      store.scannedFrom.clear();
+      store.rowsScanned = 0;
+      assertThat(pop()).isEqualTo(n);
+    }
+
+    assertThat(store.scannedFrom).anyMatch(it -> it.startsWith(Layout.qualify(X, QUEUE)));
+    assertNoScanOfTheQueueBeganBefore(4_500);
+    push(-1);
+    reload();
+    assertThat(pop()).as("an entry below the floor").isEqualTo(-1);
+  }
+
+  @Test
+  void aFewMissesDoNotScanAHugeMapButManyBuildItsFilter() {
+    LongStream.range(0, 50_000).forEach(n -> push(2 * n));
+    reload();
+    store.rowsScanned = 0;
+
+    miss(0, 20);
+    assertThat(store.rowsScanned).isLessThan(5_000);
+
+    miss(20, 1_000);
+    store.gets = 0;
+    miss(1_000, 11_000);
+    assertThat(store.gets).isLessThan(200);
+    turn(() ->
+        assertThat(LongStream.range(0, 50_000))
+            .allMatch(n -> state.get(QUEUE.number(2 * n)) != null));
+  }
+
+  @Test
+  void requestKeysLeaveMemoryOnceStoredAndTheirFilterOnceExpired() {
+    cacheBytes = 1 << 30;
+    var random = new Random(1);
+    for (int n = 0; n < 100_000; n++) {
+      Key key = KEYS.number(random.nextLong());
+      turn(() -> state.write(key, state.get(key) == null ? new byte[100] : null));
+      applyAll();
+    }
+    assertThat(state.weightBytes()).isLessThan(3 << 20);
+
+    turn(() -> state.get(Layout.requestKeysOf(3).text("key")));
+    assertThat(state.weightBytes()).isLessThan(4 << 10);
+  }
+
+  private void step(Random random, int keys, TreeMap<Key, byte[]> model) {
+    Key prefix = PREFIXES.get(random.nextInt(PREFIXES.size()));
+    Key key = prefix.number(random.nextInt(keys)).raw(new byte[random.nextInt(3) * 4]);
+    int choice = random.nextInt(4_000);
+    if (choice < 1_600) {
+      var value = new byte[random.nextInt(random.nextInt(10) == 0 ? 1_500 : 30)];
+      random.nextBytes(value);
+      state.write(key, value);
+      model.put(key, value);
+    } else if (choice < 2_000) {
+      state.write(key, null);
+      model.remove(key);
+    } else if (choice < 3_100) {
+      assertThat(state.get(key)).isEqualTo(model.get(key));
+    } else if (choice < 3_600) {
+      for (var first : scan(prefix, prefix.end(), 1, model)) {
+        state.write(first.getKey(), null);
+        model.remove(first.getKey());
+      }
+    } else if (choice < 3_998) {
+      Key to = random.nextBoolean() ? prefix.first(2).end() : prefix.number(random.nextInt(keys));
+      scan(key, to.max(key), 1 + random.nextInt(80), model);
+    } else {
+      Key gone = random.nextBoolean() || prefix.equals(KEYS) ? prefix : prefix.first(2);
+      state.deleteAll(gone);
+      model.subMap(gone, gone.end()).clear();
+    }
+  }
+
+  private List<Map.Entry<Key, byte[]>> scan(
+      Key from, Key to, int limit, TreeMap<Key, byte[]> model) {
+    var rows = state.scan(from, to, limit).list();
+    assertThat(describe(rows.stream()))
+        .isEqualTo(describe(model.subMap(from, to).entrySet().stream().limit(limit)));
+    return rows;
+  }
+
+  private static List<String> describe(Stream<Map.Entry<Key, byte[]>> rows) {
+    return rows.map(it -> it.getKey() + "=" + Arrays.hashCode(it.getValue())).toList();
+  }
+
+  private void disturb(Random random) {
+    if (random.nextInt(3) == 0) {
+      seal();
+    }
+    while (!unapplied.isEmpty() && random.nextInt(3) == 0) {
+      applyOne();
+    }
+    if (!tasks.isEmpty() && random.nextInt(10) == 0) {
+      tasks.remove().run();
+    }
+    if (random.nextInt(200) == 0) {
+      reload();
+    }
+  }
+
+  private void assertNoScanOfTheQueueBeganBefore(long number) {
+    Key first = Layout.qualify(X, QUEUE);
+    Key least = Layout.qualify(X, QUEUE.number(number));
+    assertThat(store.scannedFrom).noneMatch(from -> from.isIn(first, least));
+  }
+
+  private void miss(long from, long to) {
+    for (long n = from; n < to; n++) {
+      Key odd = QUEUE.number(2 * n + 1);
+      turn(() -> assertThat(state.get(odd)).isNull());
+      applyAll();
+    }
+  }
+
+  private void push(long number) {
+    turn(() -> state.write(QUEUE.number(number), new byte[20]));
+    applyAll();
+  }
+
+  private long pop() {
+    state.begin(applied, cacheBytes);
+    Key first = state.scan(QUEUE, QUEUE.end(), 1).list().getFirst().getKey();
+    state.write(first, null);
+    commit();
+    applyAll();
+    return Key.readNumber(first.after(QUEUE));
+  }
+
+  private void turn(Runnable script) {
+    state.begin(applied, cacheBytes);
+    script.run();
+    commit();
+  }
+
+  private void commit() {
+    int most = state.openBytes() + state.prepareCommit();
+    state.commit();
+    assertThat(state.openBytes()).isLessThanOrEqualTo(most);
+  }
+
+  private void seal() {
+    int most = state.openBytes();
+    byte[] section = state.seal();
+    if (section != null) {
+      assertThat(section.length).isLessThanOrEqualTo(most);
+      unapplied.add(section);
+    }
+  }
+
+  private void applyOne() {
+    Changes.read(unapplied.remove(), store);
+    applied++;
+  }
+
+  private void applyAll() {
+    seal();
+    while (!unapplied.isEmpty()) {
+      applyOne();
+    }
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private void reload() {
+    applyAll();
+    state = newState();
+    applied = 0;
+  }
+
+  private ObjectState newState() {
+    return new ObjectState(X, new ShardStore(store, 0), () -> false, new KeyHash(1), tasks::add);
+  }
+}
