@@ -1,14 +1,18 @@
 package dev.holdfast.runtime.migration;
 
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One log entry of a migration, while it is being made. The store has all the earlier ones. */
@@ -72,8 +76,21 @@ public final class Conversion {
     return writtenBytes + entry.sizeBytes();
   }
 
-  byte[] toEntry() {
+  /**
+   * Returns the entry. A row that filled a former entry leaves no room for its own deletion, so it
+   * goes ahead in one more, which does no harm if it is repeated.
+   */
+  List<byte[]> toEntries() {
     deleteRun();
+    var entries = new ArrayList<byte[]>();
+    if (sizeBytes() > Tenure.ENTRY_BYTES_MAX) {
+      Key largest =
+          Collections.max(
+              written.keySet(),
+              Comparator.comparingLong(key -> Changes.sizeOf(key.bytes(), written.get(key))));
+      byte[] value = Objects.requireNonNull(written.remove(largest));
+      entries.add(new Changes().put(largest.bytes(), value).toBytes());
+    }
     written.forEach((key, value) -> {
       if (value == null) {
         entry.delete(key.bytes());
@@ -81,7 +98,8 @@ public final class Conversion {
         entry.put(key.bytes(), value);
       }
     });
-    return entry.toBytes();
+    entries.add(entry.toBytes());
+    return entries;
   }
 
   private void deleteRun() {

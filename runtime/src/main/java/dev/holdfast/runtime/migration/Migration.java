@@ -7,6 +7,7 @@ import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +30,14 @@ public final class Migration {
   private final ShardStore store;
   private final RuntimePorts ports;
   private final ArrayDeque<Converter> converters;
+  private final BooleanSupplier shortOfDisk;
   private final Runnable onDone;
 
   /** Where the first of the converters goes on, or null if it has not begun. */
   private @Nullable Key cursor;
 
   private long awaitedPosition = NO_ENTRY;
+  private List<byte[]> awaitingRoom = List.of();
   private long loggedBytes;
   private boolean fenced;
 
@@ -44,11 +47,13 @@ public final class Migration {
       ShardStore store,
       RuntimePorts ports,
       List<Converter> converters,
+      BooleanSupplier shortOfDisk,
       Runnable onDone) {
     this.tenure = tenure;
     this.store = store;
     this.ports = ports;
     this.converters = new ArrayDeque<>(converters);
+    this.shortOfDisk = shortOfDisk;
     this.onDone = onDone;
   }
 
@@ -57,8 +62,8 @@ public final class Migration {
     ports
         .workers()
         .execute(() -> {
-          byte[] entry = nextEntry();
-          ports.loop().execute(() -> log(entry));
+          List<byte[]> entries = nextEntries();
+          ports.loop().execute(() -> log(entries));
         });
   }
 
@@ -70,38 +75,55 @@ public final class Migration {
     }
   }
 
+  /** Goes on, if it was waiting for room on the disks and they now have some. */
+  public void disksChanged() {
+    if (!awaitingRoom.isEmpty() && !shortOfDisk.getAsBoolean()) {
+      List<byte[]> entries = awaitingRoom;
+      awaitingRoom = List.of();
+      log(entries);
+    }
+  }
+
   /** Stops for good. */
   public void fence() {
     fenced = true;
   }
 
-  private void log(byte @Nullable [] entry) {
+  private void log(List<byte[]> entries) {
     if (fenced) {
       return;
     }
-    if (entry == null) {
+    if (entries.isEmpty()) {
       if (loggedBytes > 0) {
         LOG.info("Shard {} has converted {} bytes to the new layout", store.shard(), loggedBytes);
       }
       onDone.run();
       return;
     }
+    // The store frees the former rows' space only later, and a full disk stops its node.
+    if (shortOfDisk.getAsBoolean()) {
+      LOG.warn("Shard {} stays shut until its disks have room to convert its data", store.shard());
+      awaitingRoom = entries;
+      return;
+    }
     if (loggedBytes == 0) {
       LOG.info("Shard {} converts its data to the new layout before it serves", store.shard());
     }
-    loggedBytes += entry.length;
-    awaitedPosition = tenure.append(entry);
+    for (byte[] entry : entries) {
+      loggedBytes += entry.length;
+      awaitedPosition = tenure.append(entry);
+    }
   }
 
-  /** Returns null if nothing is left to convert. */
-  private byte @Nullable [] nextEntry() {
+  /** Returns none if nothing is left to convert. */
+  private List<byte[]> nextEntries() {
     while (!converters.isEmpty()) {
       Conversion conversion = convertPage(converters.element());
       if (!conversion.isEmpty()) {
-        return conversion.toEntry();
+        return conversion.toEntries();
       }
     }
-    return null;
+    return List.of();
   }
 
   private Conversion convertPage(Converter converter) {

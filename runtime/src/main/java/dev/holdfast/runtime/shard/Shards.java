@@ -14,6 +14,7 @@ import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Reception;
+import dev.holdfast.runtime.migration.Migration;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -50,6 +51,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Dispatchers dispatchers;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
+  private final Map<Integer, Migration> converting = new LinkedHashMap<>();
   private Set<Integer> shortOfDisk = Set.of();
   private @Nullable RestoreRegistry restores;
 
@@ -124,6 +126,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public void refuseWritesIn(Set<Integer> shards) {
     shortOfDisk = shards;
     served.forEach((shard, tenant) -> tenant.setShortOfDisk(shards.contains(shard)));
+    converting.values().forEach(Migration::disksChanged);
   }
 
   /** Does whatever has come due. */
@@ -252,11 +255,20 @@ public final class Shards implements Tenant.Factory, Reception {
     return restores;
   }
 
+  boolean isShortOfDisk(int shard) {
+    return shortOfDisk.contains(shard);
+  }
+
+  void onConverting(int shard, Migration migration) {
+    converting.put(shard, migration);
+  }
+
   void onSealed(int shard, SealedShard seal) {
     sealed.put(shard, seal);
   }
 
   void onServing(int shard, ShardTenant tenant) {
+    converting.remove(shard);
     sealed.remove(shard);
     served.put(shard, tenant);
     tenant.setShortOfDisk(shortOfDisk.contains(shard));
@@ -265,6 +277,7 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   void onFenced(int shard) {
+    converting.remove(shard);
     sealed.remove(shard);
     served.remove(shard);
   }

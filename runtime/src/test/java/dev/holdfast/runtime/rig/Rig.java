@@ -276,6 +276,12 @@ public final class Rig implements Clock {
 
   /** Fences the owner and serves the shard at {@code successor}. Only the voters hear of it. */
   public void takeOver(Site successor) {
+    beginTakeOver(successor);
+    settle();
+  }
+
+  /** As {@link #takeOver}, but nothing runs yet. */
+  public void beginTakeOver(Site successor) {
     if (log != null) {
       log.fence();
     }
@@ -283,7 +289,6 @@ public final class Rig implements Clock {
     a.map.learn(record);
     b.map.learn(record);
     log = new HandLog(record, store, fates, successor.shards);
-    settle();
   }
 
   /** A takeover after an operator has accepted a loss. The test sets the store back itself. */
