@@ -27,7 +27,7 @@ public final class Head {
         Layout.RESTRICTIONS,
         Layout.RESTRICTIONS.end(),
         (key, value) -> {
-          head.restrictions.put(ObjectAddress.read(key.after(Layout.RESTRICTIONS)), value);
+          head.restrictions.put(Layout.objectOf(key), value);
           return true;
         });
     return head;

@@ -29,11 +29,13 @@ public final class Layout {
   /** The present generation of request keys, and its age. */
   public static final Key KEY_GENERATION = HEAD.tag(2);
 
+  /** The last epoch whose owner lived for long. */
+  public static final Key LASTING_EPOCH = HEAD.tag(7);
+
   public static final Key TIMERS = space(3);
   public static final Key CALLS = space(4);
   public static final Key MESSAGES = space(5);
   public static final Key PARKED = space(6);
-  public static final Key RESTRICTIONS = space(7);
   public static final Key OBJECTS = space(1);
 
   /** What a load reads, in this order, as far as the object is small. */
@@ -87,14 +89,14 @@ public final class Layout {
   /** What a new owner or an operator must know of an object. The next byte says what. */
   public static final Key ATTENTION = space(12);
 
-  /** Why the object is suspect or stopped. */
-  public static final Key RESTRICTION = ATTENTION.tag('s');
-
   /** The first of the kinds that the generations of request keys take in turn. */
   public static final Key REQUEST_KEYS = space(13);
 
   /** Is above every request key. */
   public static final Key REQUEST_KEYS_END = space(16);
+
+  /** One row, while the object is suspect or stopped. A new owner reads them all. */
+  public static final Key RESTRICTIONS = space(16);
 
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);

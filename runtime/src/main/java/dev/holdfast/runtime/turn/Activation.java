@@ -41,7 +41,7 @@ final class Activation implements Postbox {
 
   private final AtomicBoolean supervised = new AtomicBoolean();
 
-  private final ArrayDeque<Integer> unappliedTurns = new ArrayDeque<>(1);
+  private long loggedSections;
   private volatile long appliedSections;
   private long objectBytes;
   private long usedAtNanos;
@@ -133,7 +133,7 @@ final class Activation implements Postbox {
     for (Batch batch = batcher.poll(); batch != null; batch = batcher.poll()) {
       gate.add(batch);
       if (batch.section != null) {
-        unappliedTurns.add(batch.writingTurns);
+        loggedSections++;
         // From here on it counts against the room in the log.
         admission.addResultBytes(-batch.section.length);
         batch.resultBytes -= batch.section.length;
@@ -176,7 +176,7 @@ final class Activation implements Postbox {
   /** The store has one more of the object's sections. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
   void onApplied() {
-    appliedSections += unappliedTurns.remove();
+    appliedSections++;
     releaseMemoryIfIdle();
   }
 
@@ -354,7 +354,7 @@ final class Activation implements Postbox {
 
   /** Until the store has all of an object's writes, its memory is the only place to read them. */
   private boolean isSaved() {
-    return gate.isEmpty() && unappliedTurns.isEmpty();
+    return gate.isEmpty() && appliedSections == loggedSections;
   }
 
   private boolean isIdle() {

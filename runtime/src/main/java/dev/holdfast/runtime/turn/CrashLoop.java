@@ -36,7 +36,7 @@ final class CrashLoop {
   CrashLoop(Tenure tenure, Head head, long beganAtNanos) {
     this.tenure = tenure;
     this.beganAtNanos = beganAtNanos;
-    lastingEpoch = head.recordOf(Layout.RESTRICTIONS).map(Decoder::number).orElse(FIRST_EPOCH);
+    lastingEpoch = head.record(Layout.LASTING_EPOCH).map(Decoder::number).orElse(FIRST_EPOCH);
   }
 
   /** Notes that an object is being loaded, and returns how many turns to accuse beforehand. */
@@ -60,7 +60,7 @@ final class CrashLoop {
     // An idle shard writes nothing.
     if (lasting && used && lastingEpoch != tenure.epoch()) {
       lastingEpoch = tenure.epoch();
-      byte[] key = Layout.headOf(Layout.RESTRICTIONS).bytes();
+      byte[] key = Layout.LASTING_EPOCH.bytes();
       tenure.appendAtLeisure(
           new Changes().put(key, new Encoder().number(lastingEpoch).toBytes()).toBytes());
     }

@@ -52,13 +52,13 @@ final class Transactor {
 
   /** Runs the turn that has begun, in which {@code action} is done with the letter's event. */
   Result run(Letter letter, BiConsumer<Event, Turn> action) {
-    byte[] writes;
+    int writtenBytes;
     try {
-      writes = Guard.<byte @Nullable []>call(() -> apply(letter.event, action));
+      writtenBytes = Guard.call(() -> apply(letter.event, action));
     } catch (ApplicationException failure) {
       return recover(letter, failure);
     }
-    return commit(letter, writes, false);
+    return commit(letter, writtenBytes, false);
   }
 
   private Result recover(Letter letter, ApplicationException failure) {
@@ -93,20 +93,20 @@ final class Transactor {
     var copies = new Letter(new RetiredCopies(rows), Letter.Source.COMPANION, letter.beganAtNanos);
     copies.beganAtNanos = letter.beganAtNanos;
     turn.undo();
-    byte[] writes;
+    int writtenBytes;
     try {
-      writes = Guard.<byte @Nullable []>call(() -> apply(copies.event, Event::run));
+      writtenBytes = Guard.call(() -> apply(copies.event, Event::run));
     } catch (ApplicationException failure) {
       report(failure);
       return false;
     }
     // Its constructor may have read that the copies are absent.
     turn.discardInstance();
-    var _ = commit(copies, writes, false);
+    var _ = commit(copies, writtenBytes, false);
     return true;
   }
 
-  private byte @Nullable [] apply(Event event, BiConsumer<Event, Turn> action) {
+  private int apply(Event event, BiConsumer<Event, Turn> action) {
     try {
       action.accept(event, turn);
       requireNoConflict();
@@ -121,17 +121,17 @@ final class Transactor {
     return prepare();
   }
 
-  /** Does all of a commit that can fail. */
-  private byte @Nullable [] prepare() {
+  /** Does all of a commit that can fail, and returns the most that it will add to the section. */
+  private int prepare() {
     turn.companion().beforeCommit();
-    return turn.state().commit();
+    return turn.state().prepareCommit();
   }
 
-  private Result commit(Letter letter, byte @Nullable [] writes, boolean failed) {
+  private Result commit(Letter letter, int writtenBytes, boolean failed) {
     turn.leaveTrace();
     discardInstanceIfHeapRanShort();
     letter.endedAtNanos = ports.clock().nanos();
-    return batcher.commit(letter, writes, failed) ? Result.COMMITTED : Result.TOO_LATE;
+    return batcher.commit(letter, writtenBytes, failed) ? Result.COMMITTED : Result.TOO_LATE;
   }
 
   /** Nobody can tell whose fields have grown, and any instance may be built again. */
