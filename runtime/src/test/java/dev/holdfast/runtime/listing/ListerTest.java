@@ -72,7 +72,7 @@ class ListerTest {
 
   @Test
   void anObjectWhoseFirstWriteWasUndoneIsListedAfterItsNext() {
-    rig.turn("a", it -> it.items.get(it.count.next()).orElseThrow());
+    rig.turn("a", it -> it.label.set(it.items.get(it.count.next()).orElseThrow()));
     assertThat(listAll()).isEmpty();
 
     rig.turn("a", it -> it.count.next());

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -157,7 +158,7 @@ class TablesTest {
     assertThat(state.weightBytes()).isLessThan(4 << 10);
   }
 
-  private void step(Random random, int keys, TreeMap<Key, byte[]> model) {
+  private void step(Random random, int keys, SortedMap<Key, byte[]> model) {
     Key prefix = PREFIXES.get(random.nextInt(PREFIXES.size()));
     Key key = prefix.number(random.nextInt(keys)).raw(new byte[random.nextInt(3) * 4]);
     int choice = random.nextInt(4_000);
@@ -187,7 +188,7 @@ class TablesTest {
   }
 
   private List<Map.Entry<Key, byte[]>> scan(
-      Key from, Key to, int limit, TreeMap<Key, byte[]> model) {
+      Key from, Key to, int limit, SortedMap<Key, byte[]> model) {
     var rows = state.scan(from, to, limit).list();
     assertThat(describe(rows.stream()))
         .isEqualTo(describe(model.subMap(from, to).entrySet().stream().limit(limit)));
