@@ -177,6 +177,11 @@ public final class Node {
     return shards;
   }
 
+  /** Returns how many requests and messages it is carrying, or running for other nodes. */
+  public int requestsInHand() {
+    return shards.forwarder().inHandCount();
+  }
+
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();

@@ -138,6 +138,11 @@ public final class Forwarder {
     return pendingCount;
   }
 
+  /** Returns the same, and those of other nodes that this one has yet to answer. */
+  public int inHandCount() {
+    return pendingCount + responder.unansweredCount();
+  }
+
   void inquireSoon(Route route) {
     newlyInDoubt.add(route);
   }

@@ -21,6 +21,8 @@ final class Responder {
   /** By shard, the nodes that were told that this one does not serve it. */
   private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
 
+  private int unanswered;
+
   Responder(Peer self, ShardMap map, Reception reception, Forwarder forwarder, Channels channels) {
     this.self = self;
     this.map = map;
@@ -30,8 +32,11 @@ final class Responder {
   }
 
   void onRun(Peer from, Note.Run run) {
+    int fromPeer = from.equals(self) ? 0 : 1;
+    unanswered += fromPeer;
     Consumer<Outcome> answer =
         outcome -> {
+          unanswered -= fromPeer;
           if (from.equals(self) || channels.to(from.node()).peerRun() == from.run()) {
             forwarder.send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
           }
@@ -44,6 +49,11 @@ final class Responder {
     } else {
       reception.receive(run.shard(), run.errand(), answer);
     }
+  }
+
+  /** Returns how many of other nodes' errands have no outcome yet. */
+  int unansweredCount() {
+    return unanswered;
   }
 
   void onInquiry(NodeId asker, Note.Inquiry inquiry) {

@@ -3,15 +3,12 @@ package dev.holdfast.server.http;
 import java.time.Duration;
 
 /**
- * Decides how many of a server's threads are at work. A load that one thread can carry costs much
- * less there than spread over four, each of which is woken for every other request. So a steady
- * load is drawn together, and is spread again the moment that a thread is pressed. An idle server
- * stands spread out, ready for a rush. Any thread may use it.
+ * Decides how many of a server's own threads are at work. A load that one thread can carry costs
+ * much less there than spread over four, each of which is woken for every other request. So a
+ * steady load is drawn together, and is spread again the moment that a thread is pressed. An idle
+ * server stands spread out, ready for a rush. Any thread may use it.
  */
-final class Crew {
-  /** Each thread reports this often while it has work. */
-  static final long REPORT_NANOS = Duration.ofMillis(40).toNanos();
-
+final class Crew implements LoadGauge {
   private static final long REVIEW_NANOS = Duration.ofSeconds(1).toNanos();
 
   // Shares of a core. The gap between the first two keeps connections from moving to and fro.
@@ -36,11 +33,12 @@ final class Crew {
     return Math.floorMod(serial, atWork);
   }
 
-  /** A thread has used so much CPU in so much time. */
-  synchronized void report(long cpuNanos, long elapsedNanos, long nowNanos) {
-    busyNanos += cpuNanos;
-    if (cpuNanos > PRESSED * elapsedNanos) {
-      spreadOut();
+  @Override
+  public synchronized void report(Load load, long nowNanos) {
+    busyNanos += load.cpuNanos();
+    if (load.share() > PRESSED || load.outOfMemory()) {
+      pressed = true;
+      atWork = threads;
     }
     if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
       double cores = (double) busyNanos / (nowNanos - reviewedAtNanos);
@@ -52,10 +50,5 @@ final class Crew {
       busyNanos = 0;
       pressed = false;
     }
-  }
-
-  synchronized void spreadOut() {
-    pressed = true;
-    atWork = threads;
   }
 }

@@ -32,6 +32,7 @@ public final class Gateway implements Service {
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
   private final TripBudget budget;
+  private int trips;
 
   /**
    * @param node takes a request on {@code nodeLoop}, and answers it there, once
@@ -57,7 +58,14 @@ public final class Gateway implements Service {
     this.doorstep = doorstep;
     this.atlas = atlas;
     this.watchers = watchers;
-    outward = new Courier<>(httpLoop, nodeLoop, trip -> node.accept(trip.request, trip));
+    outward =
+        new Courier<>(
+            httpLoop,
+            nodeLoop,
+            trip -> {
+              nodeLoop.flushAgainIfFlushing(); // Writing an answer lets a pipelined request in.
+              node.accept(trip.request, trip);
+            });
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
   }
 
@@ -75,6 +83,11 @@ public final class Gateway implements Service {
     } else {
       authentication.add(exchange, routed);
     }
+  }
+
+  /** How many of its requests are with the node. Call it on its thread. */
+  public int requestsInHand() {
+    return trips;
   }
 
   private void dispatch(Exchange exchange, Routed routed) {
@@ -104,6 +117,7 @@ public final class Gateway implements Service {
 
   private void submit(Exchange exchange, ObjectRequest request) {
     if (budget.takeRequest(request)) {
+      trips++;
       outward.send(new Trip(exchange, request));
     } else {
       exchange.respond(Problems.OVERLOADED);
@@ -128,6 +142,7 @@ public final class Gateway implements Service {
     }
 
     void end() {
+      trips--;
       budget.giveBack(request, response);
       exchange.respond(Answer.fromOwner(response));
     }

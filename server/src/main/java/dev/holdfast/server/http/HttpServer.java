@@ -15,9 +15,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 server with keep-alive and pipelining, whose every resource has a bound. */
+/**
+ * An HTTP/1.1 server with keep-alive and pipelining, whose every resource has a bound.
+ *
+ * <p>Connections begin on the server's own threads. If it is given a loop to share, those that are
+ * in repeated use move there, for as long as that has {@linkplain LoopRoom room}.
+ */
 public final class HttpServer implements AutoCloseable {
   /** So many connections beyond the limit are told why; any more are just closed. */
   private static final int TURNED_AWAY_MAX = 64;
@@ -30,6 +37,9 @@ public final class HttpServer implements AutoCloseable {
   private static final Duration LAST_ANSWERS_PATIENCE = Duration.ofMillis(500);
 
   private final List<HttpThread> threads = new ArrayList<>();
+  private final List<HttpThread> threadsAndShared = new ArrayList<>();
+  private final @Nullable HttpThread shared;
+  private final LoopRoom room = new LoopRoom(System.nanoTime());
   private final AtomicInteger connections = new AtomicInteger();
   private final SocketBudget sockets;
   private final Tls tls;
@@ -50,12 +60,39 @@ public final class HttpServer implements AutoCloseable {
       HttpLimits limits,
       Function<Loop, Service> services)
       throws IOException {
+    this(name, address, tls, threadCount, null, limits, services);
+  }
+
+  /**
+   * Starts to listen.
+   *
+   * @param sharedLoop also gets a service, which must then never block. Its owner closes it.
+   */
+  public HttpServer(
+      String name,
+      InetSocketAddress address,
+      Tls tls,
+      int threadCount,
+      @Nullable Loop sharedLoop,
+      HttpLimits limits,
+      Function<Loop, Service> services)
+      throws IOException {
     sockets = limits.sockets();
     this.tls = tls;
     crew = new Crew(threadCount, System.nanoTime());
+    long bytesEach = limits.heldBytesMax() / (threadCount + (sharedLoop == null ? 0 : 1));
+    BiFunction<Loop, LoadGauge, HttpThread> threadOn =
+        (loop, gauge) ->
+            new HttpThread(
+                loop, limits, new MemoryBudget(bytesEach), services, gauge, this::homeOf);
     for (int i = 0; i < threadCount; i++) {
-      var budget = new MemoryBudget(limits.heldBytesMax() / threadCount);
-      threads.add(new HttpThread(new Loop(name), limits, budget, services, crew, this::homeOf));
+      threads.add(threadOn.apply(new Loop(name), crew));
+    }
+    threadsAndShared.addAll(threads);
+    shared = sharedLoop == null ? null : threadOn.apply(sharedLoop, room);
+    if (shared != null) {
+      threadsAndShared.addFirst(
+          shared); // While it drains, connections still move from it to the others.
     }
     try {
       listener = Transport.listen(threads.getFirst().loop(), address, this::accept);
@@ -81,7 +118,7 @@ public final class HttpServer implements AutoCloseable {
   public void drain(Duration patience) throws InterruptedException {
     listener.close().awaitUninterruptibly();
     if (!awaitDrained(patience)) {
-      threads.forEach(thread -> thread.loop().execute(thread::giveUp));
+      threadsAndShared.forEach(thread -> thread.loop().execute(thread::giveUp));
       awaitDrained(LAST_ANSWERS_PATIENCE);
     }
   }
@@ -104,13 +141,22 @@ public final class HttpServer implements AutoCloseable {
 
   private boolean askAllToDrain() {
     boolean drained = true;
-    for (HttpThread thread : threads) {
+    for (HttpThread thread : threadsAndShared) {
       drained &= thread.loop().ask(thread::drain).join();
     }
     return drained;
   }
 
-  private HttpThread homeOf(int serial) {
+  private HttpThread homeOf(HttpConnection connection) {
+    return shared != null
+            && connection.isEstablished()
+            && !connection.isHeldBack()
+            && !room.isFull()
+        ? shared
+        : ownThreadFor(connection.serial());
+  }
+
+  private HttpThread ownThreadFor(int serial) {
     return threads.get(crew.threadFor(serial));
   }
 
@@ -124,7 +170,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     int serial = accepted++;
-    HttpThread home = homeOf(serial);
+    HttpThread home = ownThreadFor(serial);
     connections.incrementAndGet();
     if (excess > 0) {
       findRoom(channel, serial, threads.indexOf(home), threads.size());

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +28,9 @@ final class HttpThread {
   private final Service service;
   private final Connections connections = new Connections();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
-  private final Crew crew;
-  private final IntFunction<HttpThread> homes;
+  private final LoadGauge gauge;
+  private final Function<HttpConnection, HttpThread> homes;
+  private int burstsSinceReport;
   private long reportedAtNanos = System.nanoTime();
   private long reportedCpuNanos;
   private boolean draining;
@@ -40,13 +40,14 @@ final class HttpThread {
       HttpLimits limits,
       MemoryBudget budget,
       Function<Loop, Service> services,
-      Crew crew,
-      IntFunction<HttpThread> homes) {
-    this.crew = crew;
+      LoadGauge gauge,
+      Function<HttpConnection, HttpThread> homes) {
+    this.gauge = gauge;
     this.homes = homes;
     this.loop = loop;
     this.limits = limits;
     this.budget = budget;
+    loop.execute(() -> reportedCpuNanos = THREADS.getCurrentThreadCpuTime());
     // Before the service adds a flush of its own: ours can hand it requests that had to wait.
     loop.afterEachBurst(this::flush);
     this.service = services.apply(loop);
@@ -70,24 +71,20 @@ final class HttpThread {
 
   /** Sends a connection that is at rest to the thread where it now belongs, if that is another. */
   void resettle(HttpConnection connection) {
-    HttpThread home = homes.apply(connection.serial());
-    if (home != this && !draining) {
+    HttpThread home = homes.apply(connection);
+    if (home != this && (!draining || connection.isHeldBack())) {
       // As a task, since deregistering is one too, and the socket is then seldom read in between.
       loop.execute(() -> {
         if (connections.contains(connection) && connection.isAtRest()) {
-          connection.detach(() -> send(connection, home));
+          forget(connection);
+          connection.detach(() -> home.loop.execute(() -> home.take(connection)));
         }
       });
     }
   }
 
-  private void send(HttpConnection connection, HttpThread home) {
-    if (connection.isUnused()) {
-      forget(connection);
-      home.loop.execute(() -> home.take(connection));
-    } else {
-      take(connection);
-    }
+  boolean hasTimeToRead() {
+    return gauge.hasTimeToRead(loop.burstNanos());
   }
 
   private void take(HttpConnection connection) {
@@ -165,14 +162,16 @@ final class HttpThread {
 
   private void report() {
     long now = System.nanoTime();
-    if (now - reportedAtNanos >= Crew.REPORT_NANOS) {
+    burstsSinceReport++;
+    if (now - reportedAtNanos >= LoadGauge.REPORT_NANOS) {
       long cpu = THREADS.getCurrentThreadCpuTime();
-      crew.report(cpu - reportedCpuNanos, now - reportedAtNanos, now);
+      gauge.report(
+          new LoadGauge.Load(
+              cpu - reportedCpuNanos, now - reportedAtNanos, burstsSinceReport, budget.isSpent()),
+          now);
       reportedAtNanos = now;
       reportedCpuNanos = cpu;
-      if (budget.isSpent()) {
-        crew.spreadOut(); // Each thread has a budget of its own.
-      }
+      burstsSinceReport = 0;
     }
   }
 

@@ -15,14 +15,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
  * One thread that never blocks. It works in bursts: it reads the sockets that are ready, runs what
  * was posted, and then flushes. Whatever arrives during one burst shares the next one's flush, so
- * batches grow with the load. It can be told to {@linkplain #keepPace nap}, so that they grow
- * sooner.
+ * batches grow with the load. It can be told to {@link Linger}, so that they grow sooner.
  *
  * <p>An exception that escapes from a task or a flush {@linkplain Halt halts} the process.
  */
@@ -37,7 +35,10 @@ public final class Loop implements Executor, AutoCloseable {
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
   private final SingleThreadIoEventLoop thread;
 
-  private volatile Pace pace = new Pace(0);
+  private volatile Linger linger = Linger.NONE;
+  private boolean flushing;
+  private boolean burstIsTimed;
+  private long burstBeganAtNanos;
 
   public Loop(String name) {
     this.name = name;
@@ -58,18 +59,19 @@ public final class Loop implements Executor, AutoCloseable {
             TASK_QUANTUM_MILLIS) {
           @Override
           protected int runIo() {
-            if (pace.isBrisk() && !hasTasks()) {
-              LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
-            }
+            linger.after(burstNanos());
+            burstIsTimed = false;
             int events = super.runIo();
-            pace.began(System.nanoTime());
+            burstNanos();
             return events;
           }
 
           @Override
           protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
+            flushing = true;
             runAll(flushes);
+            flushing = false;
           }
         };
   }
@@ -87,12 +89,32 @@ public final class Loop implements Executor, AutoCloseable {
     }
   }
 
+  /** What arrives while the loop lingers wakes nobody, and is taken together afterwards. */
+  public void linger(Linger wanted) {
+    linger = wanted;
+  }
+
+  /** How long work gathers for a burst at present. Any thread may ask. */
+  public long lingerNanos() {
+    return linger.nanos();
+  }
+
+  /** Whether the calling thread is this loop. */
+  public boolean isCurrent() {
+    return thread.inEventLoop();
+  }
+
   /**
-   * While {@code wanted} is brisk, the loop naps between bursts. What arrives meanwhile wakes
-   * nobody, and is taken together afterwards.
+   * How long the present burst has lasted. Netty does not tell when its wait for sockets ends, so
+   * it is counted from the burst's first such question. Call it on the loop.
    */
-  public void keepPace(Pace wanted) {
-    pace = wanted;
+  public long burstNanos() {
+    long now = System.nanoTime();
+    if (!burstIsTimed) {
+      burstIsTimed = true;
+      burstBeganAtNanos = now;
+    }
+    return now - burstBeganAtNanos;
   }
 
   /** Computes something on the loop, for a caller on another thread. */
@@ -135,6 +157,14 @@ public final class Loop implements Executor, AutoCloseable {
     thread
         .shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** One flush is about to make work for another, which may have had its turn in this burst. */
+  public void flushAgainIfFlushing() {
+    if (flushing) {
+      flushing = false;
+      execute(() -> {});
+    }
   }
 
   private List<Runnable> startTimer(long periodNanos) {

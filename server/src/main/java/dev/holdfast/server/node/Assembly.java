@@ -31,8 +31,8 @@ import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Origins;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.link.Jars;
+import dev.holdfast.server.loop.Linger;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
@@ -75,14 +75,11 @@ final class Assembly {
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
   private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
 
-  /** Under load, turns start this often, and so do appends, syncs and answers. */
-  private static final long TURN_BEAT_NANOS = Duration.ofMillis(1).toNanos() / 2;
-
   /**
-   * A request passes the loops and HTTP threads nine times, so only where cores are few, or work
-   * comes very fast, is their nap worth it.
+   * A request meets a lingering loop about six times. Where cores are few, wake-ups are dearer than
+   * that delay. See journal/threads-of-a-request.md.
    */
-  private static final long LOOP_BEAT_NANOS = Duration.ofMillis(1).toNanos() / CORES;
+  private static final long LINGER_NANOS_MAX = Duration.ofMillis(1).toNanos() / Math.min(CORES, 4);
 
   private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
 
@@ -114,8 +111,7 @@ final class Assembly {
     instruments = new Instruments(metrics);
     workers =
         new Workers(
-            TURN_THREADS, TURNS_MAX, blueprint.classLoader(), loop, new Pace(TURN_BEAT_NANOS));
-    loop.keepPace(new Pace(LOOP_BEAT_NANOS));
+            TURN_THREADS, TURNS_MAX, blueprint.classLoader(), loop::isCurrent, loop::lingerNanos);
   }
 
   Loop loop() {
@@ -182,9 +178,9 @@ final class Assembly {
   /** Returns once the node answers its peers, and says where. */
   InetSocketAddress servePeers(Engine engine, ShardMonitor shards) throws IOException {
     InetSocketAddress address = engine.links().listen(config.peer());
-    engine.start(shards).join();
+    engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.afterEachBurst(workers::flush); // After the node's own flush, which may add tasks.
+    loop.linger(new Linger(LINGER_NANOS_MAX, engine.node()::requestsInHand));
     instruments.watch(engine.links());
     return address;
   }
@@ -209,18 +205,25 @@ final class Assembly {
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     Function<Loop, Service> gateways =
         thread -> {
-          thread.keepPace(new Pace(LOOP_BEAT_NANOS));
-          return new Gateway(
-              thread,
-              loop,
-              blueprint,
-              doorstep,
-              atlas,
-              node::submit,
-              watchers::accept,
-              tripBytesMax);
+          var gateway =
+              new Gateway(
+                  thread,
+                  loop,
+                  blueprint,
+                  doorstep,
+                  atlas,
+                  node::submit,
+                  watchers::accept,
+                  tripBytesMax);
+          if (!thread.equals(loop)) {
+            thread.linger(new Linger(LINGER_NANOS_MAX, gateway::requestsInHand));
+          }
+          return gateway;
         };
-    var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
+    // An HTTP thread waits for the authenticator, which the node's loop must never do.
+    Loop shared = blueprint.doorkeeper().isEmpty() ? loop : null;
+    var http =
+        keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, shared, limits, gateways));
     instruments.watch(http);
     instruments.watch(watchers);
     return http;
@@ -281,7 +284,7 @@ final class Assembly {
     new SecureRandom().nextBytes(seed);
     var random = RandomGeneratorFactory.of("L64X256MixRandom").create(seed);
     return new RuntimePorts(
-        workers::handBack,
+        loop,
         workers,
         new SystemClock(),
         random,

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class TurnThread extends CheckedThread {
   static final long GREEDY_BYTES = HEAP_BYTES / 16;
 
-  private final Runnable beforePause;
   private volatile boolean stopped;
 
   /** The task, until it has been found greedy. */
@@ -24,12 +23,8 @@ final class TurnThread extends CheckedThread {
   private long allocatedAtStart;
   private long allocatedAtReading;
 
-  /**
-   * @param beforePause sends the loop what this thread has posted
-   */
-  TurnThread(Runnable work, String name, Runnable beforePause) {
+  TurnThread(Runnable work, String name) {
     super(work, name);
-    this.beforePause = beforePause;
   }
 
   /** Call it on this thread, before each task. */
@@ -75,11 +70,6 @@ final class TurnThread extends CheckedThread {
     }
   }
 
-  @Override
-  void beforeAwaitingReload() {
-    beforePause.run();
-  }
-
   private void check(long comingBytes) {
     untilReading = 0;
     if (stopped) {
@@ -101,7 +91,6 @@ final class TurnThread extends CheckedThread {
   private void pauseFor(TurnTask task) {
     var proceed = new CompletableFuture<Boolean>();
     task.onGreedy(() -> proceed.complete(true));
-    beforePause.run();
     proceed.completeOnTimeout(false, TurnTask.GREEDY_WAIT_NANOS_MAX, TimeUnit.NANOSECONDS).join();
   }
 }

@@ -1,7 +1,9 @@
 package dev.holdfast.server.http;
 
+import static dev.holdfast.server.http.LoadGauge.REPORT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.server.http.LoadGauge.Load;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,9 +41,9 @@ class CrewTest {
   /** Reports a share of a core for each of the four threads, whichever of them really had it. */
   private void work(int reports, double share) {
     for (int i = 0; i < reports; i++) {
-      now += Crew.REPORT_NANOS;
+      now += REPORT_NANOS;
       for (int thread = 0; thread < 4; thread++) {
-        crew.report((long) (share * Crew.REPORT_NANOS), Crew.REPORT_NANOS, now);
+        crew.report(new Load((long) (share * REPORT_NANOS), REPORT_NANOS, 1, false), now);
       }
     }
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.runtime.port.TurnTask;
-import dev.holdfast.server.loop.Pace;
 import dev.holdfast.server.process.Halt;
 import java.time.Duration;
 import java.util.Optional;
@@ -26,7 +25,7 @@ class WatchdogTest {
   private static final CountDownLatch MAY_INITIALIZE = new CountDownLatch(1);
 
   private final Workers workers =
-      new Workers(32, 64, getClass().getClassLoader(), Runnable::run, new Pace(200_000));
+      new Workers(32, 64, getClass().getClassLoader(), () -> true, () -> 0);
   private final CompletableFuture<Void> testIsOver = new CompletableFuture<>();
 
   @AfterEach

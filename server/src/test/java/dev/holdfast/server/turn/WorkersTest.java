@@ -4,33 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import dev.holdfast.server.loop.Pace;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkersTest {
-  private static final long BEAT_NANOS = 200_000;
-
-  private final Pace pace = new Pace(BEAT_NANOS);
-  private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
+  private volatile long lingerNanos;
+  private volatile boolean onLoop = true;
   private final Workers workers =
-      new Workers(2, 64, getClass().getClassLoader(), posted::add, pace);
+      new Workers(2, 64, getClass().getClassLoader(), () -> onLoop, () -> lingerNanos);
   private final CompletableFuture<Void> testIsOver = new CompletableFuture<>();
 
   @AfterEach
@@ -79,7 +71,8 @@ class WorkersTest {
   @Test
   void slowTasksGetNoMoreThreadsThanTheHeapHasRoomFor() {
     var computing = new AtomicInteger();
-    try (var few = new Workers(2, 4, getClass().getClassLoader(), posted::add, pace)) {
+    try (var few =
+        new Workers(2, 4, getClass().getClassLoader(), () -> onLoop, () -> lingerNanos)) {
       for (int i = 0; i < 20; i++) {
         few.execute(() -> {
           computing.incrementAndGet();
@@ -104,7 +97,8 @@ class WorkersTest {
   @Test
   void tasksThatWaitForSocketsAreOutgrownLongBeforeTheyAreRunaways() throws Exception {
     var waiting = new AtomicInteger();
-    try (var few = new Workers(2, 2, getClass().getClassLoader(), posted::add, pace)) {
+    try (var few =
+        new Workers(2, 2, getClass().getClassLoader(), () -> onLoop, () -> lingerNanos)) {
       var sockets = new ArrayList<DatagramSocket>();
       for (int i = 0; i < 20; i++) {
         var silent = new DatagramSocket(0, InetAddress.getLoopbackAddress());
@@ -158,36 +152,36 @@ class WorkersTest {
   }
 
   @Test
-  void whatOneTaskHandsBackReachesTheLoopInOrderAndTogether() throws Exception {
-    var slowBeat = new Pace(Duration.ofHours(1).toNanos());
-    try (var patient = new Workers(2, 64, getClass().getClassLoader(), posted::add, slowBeat)) {
-      var results = new ArrayList<Integer>();
-      patient.execute(() -> List.of(1, 2, 3).forEach(n -> patient.handBack(() -> results.add(n))));
-      patient.flush();
+  void aTaskFromAnotherThreadThanTheLoopNeedsNoFlush() throws Exception {
+    onLoop = false;
 
-      posted.take().run();
-
-      assertThat(results).containsExactly(1, 2, 3);
-    }
+    assertThat(CompletableFuture.supplyAsync(() -> "ran", workers).get()).isEqualTo("ran");
   }
 
   @Test
-  void atABriskPaceABlockedTaskKeepsBackNeitherResultsNorOtherTasks() {
+  void whileTheLoopLingersABurstOfTasksWakesOneWorker() {
+    lingerNanos = Duration.ofHours(1).toNanos();
+    var done = new Semaphore(0);
     for (int i = 0; i < 100; i++) {
-      pace.began(i);
+      workers.execute(done::release);
     }
-    var delivered = new CountDownLatch(2);
-    start(() -> {
-      workers.handBack(delivered::countDown);
-      testIsOver.join();
-    });
-    start(() -> workers.handBack(delivered::countDown));
+    workers.flush();
+    done.acquireUninterruptibly(100);
+
+    assertThat(workers.threads()).isOne();
+  }
+
+  @Test
+  void whileTheLoopLingersABlockedTaskKeepsBackNoOther() {
+    lingerNanos = 200_000;
+    var ran = new CountDownLatch(1);
+    start(testIsOver::join);
+    start(ran::countDown);
 
     await()
         .until(() -> {
           workers.flush();
-          Stream.generate(posted::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
-          return delivered.getCount() == 0;
+          return ran.getCount() == 0;
         });
   }
 

@@ -1,0 +1,45 @@
+package dev.holdfast.server.http;
+
+import static dev.holdfast.server.http.LoadGauge.REPORT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.server.http.LoadGauge.Load;
+import org.junit.jupiter.api.Test;
+
+class LoopRoomTest {
+  private static final Load SHORT_BURSTS = new Load(REPORT_NANOS, REPORT_NANOS, 400, false);
+  private static final Load LONG_BURSTS = new Load(REPORT_NANOS, REPORT_NANOS, 20, false);
+
+  private final LoopRoom room = new LoopRoom(0);
+  private long now;
+
+  @Test
+  void aLoopIsFullOnlyIfItIsBusyAndItsBurstsAreLong() {
+    assertThat(isFullAfter(SHORT_BURSTS)).isFalse();
+    assertThat(isFullAfter(new Load(REPORT_NANOS / 10, REPORT_NANOS, 1, false))).isFalse();
+    assertThat(isFullAfter(LONG_BURSTS)).isTrue();
+  }
+
+  @Test
+  void clientsStayAwayLongerFromALoopThatTheyFillAgainAtOnce() {
+    assertThat(reportsUntilRoom()).isEqualTo(25);
+    assertThat(reportsUntilRoom()).isEqualTo(50);
+
+    now += 100 * REPORT_NANOS;
+    assertThat(reportsUntilRoom()).isEqualTo(25);
+  }
+
+  private int reportsUntilRoom() {
+    int reports = 0;
+    for (Load load = LONG_BURSTS; isFullAfter(load); load = SHORT_BURSTS) {
+      reports++;
+    }
+    return reports;
+  }
+
+  private boolean isFullAfter(Load load) {
+    now += REPORT_NANOS;
+    room.report(load, now);
+    return room.isFull();
+  }
+}
