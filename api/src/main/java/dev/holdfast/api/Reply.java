@@ -52,8 +52,8 @@ public sealed interface Reply {
    * A 2xx status, with a body to send as {@code application/json} unless it is null.
    *
    * <p>The turn fails if a record's {@code getX()} or {@code isX()} differs from its component
-   * {@code x}, unless the method is marked {@code @JsonIgnore} or {@code @JsonProperty("x")}. So it
-   * does if an enum's {@code @JsonCreator} reads a constant's {@code toString()} as another value.
+   * {@code x}, unless {@code @JsonProperty("x")} marks the one to send. So it does if an enum's
+   * {@code @JsonCreator} reads a constant's {@code toString()} as another value.
    */
   record Success(int status, @Nullable Object body) implements Reply {
     public Success {

@@ -3,6 +3,7 @@ package dev.holdfast.client;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
@@ -74,7 +75,8 @@ final class AmbiguousValues extends ValueSerializerModifier {
   private static boolean isUnmarkedHelper(Method getter, RecordComponent component) {
     return !getter.getName().equals(component.getName())
         && !getter.isAnnotationPresent(JsonProperty.class)
-        && !getter.isAnnotationPresent(JsonGetter.class);
+        && !getter.isAnnotationPresent(JsonGetter.class)
+        && !getter.isAnnotationPresent(JsonUnwrapped.class);
   }
 
   private static void requireOwnConstants(Class<?> written, BeanDescription.Supplier bean) {
@@ -146,7 +148,7 @@ final class AmbiguousValues extends ValueSerializerModifier {
       if (!Objects.deepEquals(own, helpers)
           && !context.valueToTree(own).toString().equals(context.valueToTree(helpers).toString())) {
         throw new IllegalStateException(
-            "%s.%s() differs from the component %s, and would be sent in its place. Mark the method @JsonIgnore to send the component, or @JsonProperty(\"%s\") to send its result."
+            "%s.%s() differs from the component %s, and would be sent in its place. Put @JsonProperty(\"%s\") on whichever of the two should be sent."
                 .formatted(
                     record.getClass().getName(),
                     getMember().getName(),

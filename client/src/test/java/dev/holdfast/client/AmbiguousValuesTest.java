@@ -55,6 +55,25 @@ class AmbiguousValuesTest {
     }
   }
 
+  record Chosen(@JsonProperty Integer paid, @JsonProperty long cents) {
+    public boolean isPaid() {
+      return paid > 0;
+    }
+
+    public long getCents() {
+      return cents / 100;
+    }
+  }
+
+  record Place(String city) {}
+
+  record Parcel(int grams, Place to) {
+    @JsonUnwrapped(prefix = "to_")
+    public Place getTo() {
+      return to;
+    }
+  }
+
   record User(String name, String note) {
     public String getName() {
       return name;
@@ -134,6 +153,22 @@ class AmbiguousValuesTest {
   @Test
   void anAnnotationChoosesBetweenAGetterAndItsComponent() {
     assertWritten(new Marked("4111", 1250), "{'card':'****','amount':1250}");
+  }
+
+  /** {@code @JsonIgnore} would send the component too, but then drops it from what is read. */
+  @Test
+  void aRecordThatFollowsTheRefusalsAdviceIsReadBackWhole() {
+    var chosen = new Chosen(5, 1250);
+
+    assertRefused(new Bill(5), "Put @JsonProperty(\"paid\") on whichever");
+    assertWritten(chosen, "{'paid':5,'cents':1250}");
+    assertThat(Json.read(Json.write(chosen), Chosen.class)).isEqualTo(chosen);
+    assertThat(Holdfast.JSON.readValue(Json.write(chosen), Chosen.class)).isEqualTo(chosen);
+  }
+
+  @Test
+  void anUnwrappedGetterStaysUnwrapped() {
+    assertWritten(new Parcel(9, new Place("Ely")), "{'grams':9,'to_city':'Ely'}");
   }
 
   @Test
