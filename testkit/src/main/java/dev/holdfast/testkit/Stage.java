@@ -42,6 +42,7 @@ final class Stage {
   private Blueprint application;
   private Duration leapt = Duration.ZERO;
   private long keysMade;
+  private Duration serviceDistance = Service.DISTANCE;
 
   Stage(Blueprint application, long seed) {
     this.application = application;
@@ -125,14 +126,36 @@ final class Stage {
     long endMillis = now().plus(time).toEpochMilli();
     long strideMillis = time.toMillis() / STRIDES;
     while (now().toEpochMilli() < endMillis) {
+      finishAttempts(stepBefore(endMillis));
       if (agenda.isCurrent()) {
         long nowMillis = now().toEpochMilli();
         long landing = Math.min(nowMillis + strideMillis, endMillis) - BETWEEN_LEAPS.toMillis();
         leap(Math.min(landing, agenda.nextDueAfter(nowMillis)) - nowMillis);
       }
-      long leftMillis = endMillis - now().toEpochMilli();
-      scheduler.runFor(Duration.ofMillis(Math.min(leftMillis, BETWEEN_LEAPS.toMillis())).toNanos());
+      scheduler.runFor(stepBefore(endMillis).toNanos());
     }
+  }
+
+  private Duration stepBefore(long endMillis) {
+    long leftMillis = endMillis - now().toEpochMilli();
+    return Duration.ofMillis(Math.clamp(leftMillis, 0, BETWEEN_LEAPS.toMillis()));
+  }
+
+  /**
+   * To a node, a leap during an attempt is a jump of its clock, which puts the call in doubt and
+   * stops the timers that guard it. New attempts end at once meanwhile, or some might always
+   * overlap.
+   */
+  private void finishAttempts(Duration patience) {
+    serviceDistance = Duration.ZERO;
+    var _ =
+        scheduler.runUntil(
+            () ->
+                cluster.machines().stream()
+                    .flatMap(machine -> machine.node().stream())
+                    .noneMatch(NodeProcess::hasAttemptUnderWay),
+            patience.toNanos());
+    serviceDistance = Service.DISTANCE;
   }
 
   private void leap(long millis) {
@@ -165,10 +188,10 @@ final class Stage {
   private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
     Service service = service(attempt.destination().name());
     after(
-        Service.DISTANCE,
+        serviceDistance,
         () -> {
           CallTransport.Outcome outcome = service.receive(attempt);
-          after(Service.DISTANCE, () -> done.accept(outcome));
+          after(serviceDistance, () -> done.accept(outcome));
         });
   }
 }

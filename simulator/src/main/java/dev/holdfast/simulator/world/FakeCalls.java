@@ -70,6 +70,10 @@ final class FakeCalls implements CallTransport {
     return unread.isEmpty() ? 0 : now() - unread.getFirst().arrivedAt;
   }
 
+  boolean isIdle() {
+    return unreported.isEmpty();
+  }
+
   /** Called at every tick of the loop, so that a gap between two calls is a stall. */
   void tick() {
     if (hasStalledSince(tickedAt) || clockErrorMillis != machine.clockErrorMillis()) {

@@ -112,6 +112,10 @@ public final class NodeProcess {
     return loop.isPaused();
   }
 
+  public boolean hasAttemptUnderWay() {
+    return !calls.isIdle();
+  }
+
   public boolean isDead() {
     return loop.isDead();
   }
