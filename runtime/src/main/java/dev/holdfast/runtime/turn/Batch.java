@@ -48,10 +48,12 @@ final class Batch {
   }
 
   void add(Letter letter, Outputs emitted, boolean wrote, boolean failed) {
-    letters.add(letter);
+    if (letter.source != Letter.Source.BOOKKEEPING) {
+      letters.add(letter);
+      writingTurns += wrote ? 1 : 0;
+    }
     needsRound |= !wrote && !emitted.isEmpty();
     emitted.moveTo(outputs);
-    writingTurns += wrote ? 1 : 0;
     failedTurns += failed ? 1 : 0;
     queuedArrivals += letter.queues ? 1 : 0;
     busyNanos += letter.endedAtNanos - letter.beganAtNanos;

@@ -63,12 +63,25 @@ public final class Instance {
   void endTurn(BooleanSupplier changedState) {
     for (ObjectFeed<?, ?> feed : feeds) {
       feed.endTurn(changedState);
-      feed.endBatch();
     }
     if (lastWriter != null) {
       lastWriter.endTurn(changedState);
     }
     lastStep.run();
+  }
+
+  /** Returns whether a feed has published changes that it has yet to store. */
+  boolean hasUnrecordedChanges() {
+    for (ObjectFeed<?, ?> feed : feeds) {
+      if (feed.hasUnrecorded()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void recordFeeds() {
+    feeds.forEach(ObjectFeed::endBatch);
   }
 
   /** Ends the declarations. */

@@ -9,7 +9,9 @@ final class Letter {
     /** It is addressed to this activation, and its sender must hear if it is abandoned. */
     POSTBOX,
     /** It was made from the object's rows, where the next activation finds it again. */
-    COMPANION
+    COMPANION,
+    /** It only writes on behalf of other turns, and is not counted as one. */
+    BOOKKEEPING
   }
 
   final Event event;
@@ -33,6 +35,7 @@ final class Letter {
     this.event = event;
     this.source = source;
     this.postedAtNanos = postedAtNanos;
+    beganAtNanos = postedAtNanos;
     weightBytes = event instanceof Arrival arrival ? arrival.weightBytes() : 0;
     queues = event instanceof Arrival arrival && !arrival.isUrgent();
   }

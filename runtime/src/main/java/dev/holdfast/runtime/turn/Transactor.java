@@ -90,8 +90,8 @@ final class Transactor {
     if (rows.isEmpty()) {
       return false;
     }
-    var copies = new Letter(new RetiredCopies(rows), Letter.Source.COMPANION, letter.beganAtNanos);
-    copies.beganAtNanos = letter.beganAtNanos;
+    var copies =
+        new Letter(new RetiredCopies(rows), Letter.Source.BOOKKEEPING, letter.beganAtNanos);
     turn.undo();
     int writtenBytes;
     try {
