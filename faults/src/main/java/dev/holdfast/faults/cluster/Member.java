@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -161,6 +162,13 @@ public sealed class Member permits Node {
   /** Forbids further starts, or a nemesis would revive what an interrupted run has just killed. */
   synchronized void retire() {
     retired = true;
+  }
+
+  /** Makes later starts run another build of Holdfast. */
+  public synchronized void setServer(Path jar) {
+    var words = new ArrayList<>(command);
+    words.set(words.indexOf("-jar") + 1, jar.toString());
+    command = List.copyOf(words);
   }
 
   /** Adds options to later starts. A repeated option overrides the earlier one. */

@@ -2,18 +2,19 @@ package dev.holdfast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
-import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.NotNowException;
 import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.release.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +49,6 @@ public final class AdminService implements Service {
       Problems.of(503, "unavailable", "The node has lately shed load or stalled. Prefer others.");
   private static final Response NO_ANSWER =
       Problems.of(503, "unavailable", "The node or the coordinator did not answer in time.");
-  private static final Response OTHER_BUILD =
-      Problems.badRequest(
-          "This node gives backups of format %d, and the command is of another build. Run it from the nodes' build."
-              .formatted(Manifest.FORMAT));
 
   private final Loop loop;
   private final Supplier<@Nullable Desk> desk;
@@ -107,6 +104,9 @@ public final class AdminService implements Service {
         "/health/spare",
         (at, _) -> at.inspector.isPressed().thenApply(pressed -> health(readiness.get(), pressed)));
     route("GET", "/cluster", (at, _) -> at.inspector.cluster());
+    route("GET", "/releases", (at, _) -> at.inspector.rollout());
+    route("GET", "/format", (at, _) -> CompletableFuture.completedFuture(at.inspector.format()));
+    route("POST", "/finish-upgrade", (at, _) -> at.orders.finishUpgrade());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
     route("GET", SHARD, (at, it) -> at.inspector.shard(it.number(1)));
@@ -174,11 +174,18 @@ public final class AdminService implements Service {
         methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
   }
 
-  /** The command labels the backup with its own format, which it names in the body. */
+  /**
+   * The body is the newest format that the command knows. An earlier one would mislabel the rows.
+   */
   private static CompletableFuture<?> beginBackup(Desk desk, Asked asked) {
-    return asked.text().equals(Integer.toString(Manifest.FORMAT))
+    int format = desk.inspector.format();
+    return asked.text().matches("[0-9]{1,6}")
+            && new Versions(format, Manifest.FORMAT).contains(Integer.parseInt(asked.text()))
         ? desk.exports.hold(asked.name(1))
-        : CompletableFuture.completedFuture(OTHER_BUILD);
+        : CompletableFuture.completedFuture(
+            Problems.badRequest(
+                "This node gives backups of format %d, and the command is of another build. Run it from the nodes' build."
+                    .formatted(format)));
   }
 
   private static Response health(Readiness readiness, boolean pressed) {

@@ -4,6 +4,8 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.server.admin.ShardHealth.Diagnosis;
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Rollout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The answer to {@code GET /cluster}.
@@ -89,6 +92,36 @@ public record ClusterHealth(
             .filter(record -> record.lossEpoch() > 0)
             .map(ShardRecord::shard)
             .toList());
+  }
+
+  /** Replaces the advice about nodes that only seem to be down, since they run another release. */
+  ClusterHealth withMismatches(List<Rollout.Node> strangers) {
+    return new ClusterHealth(
+        nodes,
+        coordinatorUp,
+        shards,
+        underReplicatedShards,
+        unservedShards,
+        troubles.stream().map(it -> blame(it, strangers)).toList(),
+        shardsWithAcceptedLoss);
+  }
+
+  private static Trouble blame(Trouble trouble, List<Rollout.Node> strangers) {
+    List<Rollout.Node> concerned =
+        strangers.stream().filter(it -> trouble.nodes.contains(it.name())).toList();
+    if (concerned.isEmpty()) {
+      return trouble;
+    }
+    String names = concerned.stream().map(Rollout.Node::name).collect(Collectors.joining(", "));
+    return new Trouble(
+        "release_mismatch",
+        trouble.shut,
+        trouble.shards,
+        trouble.nodes,
+        "%s is running on %s, and cannot speak to this node's %s."
+            .formatted(concerned.getFirst().build(), names, Build.CURRENT),
+        "Stop every node that has the earlier release, and then start them on the later one. No"
+            + " node is lost.");
   }
 
   private static List<Node> nodes(Survey survey) {

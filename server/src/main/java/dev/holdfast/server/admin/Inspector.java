@@ -10,6 +10,8 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Rollout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,22 @@ public final class Inspector {
   CompletableFuture<Response> cluster() {
     return census
         .take()
-        .thenApply(survey -> ok(ClusterHealth.of(survey, coordinator.isConnected())));
+        .thenApply(survey -> ClusterHealth.of(survey, coordinator.isConnected()))
+        .thenCompose(this::nameMismatches)
+        .thenApply(Inspector::ok);
+  }
+
+  /** Only the coordinator knows what the nodes run, so while that is away this lists none. */
+  CompletableFuture<Rollout> rollout() {
+    return coordinator
+        .releases()
+        .rollout()
+        .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> new Rollout(format(), List.of(), List.of()));
+  }
+
+  int format() {
+    return coordinator.releases().format();
   }
 
   CompletableFuture<Roll> nodes() {
@@ -126,6 +143,21 @@ public final class Inspector {
           lookout.expect(object.shard(map), writesPerSecond, Duration.ofMinutes(minutes));
           return CompletableFuture.completedFuture(Orders.DONE);
         });
+  }
+
+  /**
+   * A node that is silent, though the coordinator hears it, may be of a release that has no link to
+   * this one.
+   */
+  private CompletableFuture<ClusterHealth> nameMismatches(ClusterHealth health) {
+    boolean inDoubt =
+        health.coordinatorUp()
+            && health.nodes().stream()
+                .anyMatch(
+                    it -> !it.up() && coordinator.directory().hasSession(new NodeId(it.name())));
+    return inDoubt
+        ? rollout().thenApply(it -> health.withMismatches(it.unableToLinkTo(Build.CURRENT)))
+        : CompletableFuture.completedFuture(health);
   }
 
   /** The node's map may lag a takeover, so it stands in only for a coordinator that is away. */

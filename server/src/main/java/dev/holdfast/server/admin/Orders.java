@@ -103,6 +103,17 @@ public final class Orders {
     return census.take().thenCompose(this::acceptLoss);
   }
 
+  CompletableFuture<Response> finishUpgrade() {
+    return coordinator
+        .releases()
+        .finishUpgrade()
+        .thenCompose(rollout ->
+            rollout
+                .obstacle()
+                .map(Orders::refuse)
+                .orElseGet(() -> CompletableFuture.completedFuture(Inspector.ok(rollout))));
+  }
+
   CompletableFuture<Response> losses() {
     return census.take().thenApply(survey -> Inspector.ok(Losses.of(survey)));
   }

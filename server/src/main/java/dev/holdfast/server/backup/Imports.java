@@ -10,6 +10,7 @@ import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,15 @@ public final class Imports {
   private final Shards shards;
   private final String backup;
   private final String cluster;
+  private final IntSupplier format;
 
   /**
    * How far a restore has got with the shards that one node owns.
    *
    * @param cluster the id of the node's cluster
    * @param backup the one that the cluster was made for, or empty
-   * @param format the latest of a backup that the node can read. Earlier builds leave it out.
+   * @param format the one that the cluster stores, and so the latest of a backup that it takes.
+   *     Earlier builds leave it out.
    * @param emptied the open shards that have lost all of its data since they were restored
    * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
    */
@@ -42,7 +45,8 @@ public final class Imports {
       List<Integer> emptied,
       List<Integer> emptiedByLastLoss) {}
 
-  public Imports(Loop loop, Shards shards, ClusterSettings settings) {
+  public Imports(Loop loop, Shards shards, ClusterSettings settings, IntSupplier format) {
+    this.format = format;
     this.loop = loop;
     this.shards = shards;
     backup = settings.backup();
@@ -54,7 +58,7 @@ public final class Imports {
         new Standing(
             cluster,
             backup,
-            Manifest.FORMAT,
+            format.getAsInt(),
             List.copyOf(shards.sealed().keySet()),
             shards.served(),
             shards.emptied(),

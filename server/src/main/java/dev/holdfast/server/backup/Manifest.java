@@ -1,5 +1,6 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.server.release.Build;
 import java.util.List;
 
 /**
@@ -20,7 +21,8 @@ public record Manifest(
     String pinned,
     String schemas,
     List<Shard> shards) {
-  public static final int FORMAT = 6;
+  /** The newest that this build reads. */
+  public static final int FORMAT = Build.CURRENT.formats().newest();
 
   /** The formats since this one have only added kinds of row. */
   static final int OLDEST_FORMAT = 2;

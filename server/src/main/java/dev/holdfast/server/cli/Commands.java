@@ -6,6 +6,7 @@ import dev.holdfast.server.cli.operate.CallsCommand;
 import dev.holdfast.server.cli.operate.DeclareLostCommand;
 import dev.holdfast.server.cli.operate.DrainCommand;
 import dev.holdfast.server.cli.operate.ExpectCommand;
+import dev.holdfast.server.cli.operate.FinishUpgradeCommand;
 import dev.holdfast.server.cli.operate.InspectCommand;
 import dev.holdfast.server.cli.operate.ParkedCommand;
 import dev.holdfast.server.cli.operate.RestoreCommand;
@@ -13,6 +14,7 @@ import dev.holdfast.server.cli.operate.ResumeCommand;
 import dev.holdfast.server.cli.operate.StatusCommand;
 import dev.holdfast.server.cli.operate.SuspendCommand;
 import dev.holdfast.server.cli.operate.TopCommand;
+import dev.holdfast.server.cli.operate.VersionCommand;
 import dev.holdfast.server.process.Logs;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,7 +61,9 @@ import picocli.CommandLine.TypeConversionException;
       DeclareLostCommand.class,
       AcceptLossCommand.class,
       BackupCommand.class,
-      RestoreCommand.class
+      RestoreCommand.class,
+      FinishUpgradeCommand.class,
+      VersionCommand.class
     })
 public final class Commands {
   @Option(

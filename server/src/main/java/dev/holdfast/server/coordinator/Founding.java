@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.placement.Copysets;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.server.release.Build;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class Founding {
     var layout = new Layout(wanted);
     layout.skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
     writes.add(SchemaRecord.create(layout, schemas));
+    writes.add(Releases.create(layout, Build.CURRENT.formats().newest()));
     try (var connection = new Connection(servers, security)) {
       ClusterSettings found =
           connection.retry(znodes -> {

@@ -15,12 +15,13 @@ import java.util.List;
  *             /start-NAME    the mark under which each node's last run began (D2)
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
+ *             /format        the stored format that is switched on
  *             /unstarted-NAME empty; until a run of the node is about to answer peers (D3)
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
  *             /restored/N    the origin of each shard that has been restored from a backup
  *             /rollback      a node's proof that this data has gone back in time (D7)
- *             /sessions/NAME ephemeral
+ *             /sessions/NAME ephemeral; the build and jar of a running node
  *             /publisher     ephemeral; the node that writes the three below
  *             /news          the latest issue: what has changed since the one before
  *             /issues/N      the last few issues, for those who have missed some
@@ -64,6 +65,10 @@ record Layout(ClusterSettings settings) {
 
   String founders() {
     return base() + "/founders";
+  }
+
+  String format() {
+    return base() + "/format";
   }
 
   String schemas() {

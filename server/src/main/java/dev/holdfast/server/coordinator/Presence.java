@@ -9,11 +9,11 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
 
 /** Shows that a node has a session, and serves as the publisher whenever that post falls to it. */
-record Presence(Layout layout, Peer self) implements Connection.Duty {
+record Presence(Layout layout, Session session) implements Connection.Duty {
   @Override
   public void run(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
     while (true) {
-      if (occupy(znodes, watch, layout.session(self.node()))
+      if (occupy(znodes, watch, layout.session(session.self().node()))
           && occupy(znodes, watch, layout.publisher())) {
         Founding.placeShards(znodes, watch, layout);
         new Publisher(znodes, layout).run(watch);
@@ -26,9 +26,10 @@ record Presence(Layout layout, Peer self) implements Connection.Duty {
   /** Tries to make an ephemeral znode this session's, and watches it either way. */
   private boolean occupy(Znodes znodes, Watch watch, String path)
       throws KeeperException, InterruptedException {
+    Peer self = session.self();
     Op create =
         Op.create(
-            path, Znodes.encode(self::write), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+            path, Znodes.encode(session::write), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
     while (true) {
       try {
         var stat = new Stat();

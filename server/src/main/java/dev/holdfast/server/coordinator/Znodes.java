@@ -102,11 +102,19 @@ record Znodes(ZooKeeper zooKeeper) {
   /** Reads many small znodes in few round trips. */
   <T> List<T> readAll(List<String> paths, Function<Decoder, T> reader)
       throws KeeperException, InterruptedException {
+    return readAll(paths, reader, /* mayBeAbsent= */ false);
+  }
+
+  private <T> List<T> readAll(List<String> paths, Function<Decoder, T> reader, boolean mayBeAbsent)
+      throws KeeperException, InterruptedException {
     var values = new ArrayList<T>(paths.size());
     for (List<Op> batch :
         paths.stream().map(Op::getData).gather(Gatherers.windowFixed(READS_PER_BATCH)).toList()) {
       for (OpResult result : zooKeeper.multi(batch)) {
         if (result instanceof OpResult.ErrorResult error) {
+          if (mayBeAbsent && error.getErr() == KeeperException.Code.NONODE.intValue()) {
+            continue;
+          }
           throw KeeperException.create(
               KeeperException.Code.get(error.getErr()), paths.get(values.size()));
         }
@@ -114,6 +122,12 @@ record Znodes(ZooKeeper zooKeeper) {
       }
     }
     return values;
+  }
+
+  /** Reads those of many small znodes that exist. */
+  <T> List<T> findAll(List<String> paths, Function<Decoder, T> reader)
+      throws KeeperException, InterruptedException {
+    return readAll(paths, reader, /* mayBeAbsent= */ true);
   }
 
   List<String> children(String path, @Nullable Watcher watcher)

@@ -10,6 +10,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.runtime.shard.RestoreRegistry;
+import dev.holdfast.server.release.Build;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -50,6 +51,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final Layout layout;
   private final ShardRecords shardRecords;
   private final Registry registry;
+  private final Releases releases;
   private final Directory directory = new Directory();
   private final Petitions petitions;
   private final Subscriber subscriber;
@@ -62,6 +64,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final List<ShardRecord> mapAtStart = new ArrayList<>();
 
   private volatile @Nullable Peer joined;
+  private volatile String jar = "";
   private volatile boolean holdsCluster = true;
 
   /** Tells a rebuild what is on a node's disk, having saved the promise that it asks for (R3). */
@@ -75,6 +78,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     layout = new Layout(connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read)));
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
+    releases = new Releases(connection, layout);
     rewinds = new RewindGuard(layout);
     guard = new RollbackGuard(layout, rewinds);
     petitions = new Petitions(connection, shardRecords, guard);
@@ -143,6 +147,15 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   public SchemaRecord schemas() {
     return new SchemaRecord(connection, layout);
+  }
+
+  public Releases releases() {
+    return releases;
+  }
+
+  /** Says which application the node runs, for operators. Call it before {@link #join}. */
+  public void nameJar(String jar) {
+    this.jar = jar;
   }
 
   public Directory directory() {
@@ -215,7 +228,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
         self.node(),
         settings().id(),
         settings().shape());
-    connection.keep(new Presence(layout, self));
+    connection.keep(new Presence(layout, new Session(self, Build.CURRENT, jar)));
     connection.keep(new NamesakeWatch(layout, self, () -> displaced.complete(null)));
     // The first news follows the placing of the last shard.
     connection.await(layout.news());

@@ -8,6 +8,7 @@ import dev.holdfast.replication.recovery.Refold;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.server.release.Build;
 import dev.holdfast.server.store.Catalog;
 import dev.holdfast.server.store.DamagedStoreException;
 import dev.holdfast.server.store.Databases;
@@ -17,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +45,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
 
+  private final Path folder;
   private final FolderLock lock;
   private final CheckedFile settings;
   private final CheckedFile promise;
@@ -56,6 +57,7 @@ public final class DataFolder implements AutoCloseable {
   private final SegmentPool segments;
   private final FileShelf shelf;
   private final RocksStore store;
+  private volatile int format;
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
 
@@ -91,7 +93,9 @@ public final class DataFolder implements AutoCloseable {
   private DataFolder(
       Path folder, FolderLock lock, Catalog catalog, Executor loop, Consumer<Throwable> stopNode)
       throws IOException {
+    this.folder = folder;
     this.lock = lock;
+    format = identity().format();
     this.loop = loop;
     this.stopNode = stopNode;
     settings = new CheckedFile(folder, SETTINGS);
@@ -126,6 +130,18 @@ public final class DataFolder implements AutoCloseable {
   /** Random, and drawn anew whenever the node has to start without its data. */
   public long disk() {
     return disk;
+  }
+
+  public int format() {
+    return format;
+  }
+
+  /** Shuts out the builds that lack a format. It blocks. */
+  public void raiseFormat(int next) throws IOException {
+    if (next > format) {
+      raiseFormat(folder, identity(), next);
+      format = next;
+    }
   }
 
   /** The id of the cluster that a folder belongs to, if it belongs to any. */
@@ -211,7 +227,7 @@ public final class DataFolder implements AutoCloseable {
     Optional<DiskIdentity> identity = readIdentity(folder);
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
-      raiseFormat(folder, identity.get());
+      raiseFormat(folder, identity.get(), Build.CURRENT.formats().oldest());
     }
     loadNativeLibrary(folder.resolve("native"));
     if (identity.isEmpty()) {
@@ -230,11 +246,16 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** An earlier build would misread what this one is about to write, so it must be shut out. */
-  private static void raiseFormat(Path folder, DiskIdentity identity) throws IOException {
-    byte[] present = identity.encode();
-    if (!Arrays.equals(Files.readAllBytes(folder.resolve(IDENTITY)), present)) {
-      Folders.publish(folder, IDENTITY, ByteBuffer.wrap(present));
+  private static void raiseFormat(Path folder, DiskIdentity found, int format) throws IOException {
+    if (found.format() < format) {
+      var raised = new DiskIdentity(found.clusterId(), found.node(), found.disk(), format);
+      Folders.publish(folder, IDENTITY, ByteBuffer.wrap(raised.encode()));
     }
+  }
+
+  private DiskIdentity identity() throws IOException {
+    return readIdentity(folder)
+        .orElseThrow(() -> new IOException(folder + " has lost its identity file"));
   }
 
   private static Optional<DiskIdentity> readIdentity(Path folder) throws IOException {

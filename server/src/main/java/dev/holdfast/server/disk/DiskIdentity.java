@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.server.disk.DataFolder.RefusedException;
+import dev.holdfast.server.release.Build;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -13,15 +14,21 @@ import java.util.zip.CRC32C;
  * Whose disk a data folder is. It is text, so that an operator can read it, and ends in a checksum,
  * so that a flipped bit is not taken for another cluster, another disk or a newer format.
  */
-record DiskIdentity(String clusterId, NodeId node, long disk) {
-  private static final String FORMAT = "holdfast data folder, format 6\n";
+record DiskIdentity(String clusterId, NodeId node, long disk, int format) {
+  private static final String HEADING = "holdfast data folder, format ";
 
-  /** Formats 2 to 6 only added kinds of record and row, so an earlier folder is read as it is. */
   private static final Pattern FIELDS =
       Pattern.compile(
-          "holdfast data folder, format [1-6]\ncluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
+          HEADING + "([1-9][0-9]{0,5})\ncluster (.*)\nnode (.*)\ndisk ([0-9a-f]{16})\n");
 
   private static final int CHECKSUM_LINE_BYTES = checksumLine(new byte[0]).length();
+
+  /**
+   * A new disk has the oldest format that this build writes, until its cluster asks for another.
+   */
+  DiskIdentity(String clusterId, NodeId node, long disk) {
+    this(clusterId, node, disk, Build.CURRENT.formats().oldest());
+  }
 
   /**
    * Empty if the bytes are damaged.
@@ -35,17 +42,21 @@ record DiskIdentity(String clusterId, NodeId node, long disk) {
       return Optional.empty();
     }
     var fields = FIELDS.matcher(text);
-    if (!fields.matches()) {
+    int newest = Build.CURRENT.formats().newest();
+    if (!fields.matches() || Integer.parseInt(fields.group(1)) > newest) {
       throw new RefusedException(
           "the data folder says \"%s\", but this version reads nothing after \"%s\""
-              .formatted(text.lines().findFirst().orElse(""), FORMAT.strip()));
+              .formatted(text.lines().findFirst().orElse(""), HEADING + newest));
     }
-    long disk = Long.parseUnsignedLong(fields.group(3), 16);
-    return Optional.of(new DiskIdentity(fields.group(1), new NodeId(fields.group(2)), disk));
+    long disk = Long.parseUnsignedLong(fields.group(4), 16);
+    return Optional.of(
+        new DiskIdentity(
+            fields.group(2), new NodeId(fields.group(3)), disk, Integer.parseInt(fields.group(1))));
   }
 
   byte[] encode() {
-    String text = FORMAT + "cluster %s\nnode %s\ndisk %016x\n".formatted(clusterId, node, disk);
+    String text =
+        HEADING + format + "\ncluster %s\nnode %s\ndisk %016x\n".formatted(clusterId, node, disk);
     return (text + checksumLine(text.getBytes(UTF_8))).getBytes(UTF_8);
   }
 

@@ -2,6 +2,8 @@ package dev.holdfast.server.link;
 
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Versions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The unit on the wire: one burst's frames under one checksum.
  *
  * <pre>
- * stream:  magic (4)  version (2)  packet ...
+ * stream:  magic (4)  oldest version (2)  newest version (2)  packet ...
  * packet:  kind (1)  body's length (4)  body's CRC32C (4)  CRC32C of those nine bytes (4)  body
  * body:    { frame's length (4)  frame } ...
  * </pre>
@@ -24,14 +26,11 @@ import org.jspecify.annotations.Nullable;
 record Packet(Kind kind, List<byte[]> frames) {
   static final int MAGIC = 0x48_46_4C_4B; // "HFLK"
 
-  /** Covers all that nodes say to each other, the frames too. Any change to that must raise it. */
-  static final short VERSION = 8;
-
   /** A packet takes no more frames once it is this large. */
   static final int FULL_BYTES = 256 << 10;
 
   static final int BODY_BYTES_MAX = FULL_BYTES + Integer.BYTES + Network.FRAME_BYTES_MAX;
-  static final int PREAMBLE_BYTES = 6;
+  static final int PREAMBLE_BYTES = 8;
 
   private static final int CHECKED_HEADER_BYTES = 9;
   private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
@@ -49,19 +48,29 @@ record Packet(Kind kind, List<byte[]> frames) {
   }
 
   static ByteBuf preamble(ByteBufAllocator allocator) {
-    return allocator.ioBuffer(PREAMBLE_BYTES).writeInt(MAGIC).writeShort(VERSION);
+    Versions own = Build.CURRENT.links();
+    return allocator
+        .ioBuffer(PREAMBLE_BYTES)
+        .writeInt(MAGIC)
+        .writeShort(own.oldest())
+        .writeShort(own.newest());
   }
 
-  static void readPreamble(ByteBuf in) {
+  /** Returns the newest version that both ends speak, which the other end works out too. */
+  static int readPreamble(ByteBuf in) {
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it does not speak Holdfast's link protocol");
     }
-    short version = in.readShort();
-    if (version != VERSION) {
-      throw new MalformedException(
-          "it speaks link version %d, not %d, and such builds cannot share a cluster"
-              .formatted(version, VERSION));
-    }
+    int oldest = in.readShort();
+    // The builds before the first release sent one version, and then a packet.
+    var theirs =
+        new Versions(oldest, Build.UNRELEASED.links().contains(oldest) ? oldest : in.readShort());
+    Versions own = Build.CURRENT.links();
+    return own.newestSharedWith(theirs)
+        .orElseThrow(() ->
+            new MalformedException(
+                "it speaks link version %s, not %s, and such builds cannot share a cluster"
+                    .formatted(theirs, own)));
   }
 
   /** Takes the next packet from {@code in}, or nothing if it has not all arrived. */

@@ -1,5 +1,7 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Rollout;
 import static dev.holdfast.replication.recovery.Trust.LOST;
 import static dev.holdfast.replication.recovery.Trust.TRUSTED;
 import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
@@ -126,6 +128,18 @@ class ClusterHealthTest {
 
     assertThat(health(1).unservedShards()).isOne();
     assertThat(trouble()).isEqualTo("waiting_for_nodes [b, c]");
+  }
+
+  @Test
+  void nodesOfAnotherReleaseAreNamedAsSuchAndNobodyIsToldToDeclareThemLost() {
+    silence("b");
+    silence("c");
+    List<Rollout.Node> old = Stream.of("b", "c").map(it -> new Rollout.Node(it, Build.UNRELEASED, "")).toList();
+
+    var trouble = health(1).withMismatches(old).troubles().getFirst();
+
+    assertThat(trouble.why()).contains("before 0.1.0", "on b, c", Build.CURRENT.toString());
+    assertThat(trouble.remedy()).doesNotContain("declare-lost");
   }
 
   @Test

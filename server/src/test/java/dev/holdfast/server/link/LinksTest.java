@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
+import dev.holdfast.server.release.Build;
 import dev.holdfast.server.security.Authority;
 import dev.holdfast.server.security.Security;
 import java.io.IOException;
@@ -306,7 +307,7 @@ class LinksTest {
     a.send("b", "before");
     b.next();
 
-    String preamble = "HFLK\0" + (char) Packet.VERSION;
+    String preamble = "HFLK" + ("\0" + (char) Build.CURRENT.links().newest()).repeat(2);
     for (String said :
         List.of("GET / HTTP/1.1\r\n\r\n", "HFLK\0\1", preamble + "x".repeat(99), "")) {
       try (var stranger = new Socket(b.address.getAddress(), b.address.getPort())) {

@@ -12,6 +12,8 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Versions;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -23,11 +25,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Ties {@link Packet#VERSION} to what is on the wire: the bytes of a sample of each replication
+ * Ties {@link Build#links} to what is on the wire: the bytes of a sample of each replication
  * message, and the fields of all else that carries requests, messages and feeds.
  */
 class WireVersionTest {
@@ -48,6 +48,7 @@ class WireVersionTest {
           "server.link.Hello",
           "server.link.Packet");
 
+  private static final Versions OWN = Build.CURRENT.links();
   private static final Peer PEER = new Peer(new NodeId("n1"), 7, 3);
 
   @Test
@@ -63,18 +64,27 @@ class WireVersionTest {
     lines.stream().sorted().forEach(line -> checksum.update(line.getBytes(UTF_8)));
 
     assertThat(Long.toHexString(checksum.getValue()))
-        .as("The wire has changed. Raise Packet.VERSION, and add this fingerprint")
+        .as("The wire has changed. Raise the newest of Build.LINKS, and add this fingerprint")
         .isEqualTo(FINGERPRINTS.getLast());
-    assertThat(Packet.VERSION).isEqualTo((short) (FINGERPRINTS.size() + 1));
+    assertThat(OWN.newest()).isEqualTo(FINGERPRINTS.size() + 1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Packet.VERSION - 1, Packet.VERSION + 1})
-  void aBuildOfAnotherVersionIsToldFromAStranger(int version) {
-    var preamble = Unpooled.buffer().writeInt(Packet.MAGIC).writeShort(version);
+  @Test
+  void aBuildOfAnotherVersionIsToldFromAStranger() {
+    for (int version : List.of(OWN.oldest() - 1, OWN.newest() + 1)) {
+      assertThatThrownBy(() -> agreeWith(version, version))
+          .hasMessageContaining("link version " + version + ", not " + OWN);
+    }
+  }
 
-    assertThatThrownBy(() -> Packet.readPreamble(preamble))
-        .hasMessageContaining("link version " + version + ", not " + Packet.VERSION);
+  @Test
+  void aLaterBuildThatAlsoSpeaksThisVersionIsSpokenToInIt() {
+    assertThat(agreeWith(OWN.newest(), OWN.newest() + 1)).isEqualTo(OWN.newest());
+  }
+
+  private static int agreeWith(int oldest, int newest) {
+    return Packet.readPreamble(
+        Unpooled.buffer().writeInt(Packet.MAGIC).writeShort(oldest).writeShort(newest));
   }
 
   private static Stream<Class<?>> kindsOf(Class<?> type) {

@@ -224,7 +224,9 @@ final class AdminPort {
 
   private static String explain(String origin, HttpResponse<byte[]> response) {
     if (Arrays.equals(response.body(), Problems.NO_ROUTE.body())) {
-      return origin + " has no such route: --admin takes the port after the clients'";
+      return origin
+          + " has no such route: --admin takes the port after the clients', and the command must be"
+          + " of the nodes' release";
     }
     return detailOf(response)
         .orElse(

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a backup: it leads every node through the steps of a {@link Cut}, and copies. */
@@ -58,6 +59,8 @@ final class Backup {
       // Only the process that pinned can be copied from, so none can change places after this.
       everywhere(node ->
           Json.read(admin.askAt(node, "GET", "/nodes"), Roll.class).requireCluster(roll.cluster()));
+      var stored = new AtomicInteger();
+      everywhere(node -> stored.accumulateAndGet(formatOf(node), Math::max));
       report.progress(
           "Pinned %d shards on %d nodes in %d ms. Copying them."
               .formatted(roll.shards(), held.size(), Duration.between(began, pinned).toMillis()));
@@ -66,7 +69,7 @@ final class Backup {
       var progress = new Progress(report, roll.shards());
       everywhere(node -> copy(node, progress));
       return new Manifest(
-          Manifest.FORMAT,
+          stored.get(),
           id,
           roll.cluster(),
           began.toString(),
@@ -76,6 +79,11 @@ final class Backup {
     } finally {
       everywhere(this::letGo);
     }
+  }
+
+  /** Until an upgrade is finished, a backup must suit the release that one may go back to. */
+  private int formatOf(Roll.Entry node) throws IOException, InterruptedException {
+    return Json.read(admin.askAt(node, "GET", "/format"), Integer.class);
   }
 
   /** It asks every node, since with the coordinator away some nodes' copies may be behind. */

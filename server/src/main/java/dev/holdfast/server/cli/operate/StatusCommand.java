@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
 import dev.holdfast.server.admin.SteadyHealth;
+import dev.holdfast.server.release.Rollout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -26,7 +27,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static final Duration HANDOVER_TIME_MAX = Duration.ofSeconds(3);
   private static final Duration CENSUS_PAUSE = Duration.ofMillis(250);
 
-  record Status(@JsonUnwrapped ClusterHealth health, Parked application) {}
+  record Status(@JsonUnwrapped ClusterHealth health, Parked application, Rollout releases) {}
 
   @Mixin AdminPort admin;
 
@@ -36,8 +37,9 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterHealth health = steadyHealth();
     Parked parked = admin.get("/parked", Parked.class);
+    Rollout rollout = admin.get("/releases", Rollout.class);
     String heldUp = ParkedText.summary(parked);
-    report.result(new Status(health, parked), StatusText.of(health) + heldUp);
+    report.result(new Status(health, parked, rollout), StatusText.of(health, rollout) + heldUp);
     if (health.unservedShards() > 0) {
       return SHUT;
     }

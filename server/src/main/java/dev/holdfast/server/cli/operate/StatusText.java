@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.joining;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.ClusterHealth.Node;
 import dev.holdfast.server.admin.ClusterHealth.Trouble;
+import dev.holdfast.server.release.Rollout;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A cluster's health, for people. */
 final class StatusText {
@@ -15,8 +18,8 @@ final class StatusText {
 
   private StatusText() {}
 
-  static String of(ClusterHealth health) {
-    var text = new StringBuilder(table(health.nodes()));
+  static String of(ClusterHealth health, Rollout rollout) {
+    var text = new StringBuilder(table(health.nodes(), rollout));
     int shut = health.unservedShards();
     int ailing = health.underReplicatedShards();
     text.append(
@@ -31,6 +34,11 @@ final class StatusText {
       text.append(
           "Starting or stopping, and so taking no clients: %s. Restart no other node yet.\n"
               .formatted(String.join(", ", health.startingOrStopping())));
+    }
+    if (rollout.sharedFormat() > rollout.format() && rollout.obstacle().isEmpty()) {
+      text.append(
+          "Every node has format %d, and the cluster still stores format %d. Once you will not roll back, run holdfast finish-upgrade.\n"
+              .formatted(rollout.sharedFormat(), rollout.format()));
     }
     if (!health.shardsWithAcceptedLoss().isEmpty()) {
       text.append(
@@ -59,11 +67,22 @@ final class StatusText {
             .formatted(shards.size(), shown, shards.size() > SHARDS_SHOWN_MAX ? " ..." : "");
   }
 
-  private static String table(List<Node> nodes) {
-    var table = new Table("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED");
-    nodes.forEach(it ->
-        table.row(
-            it.name(), it.zone(), it.up() ? "up" : "DOWN", it.state(), it.replicas(), it.owned()));
+  private static String table(List<Node> nodes, Rollout rollout) {
+    var table = new Table("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED", "RELEASE", "JAR");
+    Map<String, Rollout.Node> running =
+        rollout.nodes().stream().collect(Collectors.toMap(Rollout.Node::name, it -> it));
+    for (Node it : nodes) {
+      Rollout.Node runs = running.get(it.name());
+      table.row(
+          it.name(),
+          it.zone(),
+          it.up() ? "up" : "DOWN",
+          it.state(),
+          it.replicas(),
+          it.owned(),
+          runs == null ? "?" : runs.build().release() + " " + runs.build().commit(),
+          runs == null ? "?" : runs.jar());
+    }
     return table.toString();
   }
 

@@ -1,5 +1,6 @@
 package dev.holdfast.server.cli.operate;
 
+import dev.holdfast.server.backup.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -94,6 +95,7 @@ class BackupCommandTest {
     var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
     return switch (path) {
       case "/schemas" -> Json.write(Schemas.Encoded.of(SchemaHistory.EMPTY));
+      case "/format" -> Json.write(Manifest.FORMAT);
       case "/nodes" ->
           Json.write(
               new Roll(

@@ -64,7 +64,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @NullSource
-  @ValueSource(ints = Manifest.FORMAT - 1)
+  @ValueSource(ints = 5)
   void aNodeThatMayNotReadTheBackupsFormatIsSentNoneOfIt(Integer format) {
     nodesFormat = format;
 
