@@ -104,7 +104,14 @@ class RollingUpgradeIT {
 
   private static int formatOfBackup(Path server, Node node, Path folder) throws Exception {
     String admin = "--admin=" + node.admin().address().getAuthority();
-    var backup = new ProcessBuilder(node.command().getFirst(), "-jar", server.toString(), "backup", folder.toString(), admin);
+    var backup =
+        new ProcessBuilder(
+            node.command().getFirst(),
+            "-jar",
+            server.toString(),
+            "backup",
+            folder.toString(),
+            admin);
     assertThat(backup.inheritIO().start().waitFor()).isZero();
     return Json.integer(Json.parse(Files.readString(folder.resolve("backup.json"))), "format");
   }

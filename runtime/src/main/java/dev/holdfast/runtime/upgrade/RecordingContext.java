@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
 final class RecordingContext implements Context {
   private final String type;
   final List<Declaration> declared = new ArrayList<>();
+
+  /** The class of the requests of each kind of call, by {@code type/name}. */
+  final Map<String, Class<?>> requestTypes = new TreeMap<>();
 
   /** Why the values of some declarations cannot be stored. */
   final List<String> unstorable = new ArrayList<>();
@@ -115,6 +119,7 @@ final class RecordingContext implements Context {
       Class<Q> requestType,
       Class<A> answerType,
       BiConsumer<Q, A> handler) {
+    requestTypes.put(type + "/" + name, requestType);
     declare(
         Kind.CALLS,
         name,

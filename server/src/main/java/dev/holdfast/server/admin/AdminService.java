@@ -2,12 +2,12 @@ package dev.holdfast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.NotNowException;
 import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;

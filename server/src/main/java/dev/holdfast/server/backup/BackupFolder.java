@@ -56,6 +56,10 @@ public record BackupFolder(Path path) {
     void accept(byte[] chunk) throws IOException, InterruptedException;
   }
 
+  interface Writer {
+    void writeTo(Sink chunks) throws IOException, InterruptedException;
+  }
+
   /** Makes the folder, for its owner's eyes only. It refuses one that holds anything. */
   public void create() throws IOException {
     Folders.create(path);
@@ -71,16 +75,28 @@ public record BackupFolder(Path path) {
   /** Writes and syncs one shard's file, in place of any from an earlier attempt. */
   public Manifest.Shard write(int shard, long epochs, Source chunks)
       throws IOException, InterruptedException {
+    return writeWith(
+        shard,
+        epochs,
+        out -> {
+          for (byte[] next = chunks.next(); next != null; next = chunks.next()) {
+            out.accept(next);
+          }
+        });
+  }
+
+  Manifest.Shard writeWith(int shard, long epochs, Writer writer)
+      throws IOException, InterruptedException {
     Path file = fileOf(shard);
     MessageDigest digest = sha256();
     try (var out =
         new DataOutputStream(
             new BufferedOutputStream(
                 new DigestOutputStream(Files.newOutputStream(file), digest)))) {
-      for (byte[] chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
+      writer.writeTo(chunk -> {
         out.writeInt(chunk.length);
         out.write(chunk);
-      }
+      });
     }
     Folders.sync(file);
     return new Manifest.Shard(shard, epochs, Files.size(file), hex(digest));
@@ -100,9 +116,14 @@ public record BackupFolder(Path path) {
     if (Files.notExists(file)) {
       throw new IOException(path + " is not a finished backup: it has no " + MANIFEST);
     }
-    requireOnly(path, Set.of(MANIFEST, CHECKSUM, SHARDS));
     byte[] json = Files.readAllBytes(file);
-    if (!Arrays.equals(Files.readAllBytes(path.resolve(CHECKSUM)), checksumFileFor(json))) {
+    // Format 1 had no checksum of the manifest.
+    boolean hasChecksum =
+        Files.exists(path.resolve(CHECKSUM))
+            || !new String(json, StandardCharsets.UTF_8).startsWith("{\"format\":1,");
+    requireOnly(path, hasChecksum ? Set.of(MANIFEST, CHECKSUM, SHARDS) : Set.of(MANIFEST, SHARDS));
+    if (hasChecksum
+        && !Arrays.equals(Files.readAllBytes(path.resolve(CHECKSUM)), checksumFileFor(json))) {
       throw new DamagedBackupException(file, "its checksum is not the one in " + CHECKSUM);
     }
     Manifest manifest = Json.read(json, Manifest.class);

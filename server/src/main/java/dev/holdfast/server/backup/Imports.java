@@ -1,7 +1,6 @@
 package dev.holdfast.server.backup;
 
 import dev.holdfast.replication.Tenure;
-import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.SealedShard;
 import dev.holdfast.runtime.shard.Shards;
@@ -106,25 +105,6 @@ public final class Imports {
     if (changes.length > Tenure.ENTRY_BYTES_MAX) {
       throw new MalformedException("more than an entry may hold");
     }
-    Changes.read(
-        changes,
-        new Changes.Visitor() {
-          @Override
-          public void put(byte[] key, byte[] value) {
-            if (key.length == 0) {
-              throw new MalformedException("an empty key");
-            }
-          }
-
-          @Override
-          public void delete(byte[] key) {
-            throw new MalformedException("a backup deletes nothing");
-          }
-
-          @Override
-          public void deleteRange(byte[] from, byte[] to) {
-            delete(from);
-          }
-        });
+    Puts.forEach(changes, (_, _) -> {});
   }
 }

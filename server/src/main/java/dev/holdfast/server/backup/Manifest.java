@@ -1,7 +1,10 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.release.Build;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a backup holds. It is written last, so a folder without one is no backup.
@@ -24,8 +27,14 @@ public record Manifest(
   /** The newest that this build reads. */
   public static final int FORMAT = Build.CURRENT.formats().newest();
 
-  /** The formats since this one have only added kinds of row. */
-  static final int OLDEST_FORMAT = 2;
+  static final int OLDEST_FORMAT = 1;
+
+  /** Format 1 had no schemas. */
+  public Manifest {
+    schemas =
+        Objects.requireNonNullElse(
+            schemas, Base64.getEncoder().encodeToString(SchemaHistory.EMPTY.encode()));
+  }
 
   /**
    * One shard's file.
@@ -33,6 +42,11 @@ public record Manifest(
    * @param epochs how many the shard had been through, in that cluster and any before it
    */
   public record Shard(int shard, long epochs, long bytes, String sha256) {}
+
+  /** Whether its rows must go through {@link Format1Backup} before anything can read them. */
+  public boolean needsConverting() {
+    return format == 1;
+  }
 
   public long totalBytes() {
     return shards.stream().mapToLong(Shard::bytes).sum();

@@ -1,5 +1,6 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.server.cli.operate.ApplicationOptions;
 import dev.holdfast.server.cli.operate.RestoreCommand;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -86,7 +87,7 @@ final class ClusterCommand implements Callable<Integer> {
     }
     Path jar = application.jar();
     Map<String, String> settings = application.settings();
-    boolean demo = application.isLarkfield() && !settings.containsKey(LarkfieldDemo.PAYMENTS);
+    boolean demo = application.isLarkfield() && !settings.containsKey(ApplicationOptions.PAYMENTS);
     try (var folder = new ClusterFolder(dir)) {
       var beginning = Beginning.of(restore);
       Shape shape = shape(folder.savedShape(), beginning);
@@ -94,7 +95,8 @@ final class ClusterCommand implements Callable<Integer> {
       Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
       folder.save(shape);
       if (demo) {
-        settings.put(LarkfieldDemo.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
+        settings.put(
+            ApplicationOptions.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
       application.secretFlags().forEach(nodeOptions::add);
       Path credentials = tls ? folder.issueCredentials() : null;
@@ -108,7 +110,7 @@ final class ClusterCommand implements Callable<Integer> {
             Ports.onLoopback(URI.create(running.nodes().getFirst().admin()).getPort());
         String invitation = "";
         if (restore != null) {
-          RestoreCommand.restore(restore, admin, credentials);
+          RestoreCommand.restore(restore, application, admin, credentials);
         }
         if (!shape.backup().isEmpty() && RestoreCommand.isUnfinished(admin, credentials)) {
           invitation =

@@ -8,7 +8,6 @@ import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.server.cli.operate.Http;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -16,13 +15,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that the command line knows of the example application: where its jar is built, a stand-in
- * for its payment provider, and a show to try. A node knows none of it.
+ * All that the command line knows of the example application: a stand-in for its payment provider,
+ * and a show to try. A node knows none of it.
  */
 final class LarkfieldDemo {
-  /** The setting that names the provider. */
-  static final String PAYMENTS = "payments";
-
   /** Long enough to see a seat held before it is sold. */
   private static final Duration CHARGE_TIME = Duration.ofMillis(400);
 
@@ -32,14 +28,6 @@ final class LarkfieldDemo {
   private static final int SHOW_ATTEMPTS_MAX = 20;
 
   private LarkfieldDemo() {}
-
-  static Path jar() {
-    Path released = Recipes.serverJar().resolveSibling("examples/holdfast-larkfield.jar");
-    return Files.exists(released)
-        ? released
-        : Recipes.serverJar()
-            .resolveSibling("../../examples/larkfield/target/holdfast-larkfield.jar");
-  }
 
   /** Starts a provider that lasts as long as this process, and returns its base URL. */
   static String startProvider(int port) throws IOException {

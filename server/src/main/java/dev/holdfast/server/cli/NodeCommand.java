@@ -3,6 +3,7 @@ package dev.holdfast.server.cli;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.cli.operate.ApplicationOptions;
 import dev.holdfast.server.coordinator.Applicant;
 import dev.holdfast.server.disk.Boot;
 import dev.holdfast.server.node.NodeConfig;

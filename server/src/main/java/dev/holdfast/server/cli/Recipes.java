@@ -1,8 +1,8 @@
 package dev.holdfast.server.cli;
 
+import dev.holdfast.server.release.Installation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,15 +27,6 @@ record Recipes(
 
   private static final long REHEARSAL_CORE_SECONDS = 75;
   private static final long REHEARSAL_SECONDS_MAX = 15;
-
-  /** The jar that this code runs from. */
-  static Path serverJar() {
-    try {
-      return Path.of(Recipes.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException(e);
-    }
-  }
 
   /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
@@ -110,7 +101,7 @@ record Recipes(
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options);
-    command.addAll(List.of("-jar", serverJar().toString(), subcommand));
+    command.addAll(List.of("-jar", Installation.serverJar().toString(), subcommand));
     command.add(Configuration.IGNORE_ENVIRONMENT);
     command.addAll(List.of("--data", folder.dataOf(name).toString()));
     command.addAll(List.of("--run-dir", folder.runFolderOf(name).toString()));

@@ -1,7 +1,5 @@
 package dev.holdfast.server.admin;
 
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Rollout;
 import static dev.holdfast.replication.recovery.Trust.LOST;
 import static dev.holdfast.replication.recovery.Trust.TRUSTED;
 import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
@@ -16,6 +14,8 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.server.release.Build;
+import dev.holdfast.server.release.Rollout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,7 +134,8 @@ class ClusterHealthTest {
   void nodesOfAnotherReleaseAreNamedAsSuchAndNobodyIsToldToDeclareThemLost() {
     silence("b");
     silence("c");
-    List<Rollout.Node> old = Stream.of("b", "c").map(it -> new Rollout.Node(it, Build.UNRELEASED, "")).toList();
+    List<Rollout.Node> old =
+        Stream.of("b", "c").map(it -> new Rollout.Node(it, Build.UNRELEASED, "")).toList();
 
     var trouble = health(1).withMismatches(old).troubles().getFirst();
 

@@ -149,6 +149,11 @@ final class TestCluster implements AutoCloseable {
     return send(basePort, method, path, "", headers);
   }
 
+  HttpResponse<String> callWith(
+      String json, String method, String path, String header, String value) {
+    return send(basePort, method, path, json, "Content-Type", "application/json", header, value);
+  }
+
   HttpResponse<String> callLast(String method, String path) {
     return send(basePort + 3 * (NODES - 1), method, path, "");
   }

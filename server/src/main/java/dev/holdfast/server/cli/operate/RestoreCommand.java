@@ -21,7 +21,9 @@ import picocli.CommandLine.Parameters;
       "Fill a new cluster from a backup. The cluster must have been made with holdfast init"
           + " --restore DIR, and its nodes started. On one machine, holdfast cluster --restore DIR"
           + " does it all.",
-      "A shard serves nobody until all its data is there. If this is interrupted, run it again."
+      "A shard serves nobody until all its data is there. If this is interrupted, run it again.",
+      "A backup of format 1 does not name its records' components, so it needs the application's"
+          + " jar and settings."
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final int LOOKS_MAX = 50;
@@ -32,13 +34,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Mixin AdminPort admin;
 
+  @Mixin ApplicationOptions application;
   @Mixin Report report;
 
   /** Does what the command does, for the launcher of a local cluster. */
-  public static void restore(Path backup, InetSocketAddress adminPort, @Nullable Path tls)
+  public static void restore(
+      Path backup, ApplicationOptions application, InetSocketAddress adminPort, @Nullable Path tls)
       throws IOException, InterruptedException {
-    new Restore(adminAt(adminPort, tls), new BackupFolder(backup), new Report(), System::nanoTime)
-        .run();
+    run(adminAt(adminPort, tls), new BackupFolder(backup), application, new Report());
   }
 
   /** For the same launcher: returns whether any shard is still waiting for a restore. */
@@ -66,7 +69,15 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return new Restore(admin, new BackupFolder(dir), report, System::nanoTime).run() ? 0 : 1;
+    return run(admin, new BackupFolder(dir), application, report) ? 0 : 1;
+  }
+
+  private static boolean run(
+      AdminPort admin, BackupFolder backup, ApplicationOptions application, Report report)
+      throws IOException, InterruptedException {
+    try (var readable = ReadableBackup.of(backup, application)) {
+      return new Restore(admin, readable.folder(), report, System::nanoTime).run();
+    }
   }
 
   private static AdminPort adminAt(InetSocketAddress address, @Nullable Path tls) {

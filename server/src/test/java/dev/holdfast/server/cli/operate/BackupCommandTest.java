@@ -1,6 +1,5 @@
 package dev.holdfast.server.cli.operate;
 
-import dev.holdfast.server.backup.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -13,6 +12,7 @@ import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.Exports;
+import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

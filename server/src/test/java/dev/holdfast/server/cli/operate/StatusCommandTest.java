@@ -1,12 +1,12 @@
 package dev.holdfast.server.cli.operate;
 
-import dev.holdfast.server.release.Rollout;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
+import dev.holdfast.server.release.Rollout;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
@@ -22,9 +22,15 @@ class StatusCommandTest {
     ClusterHealth health = FakeAdminPort.health(coordinatorUp, "active", 1, 0);
     List<String> outOfMemory = heldUp ? List.of("n1") : List.of();
     var parked = new Parked(List.of(), 0, List.of(), 0, outOfMemory, List.of());
-    var answers = Map.of("/parked", parked, "/cluster", health, "/releases", new Rollout(6, List.of(), List.of()));
-    try (var port =
-        new FakeAdminPort(path -> Optional.of(answers.get(path)))) {
+    var answers =
+        Map.of(
+            "/parked",
+            parked,
+            "/cluster",
+            health,
+            "/releases",
+            new Rollout(6, List.of(), List.of()));
+    try (var port = new FakeAdminPort(path -> Optional.of(answers.get(path)))) {
       var command = new StatusCommand();
       command.admin = port.admin();
       command.report = new Report();

@@ -1,5 +1,8 @@
-package dev.holdfast.server.cli;
+package dev.holdfast.server.cli.operate;
 
+import dev.holdfast.runtime.upgrade.JarSchema;
+import dev.holdfast.server.node.ApplicationJar;
+import dev.holdfast.server.release.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +14,10 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Which application to run, and its settings. */
-final class ApplicationOptions {
+public final class ApplicationOptions {
+  /** The setting that names Larkfield's payment provider. */
+  public static final String PAYMENTS = "payments";
+
   @Option(
       names = "--app",
       paramLabel = "JAR",
@@ -34,29 +40,27 @@ final class ApplicationOptions {
   Map<String, Path> secrets = new TreeMap<>();
 
   @Option(
-      names = "--" + LarkfieldDemo.PAYMENTS,
+      names = "--" + PAYMENTS,
       paramLabel = "URL|off",
       showDefaultValue = Visibility.NEVER,
       description = "Short for --set payments=URL, which names Larkfield's payment provider.")
   @Nullable String payments;
 
-  boolean isLarkfield() {
+  public boolean isLarkfield() {
     return jar == null;
   }
 
   /** A file that is missing may yet appear, so that is no mistake in the flags. */
-  Path jar() throws IOException {
-    Path chosen = (jar == null ? LarkfieldDemo.jar() : jar).toAbsolutePath().normalize();
+  public Path jar() throws IOException {
+    Path chosen = (jar == null ? Installation.exampleJar() : jar).toAbsolutePath().normalize();
     if (!Files.isRegularFile(chosen)) {
       throw new IOException("there is no application jar at " + chosen);
     }
     return chosen;
   }
 
-  /**
-   * The settings, and the secrets among them. Only a node may ask: a launcher would pass them on.
-   */
-  Map<String, String> settingsWithSecrets() throws IOException {
+  /** The settings, and the secrets among them. A launcher must not pass these on as flags. */
+  public Map<String, String> settingsWithSecrets() throws IOException {
     Map<String, String> all = settings();
     for (var secret : secrets.entrySet()) {
       if (!Files.isReadable(secret.getValue())) {
@@ -68,17 +72,22 @@ final class ApplicationOptions {
     return all;
   }
 
+  /** Loads the jar, and returns what it declares. */
+  public JarSchema declarations() throws IOException {
+    return ApplicationJar.declarations(jar(), settingsWithSecrets());
+  }
+
   /** The flags with which another process finds the same secrets. */
-  Stream<String> secretFlags() {
+  public Stream<String> secretFlags() {
     return secrets.entrySet().stream()
         .map(it -> "--secret=" + it.getKey() + "=" + it.getValue().toAbsolutePath());
   }
 
   /** A copy, in order of key. */
-  Map<String, String> settings() {
+  public Map<String, String> settings() {
     var all = new TreeMap<>(settings);
     if (payments != null) {
-      all.put(LarkfieldDemo.PAYMENTS, payments);
+      all.put(PAYMENTS, payments);
     }
     return all;
   }
