@@ -115,7 +115,12 @@ public final class Schemas {
     return shared.merge(known).exceptionally(_ -> known).thenApply(Encoded::of);
   }
 
-  private static SchemaHistory with(JarSchema jar, SchemaHistory earlier) {
+  /**
+   * Returns the history once a jar has joined it.
+   *
+   * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
+   */
+  public static SchemaHistory with(JarSchema jar, SchemaHistory earlier) {
     SchemaHistory next = earlier.admit(jar);
     // A jar that has run may add a few notes, which must not get it refused.
     if (!earlier.has(jar.fingerprint()) && next.encode().length > SchemaRecord.BYTES_MAX) {

@@ -1,14 +1,12 @@
 package dev.holdfast.server.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.security.MessageDigest;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,11 +21,11 @@ public final class TokenGuard implements Service {
   private static final Response NO_TOKEN =
       Problems.of(401, "unauthorized", "Send the cluster's admin.token as Authorization: Bearer.");
 
-  private final byte[] token;
+  private final Predicate<String> isToken;
   private final Service guarded;
 
-  public TokenGuard(String token, Service guarded) {
-    this.token = token.getBytes(UTF_8);
+  public TokenGuard(Predicate<String> isToken, Service guarded) {
+    this.isToken = isToken;
     this.guarded = guarded;
   }
 
@@ -41,11 +39,10 @@ public final class TokenGuard implements Service {
     }
   }
 
-  /** The comparison takes as long for a near miss as for a wild one. */
   private boolean hasToken(Exchange exchange) {
     String given = exchange.header(HttpHeaderNames.AUTHORIZATION);
     return given != null
         && given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-        && MessageDigest.isEqual(token, given.substring(SCHEME.length()).getBytes(UTF_8));
+        && isToken.test(given.substring(SCHEME.length()));
   }
 }

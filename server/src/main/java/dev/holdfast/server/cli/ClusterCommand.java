@@ -1,6 +1,7 @@
 package dev.holdfast.server.cli;
 
 import dev.holdfast.server.cli.operate.ApplicationOptions;
+import dev.holdfast.server.cli.operate.ApplicationSettings;
 import dev.holdfast.server.cli.operate.RestoreCommand;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -87,7 +88,7 @@ final class ClusterCommand implements Callable<Integer> {
     }
     Path jar = application.jar();
     Map<String, String> settings = application.settings();
-    boolean demo = application.isLarkfield() && !settings.containsKey(ApplicationOptions.PAYMENTS);
+    boolean demo = application.isLarkfield() && !settings.containsKey(ApplicationSettings.PAYMENTS);
     try (var folder = new ClusterFolder(dir)) {
       var beginning = Beginning.of(restore);
       Shape shape = shape(folder.savedShape(), beginning);
@@ -96,7 +97,7 @@ final class ClusterCommand implements Callable<Integer> {
       folder.save(shape);
       if (demo) {
         settings.put(
-            ApplicationOptions.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
+            ApplicationSettings.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
       application.secretFlags().forEach(nodeOptions::add);
       Path credentials = tls ? folder.issueCredentials() : null;

@@ -3,6 +3,7 @@ package dev.holdfast.server.cli;
 import dev.holdfast.server.cli.operate.AcceptLossCommand;
 import dev.holdfast.server.cli.operate.BackupCommand;
 import dev.holdfast.server.cli.operate.CallsCommand;
+import dev.holdfast.server.cli.operate.CheckAppCommand;
 import dev.holdfast.server.cli.operate.DeclareLostCommand;
 import dev.holdfast.server.cli.operate.DrainCommand;
 import dev.holdfast.server.cli.operate.ExpectCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.TypeConversionException;
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
     subcommands = {
+      NewCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       CoordinatorCommand.class,
@@ -62,6 +64,7 @@ import picocli.CommandLine.TypeConversionException;
       AcceptLossCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      CheckAppCommand.class,
       FinishUpgradeCommand.class,
       VersionCommand.class
     })

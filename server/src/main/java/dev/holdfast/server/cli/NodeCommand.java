@@ -11,6 +11,7 @@ import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.Logs;
 import dev.holdfast.server.process.NativeLibraries;
+import dev.holdfast.server.security.SecretWatcher;
 import dev.holdfast.server.security.Security;
 import dev.holdfast.server.security.WebNames;
 import java.io.IOException;
@@ -172,7 +173,13 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeServer.start(config(), NodeCommand::closeOnSignal).awaitStopped();
+    NodeConfig config = config();
+    NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
+    if (application.hasSecrets()) {
+      new SecretWatcher(config.settings(), application::settingsWithSecrets, node::changeSettings)
+          .start();
+    }
+    node.awaitStopped();
     return 0;
   }
 

@@ -9,6 +9,7 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.RestoreRegistry;
 import dev.holdfast.server.release.Build;
 import dev.holdfast.server.security.Security;
@@ -116,6 +117,12 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     try {
       answerRebuilds(connection, reporter);
       return new ZooKeeperCoordinator(connection, loop);
+    } catch (MalformedException e) {
+      connection.close();
+      throw new IOException(
+          "the coordinator's data was written by a build that this one cannot follow (%s). Go back to that build, take a backup, and restore it into a new cluster"
+              .formatted(e.getMessage()),
+          e);
     } catch (IOException | InterruptedException | RuntimeException e) {
       connection.close();
       throw e;

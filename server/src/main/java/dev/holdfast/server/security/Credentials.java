@@ -9,6 +9,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -35,14 +36,27 @@ public record Credentials(Path folder) {
     return folder.resolve(IDENTITY);
   }
 
+  /** The admin token that commands send. */
   public String token() throws IOException {
-    Path file = secret(folder.resolve(TOKEN));
-    String token = Files.readString(file).strip();
-    if (token.length() < TOKEN_LENGTH_MIN || !token.matches("[\\w.~+/=-]+")) {
+    secret(folder.resolve(TOKEN));
+    return tokens().getFirst();
+  }
+
+  /**
+   * The admin tokens that a node accepts: one on each line, and more than one only during a
+   * rotation.
+   */
+  public List<String> tokens() throws IOException {
+    Path file = existing(folder.resolve(TOKEN));
+    List<String> tokens =
+        Files.readString(file).lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
+    if (tokens.isEmpty()
+        || !tokens.stream()
+            .allMatch(it -> it.length() >= TOKEN_LENGTH_MIN && it.matches("[\\w.~+/=-]+"))) {
       throw new IOException(
           "%s must hold %d or more random letters and digits".formatted(file, TOKEN_LENGTH_MIN));
     }
-    return token;
+    return tokens;
   }
 
   /** For a client that trusts the cluster's authority, and has no certificate of its own. */

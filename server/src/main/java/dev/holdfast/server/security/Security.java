@@ -45,7 +45,7 @@ public sealed interface Security {
   Tls peers(boolean dialled);
 
   /** What the admin port demands. */
-  Optional<String> token();
+  Optional<AdminTokens> tokens();
 
   /** Blocking sockets to a member. */
   SocketFactory sockets();
@@ -68,7 +68,7 @@ public sealed interface Security {
     }
 
     @Override
-    public Optional<String> token() {
+    public Optional<AdminTokens> tokens() {
       return Optional.empty();
     }
 
@@ -97,7 +97,7 @@ public sealed interface Security {
             "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256");
 
     private final Credentials credentials;
-    private final String token;
+    private final AdminTokens tokens;
     private final List<String> hosts;
     private final Instant expiry;
     private final SSLContext member;
@@ -110,7 +110,7 @@ public sealed interface Security {
       this.credentials = credentials;
       Identity own = credentials.identity();
       Identity shown = credentials.publicIdentityOr(own);
-      token = credentials.token();
+      tokens = new AdminTokens(credentials);
       Collection<List<?>> names = own.certificate().getSubjectAlternativeNames();
       hosts = names == null ? List.of() : names.stream().map(it -> "" + it.get(1)).toList();
       expiry = own.expiry().isBefore(shown.expiry()) ? own.expiry() : shown.expiry();
@@ -179,8 +179,8 @@ public sealed interface Security {
     }
 
     @Override
-    public Optional<String> token() {
-      return Optional.of(token);
+    public Optional<AdminTokens> tokens() {
+      return Optional.of(tokens);
     }
 
     @Override

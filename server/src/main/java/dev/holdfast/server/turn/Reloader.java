@@ -2,12 +2,14 @@ package dev.holdfast.server.turn;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Authenticator;
+import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,10 +55,15 @@ public final class Reloader implements AutoCloseable {
     Application find(ClassLoader loader) throws IOException;
   }
 
-  private record Load(ApplicationLoader loader, Application application, Blueprint blueprint) {}
+  private record Load(
+      ApplicationLoader loader,
+      Application application,
+      Blueprint blueprint,
+      Map<String, String> settings) {}
 
   private final Finder finder;
-  private final Map<String, String> settings;
+  private final AtomicReference<@Nullable Map<String, String>> nextSettings =
+      new AtomicReference<>();
   private final String digest;
   private final Blueprint first;
   private final Thread thread;
@@ -73,10 +82,9 @@ public final class Reloader implements AutoCloseable {
       Map<String, String> settings,
       String digest) {
     this.finder = finder;
-    this.settings = settings;
     this.digest = digest;
     first = Blueprint.of(application, settings, digest);
-    newest = new Load(loader, application, first);
+    newest = new Load(loader, application, first, settings);
     int overflows = Guard.overflows();
     thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
   }
@@ -84,6 +92,13 @@ public final class Reloader implements AutoCloseable {
   /** Returns the application, whose authenticator and {@link Blueprint#newest} follow reloads. */
   public Blueprint blueprint() {
     return first.withReloads(this::enterNewest, this::callerOf);
+  }
+
+  /**
+   * Reloads within a few seconds. If the application refuses the settings, it keeps its old ones.
+   */
+  public void changeSettings(Map<String, String> settings) {
+    nextSettings.set(settings);
   }
 
   @Override
@@ -123,12 +138,16 @@ public final class Reloader implements AutoCloseable {
     long overflowDueNanos = System.nanoTime();
     try {
       while (true) {
-        if (newest.loader.awaitStop(SERVICE_MIN)) {
-          tryToReload("some of its code must be stopped", LINGERING_MAX);
+        Map<String, String> changed = nextSettings.getAndSet(null);
+        if (changed != null) {
+          tryToReload("a secret has changed", LINGERING_MAX, changed);
+        } else if (newest.loader.awaitStop(SERVICE_MIN)) {
+          tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
         } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
           overflows = Guard.overflows();
           overflowDueNanos = System.nanoTime() + BETWEEN_OVERFLOW_RELOADS.toNanos();
-          tryToReload("its code has overflowed a stack", LINGERING_MAX_FOR_OVERFLOW);
+          tryToReload(
+              "its code has overflowed a stack", LINGERING_MAX_FOR_OVERFLOW, newest.settings);
         }
       }
     } catch (InterruptedException _) {
@@ -136,11 +155,12 @@ public final class Reloader implements AutoCloseable {
     }
   }
 
-  private void tryToReload(String why, int lingeringMax) throws InterruptedException {
+  private void tryToReload(String why, int lingeringMax, Map<String, String> settings)
+      throws InterruptedException {
     long beganAtNanos = System.nanoTime();
     try {
       requireFewLingering(lingeringMax);
-      replaceWith(Guard.call(this::loadAfresh));
+      replaceWith(Guard.call(() -> loadAfresh(settings)));
       long millis = Duration.ofNanos(System.nanoTime() - beganAtNanos).toMillis();
       log.warn("Reloaded the application in {} ms, because {}", millis, why);
     } catch (ApplicationException failure) {
@@ -160,7 +180,7 @@ public final class Reloader implements AutoCloseable {
     }
   }
 
-  private Load loadAfresh() {
+  private Load loadAfresh(Map<String, String> settings) {
     ApplicationLoader loader = newest.loader.successor();
     Application application;
     try {
@@ -173,7 +193,10 @@ public final class Reloader implements AutoCloseable {
       if (!outlineOf(blueprint).equals(outlineOf(first))) {
         throw new IllegalStateException("define() must declare the same each time");
       }
-      return new Load(loader, application, blueprint);
+      if (!settings.equals(newest.settings) && !urlsOf(blueprint).equals(urlsOf(first))) {
+        throw new IllegalStateException("a destination's URL changes only with a restart");
+      }
+      return new Load(loader, application, blueprint, settings);
     } catch (RuntimeException | Error failure) {
       closeInBackground(application);
       throw failure;
@@ -187,6 +210,10 @@ public final class Reloader implements AutoCloseable {
         load.router().typesByRoute(),
         load.router().feeds(),
         load.doorkeeper().isPresent());
+  }
+
+  private static List<URI> urlsOf(Blueprint load) {
+    return load.destinations().stream().map(Destination::url).toList();
   }
 
   private void replaceWith(Load fresh) {

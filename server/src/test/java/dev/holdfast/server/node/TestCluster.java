@@ -134,11 +134,15 @@ final class TestCluster implements AutoCloseable {
 
   /** Runs an operator's command that must succeed, and returns what it printed. */
   String output(String... arguments) {
+    return output(0, arguments);
+  }
+
+  String output(int exit, String... arguments) {
     PrintStream usual = System.out;
     var printed = new ByteArrayOutputStream();
     System.setOut(new PrintStream(printed, true, UTF_8));
     try {
-      assertThat(command(arguments)).isEmpty();
+      assertThat(command(arguments)).isEqualTo(exit == 0 ? "" : exit + " ");
     } finally {
       System.setOut(usual);
     }

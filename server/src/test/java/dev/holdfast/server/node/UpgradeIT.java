@@ -91,6 +91,21 @@ class UpgradeIT {
   }
 
   @Test
+  void checkAppJudgesAJarAsANodeWouldAndRecordsNothing() throws Exception {
+    String jar = folder.resolve("app").toString();
+    try (var cluster = new TestCluster(folder, First.class, "--shards=4")) {
+      String history = cluster.admin(0, "GET", "/schemas", "").body();
+
+      cluster.install(Safe.class);
+      assertThat(cluster.output("check-app", jar)).contains("would be admitted");
+      cluster.install(Unsafe.class);
+      assertThat(cluster.output(1, "check-app", jar)).contains("would be refused", RENAME);
+
+      assertThat(cluster.admin(0, "GET", "/schemas", "").body()).isEqualTo(history);
+    }
+  }
+
+  @Test
   void aJarIsRememberedAlthoughTheOnlyNodeThatRanItIsDown() throws Exception {
     String backup = folder.resolve("backup").toString();
     try (var cluster = new TestCluster(folder.resolve("a"), First.class, "--shards=4")) {

@@ -42,7 +42,8 @@ class SecurityTest {
     Path later = issue("ours", "beta");
     borrow(later, Credentials.IDENTITY);
 
-    assertThat(Security.load(own).token()).isEqualTo(Security.load(later).token());
+    assertThat(Security.load(own).credentials().token())
+        .isEqualTo(Security.load(later).credentials().token());
   }
 
   @Test
