@@ -92,13 +92,16 @@ public final class Node {
     replicator.start(ready);
   }
 
-  /** Answers a client's request exactly once, perhaps inline, wherever its object is. */
-  public void submit(ObjectRequest request, Consumer<Response> done) {
+  /**
+   * Answers a client's request exactly once, perhaps inline, wherever its object is. Returns what
+   * to run if the client gives up, so that the request is dropped unless its turn has begun.
+   */
+  public Runnable submit(ObjectRequest request, Consumer<Response> done) {
     if (request.isListing()) {
       new Lister(replicator.map(), desk::submit, done).fill(PageQuery.read(request));
-    } else {
-      desk.submit(request, done);
+      return () -> {};
     }
+    return desk.submit(request, done);
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */

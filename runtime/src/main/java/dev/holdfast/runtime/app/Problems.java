@@ -1,16 +1,28 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Error responses, in the form of RFC 9457 with a {@code code} field. */
 public final class Problems {
+
   private static final List<String> OWN_FIELDS = List.of("status", "code", "detail");
 
-  /** The request was not run. */
-  public static final Response OVERLOADED =
-      of(429, "overloaded", "The request was not run. Try again shortly.");
+  private static final List<Response> REFUSALS =
+      Stream.of(Refusal.values())
+          .map(it ->
+              of(
+                  429,
+                  "overloaded",
+                  "The request was not run. Try again shortly.",
+                  Map.of("reason", it.label())))
+          .toList();
+
+  /** The request was not run, since this node has no room for it. */
+  public static final Response OVERLOADED = overloaded(Refusal.NODE_FULL);
 
   /** The request may or may not take effect. */
   public static final Response UNAVAILABLE =
@@ -51,6 +63,11 @@ public final class Problems {
   /** Returns 400 {@code bad_request}. */
   public static Response badRequest(String detail) {
     return of(400, "bad_request", detail);
+  }
+
+  /** Returns the answer to a request that was not run. */
+  public static Response overloaded(Refusal reason) {
+    return REFUSALS.get(reason.ordinal());
   }
 
   /** Returns any problem. */

@@ -11,7 +11,7 @@ public interface ErrandEvent extends Arrival {
 
   @Override
   default void refused(Refusal reason) {
-    done().accept(Outcome.Miss.REFUSED);
+    done().accept(new Outcome.Refused(reason));
   }
 
   @Override

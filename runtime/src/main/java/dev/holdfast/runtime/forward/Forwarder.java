@@ -7,8 +7,8 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.forward.Channel.Reading;
-import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayDeque;
@@ -37,7 +37,7 @@ public final class Forwarder {
   private final Responder responder;
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
-  private final Crowds crowds = new Crowds();
+  private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
   private long attempts;
@@ -64,22 +64,22 @@ public final class Forwarder {
 
   /**
    * Carries an errand, and reports its outcome exactly once, perhaps inline. That is {@code
-   * REFUSED} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
-   * NOT_OWNER} or {@code BACKLOGGED}.
+   * Refused} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
+   * NOT_OWNER}.
+   *
+   * @return what to run if nobody waits for the outcome any more, which still comes
    */
-  public void carry(Errand errand, Consumer<Outcome> done) {
+  public Runnable carry(Errand errand, Consumer<Outcome> done) {
     int shard = errand.object().shard(map);
     long now = ports.clock().nanos();
-    Route route = routes.get(shard);
-    if (route == null) {
-      route = new Route(shard, this, map.record(shard), now);
-      routes.put(shard, route);
+    Route route = routeTo(shard, now);
+    if (!hasRoomIn(route, errand)) {
+      done.accept(new Outcome.Refused(Refusal.NODE_FULL));
+      return () -> {};
     }
-    if (!hasRoomIn(route, errand) || !(errand.isUrgent() || crowds.admit(errand.object()))) {
-      done.accept(Miss.REFUSED);
-    } else {
-      route.add(errand, done, now);
-    }
+    var invocation = new Invocation(errand, done, now);
+    route.add(invocation);
+    return () -> route.cancel(invocation);
   }
 
   /** Takes a frame whose first byte is {@link #PROTOCOL}. A malformed one has no effect. */
@@ -119,14 +119,17 @@ public final class Forwarder {
   /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
   public void tick(long nowNanos) {
     for (Route route : List.copyOf(routes.values())) {
-      route.tick(nowNanos, limits.deadlineNanos());
+      route.tick(nowNanos);
     }
     routes.values().removeIf(Route::isEmpty);
-    crowds.tick(nowNanos);
+    responder.tick(nowNanos, limits.deadlineNanos());
   }
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
+    for (int left = throttled.size(); left > 0; left--) {
+      throttled.remove().drain(nanos());
+    }
     for (int left = newlyInDoubt.size(); left > 0; left--) {
       newlyInDoubt.remove().inquireIfInDoubt();
     }
@@ -177,8 +180,12 @@ public final class Forwarder {
     return node.equals(self.node()) || network.hasRoom(node);
   }
 
-  Crowds crowds() {
-    return crowds;
+  void drainSoon(Route route) {
+    throttled.add(route);
+  }
+
+  long nanos() {
+    return ports.clock().nanos();
   }
 
   long nextAttempt() {
@@ -206,8 +213,16 @@ public final class Forwarder {
         : route.smallBytes() < leftBytes;
   }
 
+  private Route routeTo(int shard, long nowNanos) {
+    Route route = routes.get(shard);
+    if (route == null) {
+      route = new Route(shard, this, map.record(shard), limits.deadlineNanos(), nowNanos);
+      routes.put(shard, route);
+    }
+    return route;
+  }
+
   private void onRecord(ShardRecord record) {
-    crowds.forget(object -> object.shard(map) == record.shard());
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 
@@ -216,6 +231,7 @@ public final class Forwarder {
       case Note.Run run -> responder.onRun(from, run);
       case Note.Done done ->
           withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
+      case Note.Cancel cancel -> responder.onCancel(from, cancel);
       case Note.Inquiry inquiry -> responder.onInquiry(from.node(), inquiry);
       case Note.Status status -> {
         if (status.record() != null) {

@@ -16,6 +16,9 @@ sealed interface Note {
   /** The answer to {@link Run}. */
   record Done(int shard, long attempt, Outcome outcome) implements Note {}
 
+  /** Nobody waits for this attempt any more. It still gets its {@link Done}. */
+  record Cancel(int shard, long attempt) implements Note {}
+
   /** Who serves this shard? */
   record Inquiry(int shard) implements Note {}
 
@@ -36,6 +39,7 @@ sealed interface Note {
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
       case 2 -> new Inquiry(shard);
       case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);
+      case 4 -> new Cancel(shard, in.number());
       default -> throw new MalformedException("unknown kind of note");
     };
   }
@@ -45,6 +49,7 @@ sealed interface Note {
     switch (this) {
       case Run run -> run.errand.write(out.tag(0).number(run.epoch).number(run.attempt));
       case Done done -> done.outcome.write(out.tag(1).number(done.attempt));
+      case Cancel cancel -> out.tag(4).number(cancel.attempt);
       case Inquiry _ -> out.tag(2);
       case Status status -> {
         out.tag(3).number(status.servedEpoch).flag(status.record != null);

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 
 /** What became of an {@link Errand}. */
@@ -20,16 +21,15 @@ public sealed interface Outcome {
     FAILED
   }
 
+  /** It was not run, and will not be. */
+  record Refused(Refusal reason) implements Outcome {}
+
   /** The object gave no answer. Sent by position. */
   enum Miss implements Outcome {
-    /** It was not run, for want of room. */
-    REFUSED,
     /** It was not run, as the node does not serve that shard in that epoch. */
     NOT_OWNER,
     /** It may or may not take effect. */
-    UNKNOWN,
-    /** It was not run, as it might add to a full outbox or disk. Reads are still answered. */
-    BACKLOGGED
+    UNKNOWN
   }
 
   /** Reads an outcome from a peer. */
@@ -44,6 +44,7 @@ public sealed interface Outcome {
       }
       case 1 -> in.choice(Receipt.values());
       case 2 -> in.choice(Miss.values());
+      case 3 -> new Refused(in.choice(Refusal.values()));
       default -> throw new MalformedException("unknown kind of outcome");
     };
   }
@@ -54,6 +55,7 @@ public sealed interface Outcome {
       case Answered(Response response) ->
           out.tag(0).number(response.status()).bytes(response.body());
       case Receipt receipt -> out.tag(1).choice(receipt);
+      case Refused(Refusal reason) -> out.tag(3).choice(reason);
       case Miss miss -> out.tag(2).choice(miss);
     }
   }

@@ -1,12 +1,10 @@
 package dev.holdfast.runtime.forward;
 
-import java.util.function.Consumer;
-
 /** Where a {@link Responder} takes errands: the shards that this node serves. */
 public interface Reception {
   /** Returns the epoch in which this node is serving a shard, or 0 if it is not. */
   long servedEpoch(int shard);
 
   /** Runs an errand whose shard is being served, and reports its outcome once, perhaps inline. */
-  void receive(int shard, Errand errand, Consumer<Outcome> done);
+  void receive(int shard, Errand errand, Sender done);
 }

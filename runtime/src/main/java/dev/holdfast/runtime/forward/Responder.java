@@ -4,11 +4,11 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** The owner's end of forwarding: it runs errands, and says which shards this node serves. */
 final class Responder {
@@ -21,6 +21,7 @@ final class Responder {
   /** By shard, the nodes that were told that this one does not serve it. */
   private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
 
+  private final Cancellations cancellations = new Cancellations();
   private int unanswered;
 
   Responder(Peer self, ShardMap map, Reception reception, Forwarder forwarder, Channels channels) {
@@ -32,20 +33,13 @@ final class Responder {
   }
 
   void onRun(Peer from, Note.Run run) {
-    int fromPeer = from.equals(self) ? 0 : 1;
-    unanswered += fromPeer;
-    Consumer<Outcome> answer =
-        outcome -> {
-          unanswered -= fromPeer;
-          if (from.equals(self) || channels.to(from.node()).peerRun() == from.run()) {
-            forwarder.send(from.node(), new Note.Done(run.shard(), run.attempt(), outcome));
-          }
-        };
+    unanswered += from.equals(self) ? 0 : 1;
+    var answer = new Attempt(from, run.shard(), run.attempt());
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
     } else if (!forwarder.hasRoom(from.node())) {
-      answer.accept(Miss.REFUSED);
+      answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
     } else {
       reception.receive(run.shard(), run.errand(), answer);
     }
@@ -54,6 +48,14 @@ final class Responder {
   /** Returns how many of other nodes' errands have no outcome yet. */
   int unansweredCount() {
     return unanswered;
+  }
+
+  void onCancel(Peer from, Note.Cancel cancel) {
+    cancellations.add(from, cancel.shard(), cancel.attempt(), forwarder.nanos());
+  }
+
+  void tick(long nowNanos, long deadlineNanos) {
+    cancellations.expire(nowNanos, deadlineNanos);
   }
 
   void onInquiry(NodeId asker, Note.Inquiry inquiry) {
@@ -74,5 +76,32 @@ final class Responder {
 
   private Note.Status status(int shard) {
     return new Note.Status(shard, reception.servedEpoch(shard), map.record(shard));
+  }
+
+  /** It is answered unless its node has restarted meanwhile. */
+  private final class Attempt implements Sender {
+    private final Peer from;
+    private final int shard;
+    private final long number;
+
+    Attempt(Peer from, int shard, long number) {
+      this.from = from;
+      this.shard = shard;
+      this.number = number;
+    }
+
+    @Override
+    public boolean hasGone() {
+      return cancellations.contains(from, shard, number);
+    }
+
+    @Override
+    public void accept(Outcome outcome) {
+      boolean own = from.equals(self);
+      unanswered -= own ? 0 : 1;
+      if (own || channels.to(from.node()).peerRun() == from.run()) {
+        forwarder.send(from.node(), new Note.Done(shard, number, outcome));
+      }
+    }
   }
 }

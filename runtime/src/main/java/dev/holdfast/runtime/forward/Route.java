@@ -3,12 +3,15 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +30,28 @@ final class Route {
   /** Inquiries start at one a tick, and slow to this part of the time that errands have waited. */
   private static final int INQUIRIES_PER_WAIT = 20;
 
+  /** An owner may be swamped if it has so many of one object's errands, and the first is late. */
+  private static final int LATE_ATTEMPTS_MAX = 16;
+
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final int shard;
+  private final long deadlineNanos;
+  private final Throttle throttle;
   private final Forwarder forwarder;
-  private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Invocation> unsent = new ArrayDeque<>();
 
   /**
    * By attempt. Only the last attempt's answer counts: if "seat taken" were passed on from an
    * earlier one, the last could still run, and charge the buyer.
    */
-  private final SequencedMap<Long, Pending> sent = new LinkedHashMap<>();
+  private final SequencedMap<Long, Invocation> sent = new LinkedHashMap<>();
 
   private long bytes;
   private long smallBytes;
   private long epoch;
+  private long reviewedAtNanos;
+  private boolean drainsSoon;
   private long inquiredAtNanos;
   private long heardAtNanos;
   private boolean heard; // from the owner, since the last tick
@@ -47,25 +59,15 @@ final class Route {
   /** Null while in doubt. */
   private @Nullable NodeId owner;
 
-  private static final class Pending {
-    final Consumer<Outcome> done;
-    final long startedAtNanos;
-    Errand errand;
-
-    /** The last attempt may have run, or may yet. */
-    boolean outstanding;
-
-    /** So may some attempt before it. */
-    boolean repeated;
-
-    Pending(Errand errand, Consumer<Outcome> done, long startedAtNanos) {
-      this.errand = errand;
-      this.done = done;
-      this.startedAtNanos = startedAtNanos;
-    }
-  }
-
-  Route(int shard, Forwarder forwarder, @Nullable ShardRecord hint, long nowNanos) {
+  Route(
+      int shard,
+      Forwarder forwarder,
+      @Nullable ShardRecord hint,
+      long deadlineNanos,
+      long nowNanos) {
+    this.deadlineNanos = deadlineNanos;
+    throttle = new Throttle(deadlineNanos, unsent::add, this::finish);
+    reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;
     inquiredAtNanos = nowNanos;
@@ -76,31 +78,34 @@ final class Route {
     }
   }
 
-  void add(Errand errand, Consumer<Outcome> done, long nowNanos) {
-    unsent.add(new Pending(errand, done, nowNanos));
-    account(errand.weightBytes(), 1);
-    send();
+  void add(Invocation invocation) {
+    account(invocation.errand.weightBytes(), 1);
+    throttle.offer(invocation);
+    drainSoon();
+    send(invocation.startedAtNanos);
+  }
+
+  /** Spares the owner an invocation whose client has gone, if its turn has yet to begin. */
+  void cancel(Invocation invocation) {
+    invocation.cancelled = true;
+    if (owner != null && sent.containsKey(invocation.attempt)) {
+      forwarder.send(owner, new Note.Cancel(shard, invocation.attempt));
+    }
   }
 
   void onOutcome(long attempt, Outcome outcome) {
-    Pending pending = sent.get(attempt);
-    if (pending == null) {
+    Invocation invocation = sent.get(attempt);
+    if (invocation == null) {
       return;
     }
     if (outcome == Miss.NOT_OWNER || outcome == Miss.UNKNOWN) {
-      pending.outstanding = outcome == Miss.UNKNOWN;
+      invocation.outstanding = outcome == Miss.UNKNOWN;
       doubt();
     } else {
       sent.remove(attempt);
       heard = true;
-      if (outcome == Miss.REFUSED) {
-        forwarder.crowds().onRefused(pending.errand.object());
-      } else {
-        forwarder.crowds().onAnswered(pending.errand.object());
-      }
-      // "Not run" is true of this attempt, but the caller would take it to be true of all.
-      Miss refusal = pending.repeated ? Miss.UNKNOWN : Miss.REFUSED;
-      finish(pending, outcome == Miss.REFUSED || outcome == Miss.BACKLOGGED ? refusal : outcome);
+      invocation.outstanding = false;
+      end(invocation, outcome);
     }
   }
 
@@ -108,6 +113,7 @@ final class Route {
   void onClaim(long claimedEpoch) {
     if (claimedEpoch > epoch) {
       epoch = claimedEpoch;
+      throttle.lift();
       doubt();
     }
   }
@@ -122,25 +128,28 @@ final class Route {
   /** A node has said in which epoch it serves the shard, or 0 if it does not. */
   void onStatus(NodeId node, long servedEpoch) {
     if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
+      if (servedEpoch > epoch) {
+        throttle.lift();
+      }
       epoch = servedEpoch;
       owner = node;
       while (!sent.isEmpty()) {
         unsent.addFirst(sent.pollLastEntry().getValue());
       }
-      send();
+      send(forwarder.nanos());
     } else if (servedEpoch == epoch && node.equals(owner)) {
       heard = true;
     }
   }
 
-  void tick(long nowNanos, long deadlineNanos) {
+  void tick(long nowNanos) {
     if (heard) {
       heard = false;
       heardAtNanos = nowNanos;
     }
-    Pending oldest = oldest();
+    Invocation oldest = oldest();
     while (oldest != null && nowNanos - oldest.startedAtNanos >= deadlineNanos) {
-      finish(sent.isEmpty() ? unsent.remove() : sent.pollFirstEntry().getValue(), Miss.UNKNOWN);
+      giveUp(oldest);
       oldest = oldest();
     }
     if (oldest != null) {
@@ -152,18 +161,28 @@ final class Route {
           forwarder.suspectLink(shard);
         }
       }
-      send();
+      if (waitedNanos >= LATE_NANOS && nowNanos - reviewedAtNanos >= LATE_NANOS) {
+        reviewLateAttempts(nowNanos);
+      }
     }
+    drain(nowNanos);
+  }
+
+  /** Sends or ends the invocations that the throttle lets go. */
+  void drain(long nowNanos) {
+    drainsSoon = false;
+    throttle.drain(nowNanos);
+    send(nowNanos);
   }
 
   void inquireIfInDoubt() {
-    if (owner == null && !isEmpty()) {
+    if (owner == null && oldest() != null) {
       forwarder.inquire(shard);
     }
   }
 
   boolean isEmpty() {
-    return oldest() == null;
+    return oldest() == null && throttle.isIdle();
   }
 
   long bytes() {
@@ -186,7 +205,7 @@ final class Route {
         && (owner == null || (silent && sinceLastNanos >= SILENCE_NANOS / 2));
   }
 
-  private @Nullable Pending oldest() {
+  private @Nullable Invocation oldest() {
     return sent.isEmpty() ? unsent.peek() : sent.firstEntry().getValue();
   }
 
@@ -197,24 +216,67 @@ final class Route {
     }
   }
 
-  private void send() {
-    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
-      Pending pending = unsent.remove();
-      if (pending.outstanding) {
-        pending.repeated = true;
-        pending.errand = pending.errand.repeated();
-        forwarder.count(Count.RESENT_REQUESTS);
+  /** One that the throttle kept may be overdue, though those that were sent before it are not. */
+  private void reviewLateAttempts(long nowNanos) {
+    reviewedAtNanos = nowNanos;
+    var late = new HashMap<ObjectAddress, Integer>();
+    for (Invocation invocation : List.copyOf(sent.values())) {
+      ObjectAddress object = invocation.errand.object();
+      if (nowNanos - invocation.startedAtNanos >= deadlineNanos) {
+        giveUp(invocation);
+      } else if ((late.containsKey(object) || nowNanos - invocation.attemptedAtNanos >= LATE_NANOS)
+          && late.merge(object, 1, Integer::sum) == LATE_ATTEMPTS_MAX) {
+        throttle.open(object, nowNanos);
       }
-      pending.outstanding = true;
-      long attempt = forwarder.nextAttempt();
-      sent.put(attempt, pending);
-      forwarder.send(owner, new Note.Run(shard, epoch, attempt, pending.errand));
     }
   }
 
-  private void finish(Pending pending, Outcome outcome) {
-    account(-pending.errand.weightBytes(), -1);
-    pending.done.accept(outcome);
+  private void giveUp(Invocation overdue) {
+    cancel(overdue);
+    if (sent.remove(overdue.attempt) != null || unsent.remove(overdue)) {
+      end(overdue, Miss.UNKNOWN);
+    }
+  }
+
+  private void drainSoon() {
+    if (!drainsSoon && !throttle.isIdle()) {
+      drainsSoon = true;
+      forwarder.drainSoon(this);
+    }
+  }
+
+  private void send(long nowNanos) {
+    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
+      Invocation invocation = unsent.remove();
+      if (invocation.cancelled) {
+        end(invocation, new Outcome.Refused(Refusal.CANCELLED));
+        continue;
+      }
+      if (invocation.outstanding) {
+        invocation.repeated = true;
+        invocation.errand = invocation.errand.repeated();
+        forwarder.count(Count.RESENT_REQUESTS);
+      }
+      invocation.outstanding = true;
+      invocation.attempt = forwarder.nextAttempt();
+      invocation.attemptedAtNanos = nowNanos;
+      sent.put(invocation.attempt, invocation);
+      forwarder.send(owner, new Note.Run(shard, epoch, invocation.attempt, invocation.errand));
+    }
+  }
+
+  /** Finishes an invocation that has passed the throttle. */
+  private void end(Invocation invocation, Outcome outcome) {
+    throttle.onOutcome(invocation, outcome, forwarder.nanos());
+    drainSoon();
+    finish(
+        invocation,
+        outcome instanceof Outcome.Refused(var reason) ? invocation.refusal(reason) : outcome);
+  }
+
+  private void finish(Invocation invocation, Outcome outcome) {
+    account(-invocation.errand.weightBytes(), -1);
+    invocation.done.accept(outcome);
   }
 
   private void account(long byteChange, int countChange) {

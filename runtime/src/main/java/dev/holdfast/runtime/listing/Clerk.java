@@ -8,6 +8,7 @@ import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
@@ -35,7 +36,7 @@ public final class Clerk {
   /** Takes a request whose method is {@link ObjectRequest#LIST}. */
   public void ask(ObjectRequest request, Consumer<Outcome> done) {
     if (waiting.size() == WAITING_MAX) {
-      done.accept(Miss.REFUSED);
+      done.accept(new Outcome.Refused(Refusal.OVERLOADED));
     } else {
       waiting.add(new Question(request, PageQuery.read(request), host.tenure().durable(), done));
       advanced();

@@ -1,12 +1,14 @@
 package dev.holdfast.runtime.port;
 
+import java.util.Locale;
+
 /** Why a request or a message was turned away before it ran. Sent by position. */
 public enum Refusal {
   /** Its object has a standing queue, or is stuck in a turn. */
   OVERLOADED,
   /** Its object holds its whole share of the node's memory. */
   OBJECT_FULL,
-  /** Its shard holds its whole share of the node's memory. */
+  /** The node has no more memory or sockets for it, or for its shard. */
   NODE_FULL,
   /** Too much of its shard's log awaits a majority or the store. */
   LOG_FULL,
@@ -19,5 +21,14 @@ public enum Refusal {
   /** Its sender had ceased to wait for it. */
   CANCELLED,
   /** The node that took it in knew that the owner was refusing others. */
-  THROTTLED
+  THROTTLED,
+  /** The link from the owner to the node that took it in has no room for the answer. */
+  LINK_FULL,
+  /** The application's authenticator is not keeping up. */
+  AUTHENTICATOR_BUSY;
+
+  /** Returns the name that answers and metrics give it. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

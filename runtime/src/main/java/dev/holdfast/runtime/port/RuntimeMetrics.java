@@ -48,6 +48,11 @@ public interface RuntimeMetrics {
     }
   }
 
+  /** A client of this node was answered with 429. */
+  default void refused(Refusal reason) {
+    count(Count.OVERLOADED_REQUESTS);
+  }
+
   /** A turn's outputs were released, this long after the turn ended. */
   default void gateWait(long nanos) {}
 

@@ -25,21 +25,24 @@ public final class FrontDesk {
     keyPrefix = Long.toUnsignedString(ports.random().nextLong(), Character.MAX_RADIX) + "\n";
   }
 
-  /** Answers a request exactly once, perhaps inline. */
-  public void submit(ObjectRequest request, Consumer<Response> done) {
+  /** Answers a request exactly once, perhaps inline. Returns what to run if its client gives up. */
+  public Runnable submit(ObjectRequest request, Consumer<Response> done) {
     ObjectRequest keyed =
         request.readOnly() || request.idempotencyKey() != null
             ? request
             : request.withKey(keyPrefix + Long.toString(++keysMade, Character.MAX_RADIX), false);
-    forwarder.carry(new Errand.Request(keyed), outcome -> done.accept(responseTo(outcome)));
+    return forwarder.carry(new Errand.Request(keyed), outcome -> done.accept(responseTo(outcome)));
   }
 
   private Response responseTo(Outcome outcome) {
     if (outcome instanceof Outcome.Answered answered) {
       return answered.response();
     }
-    boolean neverRuns = outcome == Outcome.Miss.REFUSED;
-    ports.metrics().count(neverRuns ? Count.OVERLOADED_REQUESTS : Count.UNAVAILABLE_REQUESTS);
-    return neverRuns ? Problems.OVERLOADED : Problems.UNAVAILABLE;
+    if (outcome instanceof Outcome.Refused(var reason)) {
+      ports.metrics().refused(reason);
+      return Problems.overloaded(reason);
+    }
+    ports.metrics().count(Count.UNAVAILABLE_REQUESTS);
+    return Problems.UNAVAILABLE;
   }
 }

@@ -12,8 +12,8 @@ import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
-import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Reception;
+import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.migration.Migration;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
@@ -95,7 +95,7 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   @Override
-  public void receive(int shard, Errand errand, Consumer<Outcome> done) {
+  public void receive(int shard, Errand errand, Sender done) {
     Objects.requireNonNull(serving(shard)).receive(errand, done);
   }
 

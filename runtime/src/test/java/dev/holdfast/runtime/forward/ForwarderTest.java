@@ -163,6 +163,47 @@ class ForwarderTest {
   }
 
   @Test
+  void aRequestWhoseClientGivesUpBeforeItsTurnIsNotRun() {
+    for (var door : List.of(rig.a, rig.outsider)) {
+      Answer answer = door.submit(increment);
+      answer.giveUp.run();
+      rig.settle();
+
+      assertThat(answer.status).isEqualTo(429);
+      assertThat(rig.a.send(count).body).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aRequestThatMayHaveRunIsNotRefusedThoughItsClientGivesUp() {
+    rig.intercept = frame -> frame.from() == rig.a;
+    Answer answer = rig.outsider.send(increment);
+    answer.giveUp.run();
+    rig.takeOver(rig.b);
+    rig.passMillis(150);
+
+    assertThat(answer.status).isEqualTo(503);
+    assertThat(rig.b.send(count).body).isEqualTo("1");
+  }
+
+  @Test
+  void aCrowdForAnOwnerThatAnswersNothingWaitsWhereItCameInAndIsThenServedInOrder() {
+    rig.log.syncs = false;
+    var answers = new ArrayList<Answer>();
+    for (int tick = 0; tick < 100; tick++) {
+      IntStream.range(0, 10).forEach(_ -> answers.add(rig.outsider.submit(increment)));
+      rig.passMillis(10);
+    }
+    assertThat(rig.a.shards.forwarder().inHandCount()).isLessThan(300);
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+    assertThat(answers)
+        .extracting(answer -> answer.body)
+        .isEqualTo(IntStream.rangeClosed(1, 1000).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
   void aRestartedNodeIgnoresTheAnswersMeantForItsLastRun() {
     rig.log.syncs = false;
     rig.outsider.send(increment);

@@ -149,6 +149,7 @@ public final class Rig implements Clock {
   public static final class Answer {
     public int status;
     public String body;
+    public Runnable giveUp;
 
     void accept(Response response) {
       if (status != 0) {
@@ -505,7 +506,7 @@ public final class Rig implements Clock {
     /** Submits a request, and runs nothing yet. */
     public Answer submit(ObjectRequest request) {
       var answer = new Answer();
-      desk.submit(request, answer::accept);
+      answer.giveUp = desk.submit(request, answer::accept);
       return answer;
     }
 

@@ -3,6 +3,7 @@ package dev.holdfast.server.http;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
 import java.time.Duration;
@@ -66,7 +67,7 @@ final class Authentication {
   private void refuseOverdue() {
     long now = System.nanoTime();
     while (!waiting.isEmpty() && now - waiting.element().arrivedAtNanos >= WAIT_NANOS_MAX) {
-      waiting.remove().exchange.respond(Problems.OVERLOADED);
+      waiting.remove().exchange.respond(Problems.overloaded(Refusal.AUTHENTICATOR_BUSY));
     }
   }
 

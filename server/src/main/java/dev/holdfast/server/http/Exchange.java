@@ -29,6 +29,7 @@ public final class Exchange {
   private byte[] body;
   private @Nullable Answer answer;
   private @Nullable String signer;
+  private @Nullable Runnable onClientClosed;
   private @Nullable Consumer<Channel> successor;
 
   Exchange(HttpConnection connection, HttpRequest head, byte[] body, int weightBytes) {
@@ -99,12 +100,26 @@ public final class Exchange {
     }
   }
 
+  /** Runs {@code action} if the client closes its connection, or half of it, before the answer. */
+  void whenClientCloses(Runnable action) {
+    onClientClosed = action;
+  }
+
+  void clientClosed() {
+    Runnable action = onClientClosed;
+    onClientClosed = null;
+    if (action != null && answer == null) {
+      action.run();
+    }
+  }
+
   boolean isAbandoned() {
     return connection == null;
   }
 
   /** The service may keep this for seconds after its client has gone and its charge has ended. */
   void abandon() {
+    clientClosed();
     connection = null;
     head = NO_HEAD;
     body = RequestReader.NO_BODY;

@@ -10,8 +10,10 @@ import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,13 @@ public final class Gateway implements Service {
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
+  /**
+   * A client that closes sooner has not given up. It sends without waiting, or has closed only its
+   * half of the connection, which looks the same from here.
+   */
+  private static final long GIVING_UP_NANOS_MIN = Duration.ofMillis(250).toNanos();
+
+  private final Loop nodeLoop;
   private final Router router;
   private final @Nullable Authentication authentication;
   private final Doorstep doorstep;
@@ -35,7 +44,8 @@ public final class Gateway implements Service {
   private int trips;
 
   /**
-   * @param node takes a request on {@code nodeLoop}, and answers it there, once
+   * @param node takes a request on {@code nodeLoop}, and answers it there, once. It returns what to
+   *     run there if the client gives up.
    * @param watchers answers or upgrades a request to watch a feed
    * @param tripBytesMax for the requests that are with the node, and half as much for their answers
    */
@@ -45,9 +55,10 @@ public final class Gateway implements Service {
       Blueprint application,
       Doorstep doorstep,
       Atlas atlas,
-      BiConsumer<ObjectRequest, Consumer<Response>> node,
+      BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
       BiConsumer<Exchange, Routed.ToFeed> watchers,
       long tripBytesMax) {
+    this.nodeLoop = nodeLoop;
     budget = new TripBudget(tripBytesMax);
     router = application.router();
     authentication =
@@ -64,7 +75,7 @@ public final class Gateway implements Service {
             nodeLoop,
             trip -> {
               nodeLoop.flushAgainIfFlushing(); // Writing an answer lets a pipelined request in.
-              node.accept(trip.request, trip);
+              trip.cancel = node.apply(trip.request, trip);
             });
     homeward = new Courier<>(nodeLoop, httpLoop, Trip::end);
   }
@@ -118,7 +129,9 @@ public final class Gateway implements Service {
   private void submit(Exchange exchange, ObjectRequest request) {
     if (budget.takeRequest(request)) {
       trips++;
-      outward.send(new Trip(exchange, request));
+      var trip = new Trip(exchange, request);
+      exchange.whenClientCloses(trip::onClientClosed);
+      outward.send(trip);
     } else {
       exchange.respond(Problems.OVERLOADED);
     }
@@ -128,6 +141,8 @@ public final class Gateway implements Service {
   private final class Trip implements Consumer<Response> {
     private final Exchange exchange;
     private final ObjectRequest request;
+    private final long beganAtNanos = System.nanoTime();
+    private Runnable cancel = () -> {};
     private Response response = Problems.UNAVAILABLE;
 
     Trip(Exchange exchange, ObjectRequest request) {
@@ -139,6 +154,12 @@ public final class Gateway implements Service {
     public void accept(Response given) {
       response = budget.takeResponse(given) ? given : Problems.UNAVAILABLE;
       homeward.send(this);
+    }
+
+    void onClientClosed() {
+      if (System.nanoTime() - beganAtNanos >= GIVING_UP_NANOS_MIN) {
+        nodeLoop.execute(() -> cancel.run());
+      }
     }
 
     void end() {

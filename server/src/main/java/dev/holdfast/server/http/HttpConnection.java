@@ -282,6 +282,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      line.clientClosed();
       readNoMore();
       if (finished) {
         hangUp();

@@ -78,6 +78,13 @@ final class Line {
     }
   }
 
+  /** The client has ended its stream, and may or may not still be reading. */
+  void clientClosed() {
+    for (Exchange each = first; each != null; each = each.next) {
+      each.clientClosed();
+    }
+  }
+
   /** Empties the line, since its client has gone. */
   void abandon() {
     while (first != null) {

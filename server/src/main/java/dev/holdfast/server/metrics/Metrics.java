@@ -1,5 +1,6 @@
 package dev.holdfast.server.metrics;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -32,6 +33,7 @@ public final class Metrics implements RuntimeMetrics {
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+  private final AtomicLongArray refusals = new AtomicLongArray(Refusal.values().length);
   private final WaitHistogram gateWait =
       new WaitHistogram(
           PREFIX + "gate_wait_seconds", "From the end of a turn to the release of its outputs.");
@@ -61,6 +63,14 @@ public final class Metrics implements RuntimeMetrics {
     process.accept(registry);
     registry.register(gateWait);
     registry.register(queueWait);
+    CounterWithCallback.builder()
+        .name(PREFIX + "refusals_total")
+        .help("The overloaded requests, by the reason that their answers gave.")
+        .labelNames("reason")
+        .callback(sink ->
+            Stream.of(Refusal.values())
+                .forEach(it -> sink.call((double) refusals.get(it.ordinal()), it.label())))
+        .register(registry);
     for (Count count : Count.values()) {
       String name = count.name().toLowerCase(Locale.ROOT);
       String help = "The runtime's count of " + name.replace('_', ' ') + ".";
@@ -115,6 +125,12 @@ public final class Metrics implements RuntimeMetrics {
   @Override
   public void count(Count what, int times) {
     counts.setOpaque(what.ordinal(), counts.getPlain(what.ordinal()) + times);
+  }
+
+  @Override
+  public void refused(Refusal reason) {
+    RuntimeMetrics.super.refused(reason);
+    refusals.incrementAndGet(reason.ordinal());
   }
 
   @Override

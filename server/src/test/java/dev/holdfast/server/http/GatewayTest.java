@@ -2,12 +2,15 @@ package dev.holdfast.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.admin.BrowserGuard;
 import dev.holdfast.server.loop.Loop;
@@ -16,6 +19,7 @@ import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.security.WebNames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +37,14 @@ class GatewayTest {
   private final AtomicInteger reached = new AtomicInteger();
   private boolean authenticates;
   private boolean encrypted;
+  private boolean givesUp;
+
+  @Test
+  void aRequestIsDroppedOnceItsClientHasWaitedAndClosed() throws IOException {
+    givesUp = true;
+
+    assertThat(ask("POST /things/queued", "").body()).contains("\"reason\":\"cancelled\"");
+  }
 
   @Test
   void aSuccessIsMarkedAsTheClustersOwn() throws IOException {
@@ -201,20 +213,29 @@ class GatewayTest {
     }
   }
 
-  private static RawClient.Reply ask(
-      Function<Loop, Service> service, String request, String headers) throws IOException {
+  private RawClient.Reply ask(Function<Loop, Service> service, String request, String headers)
+      throws IOException {
     var address = new InetSocketAddress("127.0.0.1", 0);
     var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
     try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
         var client = new RawClient(server.address())) {
       String lines = headers.isEmpty() ? "" : headers.replace(";", "\r\n") + "\r\n";
-      return client.send(request + " HTTP/1.1\r\n" + lines + "\r\n").read();
+      client.send(request + " HTTP/1.1\r\n" + lines + "\r\n");
+      if (givesUp) {
+        await().during(Duration.ofMillis(300)).until(() -> reached.get() == 1);
+        client.socket.shutdownOutput();
+      }
+      return client.read();
     }
   }
 
-  /** An object answers with the status that is its id. */
-  private void run(ObjectRequest request, Consumer<Response> answer) {
+  /** An object answers with the status that is its id. One has a queue that never moves. */
+  private Runnable run(ObjectRequest request, Consumer<Response> answer) {
     reached.incrementAndGet();
+    if (request.object().id().equals("queued")) {
+      return () -> answer.accept(Problems.overloaded(Refusal.CANCELLED));
+    }
     answer.accept(new Response(Integer.parseInt(request.object().id()), "{}".getBytes(UTF_8)));
+    return () -> {};
   }
 }

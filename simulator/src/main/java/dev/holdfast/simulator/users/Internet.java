@@ -15,6 +15,7 @@ import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ public final class Internet {
             () ->
                 to.node()
                     .ifPresentOrElse(
-                        process -> process.post(node -> node.submit(forObject, exchange::respond)),
+                        process -> exchange.submit(forObject, process, delay),
                         () -> answered.accept(Answer.CONNECTION_REFUSED)));
   }
 
@@ -99,6 +100,16 @@ public final class Internet {
       this.request = request;
       this.attempt = attempt;
       this.answered = answered;
+    }
+
+    /** The client of every third attempt hangs up early, which must never change what is true. */
+    void submit(ObjectRequest forObject, NodeProcess process, long hangUpNanos) {
+      process.post(door -> {
+        Runnable giveUp = door.submit(forObject, this::respond);
+        if (attempt % 3 == 0) {
+          scheduler().after(hangUpNanos, () -> process.post(_ -> giveUp.run()));
+        }
+      });
     }
 
     void respond(Response response) {

@@ -1,0 +1,131 @@
+package dev.holdfast.runtime.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.forward.Outcome.Refused;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.port.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+  private static final ObjectAddress HOT = new ObjectAddress("show", "hot");
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Outcome ANSWER = new Outcome.Answered(new Response(200, new byte[0]));
+
+  private final List<Invocation> sent = new ArrayList<>();
+  private final List<Outcome> endedHere = new ArrayList<>();
+  private int waiting;
+  private long now;
+  private final Throttle throttle =
+      new Throttle(
+          1000 * TICK_NANOS,
+          invocation -> {
+            waiting--;
+            sent.add(invocation);
+          },
+          (_, outcome) -> {
+            waiting--;
+            endedHere.add(outcome);
+          });
+
+  @Test
+  void anOwnerIsOfferedALittleMoreThanItTakesAndTheRestAreRefusedAtOnce() {
+    play(50, 250, 100);
+
+    assertThat(play(1, 250, 100)).isBetween(105, 130);
+    assertThat(waiting).isLessThan(300);
+    assertThat(endedHere).containsOnly(new Refused(Refusal.THROTTLED));
+  }
+
+  @Test
+  void anotherObjectIsNotHeldBack() {
+    play(50, 300, 0);
+    offer(HOT);
+    offer(new ObjectAddress("show", "quiet"));
+
+    assertThat(sent).extracting(it -> it.errand.object().id()).containsExactly("quiet");
+  }
+
+  @Test
+  void anObjectThatRefusedEverythingIsGivenAllOnceItHasRoom() {
+    play(50, 300, 0);
+    play(60, 100, 250);
+    assertThat(play(1, 100, 250)).isEqualTo(100);
+
+    play(100, 100, 250);
+    assertThat(play(1, 3000, 3000)).isEqualTo(3000);
+  }
+
+  @Test
+  void clientsThatComeStraightBackGetFewRefusalsForEachAnswer() {
+    for (int tick = 0; tick < 100; tick++) {
+      endedHere.clear();
+      play(1, 1000 - waiting, 100);
+    }
+
+    assertThat(endedHere).hasSizeBetween(100, 200);
+  }
+
+  @Test
+  void nobodyWaitsLongForAnOwnerThatRefusesEverything() {
+    play(2, 2000, 0);
+    play(25, 0, 0);
+
+    assertThat(waiting).isZero();
+  }
+
+  @Test
+  void anOwnerThatSaysNothingIsSentTenASecondAndNobodyIsRefusedForIt() {
+    throttle.open(HOT, now);
+    for (int tick = 0; tick < 1100; tick++) {
+      pass(100);
+    }
+
+    assertThat(sent).hasSizeBetween(110, 130);
+    assertThat(endedHere).isNotEmpty().containsOnly(Miss.UNKNOWN);
+  }
+
+  @Test
+  void aNewOwnerIsSentAllThatWaitedForTheLast() {
+    throttle.open(HOT, now);
+    pass(500);
+    throttle.lift();
+
+    assertThat(sent).hasSize(500);
+  }
+
+  /** Returns how many requests reached the owner in the last of so many ticks. */
+  private int play(int ticks, int offered, int capacity) {
+    int reached = 0;
+    for (int tick = 0; tick < ticks; tick++) {
+      pass(offered);
+      reached = sent.size();
+      for (int i = 0; i < reached; i++) {
+        throttle.onOutcome(
+            sent.get(i), i < capacity ? ANSWER : new Refused(Refusal.OVERLOADED), now);
+      }
+      sent.clear();
+    }
+    return reached;
+  }
+
+  private void pass(int offered) {
+    now += TICK_NANOS;
+    for (int i = 0; i < offered; i++) {
+      offer(HOT);
+    }
+    throttle.drain(now);
+  }
+
+  private void offer(ObjectAddress object) {
+    var request = new ObjectRequest(object, "POST", "/", new byte[0], "key", false);
+    waiting++;
+    throttle.offer(new Invocation(new Errand.Request(request), _ -> {}, now));
+  }
+}
