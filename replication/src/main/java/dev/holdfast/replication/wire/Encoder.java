@@ -51,6 +51,19 @@ public final class Encoder {
     return this;
   }
 
+  /** Replaces the one byte at {@code offset} with a {@link #number}, and moves what follows it. */
+  public void setNumber(int offset, long value) {
+    int more = sizeOf(value) - 1;
+    int end = size + more;
+    if (more > 0) {
+      reserve(more);
+      System.arraycopy(buffer, offset, buffer, offset + more, size - offset);
+    }
+    size = offset;
+    number(value);
+    size = end;
+  }
+
   /** A length, and then the bytes. */
   public Encoder bytes(byte[] value) {
     return number(value.length).raw(value);

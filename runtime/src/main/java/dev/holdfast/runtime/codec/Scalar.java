@@ -122,11 +122,11 @@ enum Scalar implements ValueType {
   }
 
   /** Zigzag: small numbers of either sign take few bytes. */
-  private static Encoder signed(Encoder out, long value) {
+  static Encoder signed(Encoder out, long value) {
     return out.number((value << 1) ^ (value >> 63));
   }
 
-  private static long signed(Decoder in) {
+  static long signed(Decoder in) {
     long zigzag = in.number();
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }

@@ -140,6 +140,37 @@ class CodecTest {
   }
 
   @Test
+  void aValueThatItsAccessorWouldChangeAgainIsRefused() {
+    record Taxed(long price) {
+      @Override
+      public long price() {
+        return price + 1;
+      }
+    }
+
+    assertThatThrownBy(() -> Codec.of(Taxed.class).encode(new Taxed(1)))
+        .hasMessageContaining("would read back as another value");
+  }
+
+  @Test
+  void aValueWhoseConstructorOnlySwapsItsComponentsIsRefused() {
+    record Swapped(int left, int right) {
+      Swapped(int left, int right) {
+        this.left = right;
+        this.right = left;
+      }
+    }
+
+    assertThatThrownBy(() -> Codec.of(Swapped.class).encode(new Swapped(1, 2)))
+        .hasMessageContaining("would read back as another value");
+  }
+
+  @Test
+  void aRecordWithNoCodeOfItsOwnNeedsNoReadingBack() {
+    assertThat(List.of(Seat.class, Tree.class, Everything.class)).allMatch(PlainRecords::isPlain);
+  }
+
+  @Test
   void aConstructorMayTidyItsComponentsAndReorderAMap() {
     record Tidy(String name, Map<String, long[]> counts) {
       Tidy {
