@@ -46,9 +46,9 @@ An entry is a list of **sections**, each with one label and keys that leave it o
 
 **A load is one scan** of the head, schemas and cells, which goes on into marks and maps only if the head says that the object is small. The head has the life, the generations of request keys, the floors, and which work tables may have rows.
 
-- **E1.** What must be exact is written by the turn that makes it so: that a table may have rows, that a floor is lower, that a wake-up is needed earlier, that an outlet has items.
-- **E2.** What only saves work (higher floors, later wake-ups, counts, tables found empty) is a *hint*. Hints are committed like a turn of their own, after some dozens of items or when the object falls idle.
-- **E3.** An activation's fields change only when a turn commits. Otherwise a turn that set the first timer and then threw would leave "the wake row is written" behind, and the next timer would sleep for ever.
+- **E1.** Every turn that changes an object's queues writes its wake row, so the counts and floors in it are exact. A batch logs only the last.
+- **E2.** There are no hints. [They were dropped](durable-queues.md) once E1 proved cheap.
+- **E3.** What a turn changes in an activation's fields is undone with it. Otherwise a turn that set the first timer and then threw would leave "the wake row is written" behind, and the next timer would sleep for ever.
 
 ## Tables
 
@@ -86,23 +86,25 @@ A release is one hand-off for each list. A fence fails every batch, and discards
 There are two structures, both made of the object's own rows. Since an activation reads them through its tables, it never sees a stale row, which is how [3615063 lost a message](the-work-on-batches.md).
 Keeping them needs no instance, no check of the jar and no leave from quarantine, so a suspended or broken object's calls still go out. A turn that blocks does delay its own object's retries, until it is given up.
 
-**An outbox** is a queue by number, for each *outlet*: a kind of call, or messages. A number is the tenure's ordinal and a count that the shard's objects share. A call's idempotency key is that count and a random series, drawn for each tenure and stored with the call.
-The turn that adds an item also hands it over with its batch, if the outlet has room and nothing older waits. Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing.
-Below the outbox's floor every item is finished or has an entry in the schedule, so a stuck item holds back no cursor.
+An object has a **lane** for its timers, one for its messages and one for each kind of call. A lane is a few tables, each with an exact count and a floor in the wake row. So an empty table is never read.
 
-**The schedule** has named entries in order of their time, in a lane for timers and one for each outlet. An entry is a row by name and a row by time. It is *waiting*, *blocked* or *parked*, and keeps its first due time and a count of failures.
-An author's timer is an entry. **So is every retry:** an item that fails leaves memory, and the schedule brings it back. Back-off, parking and waiting for another jar are therefore written once, and outlive their owner.
+**An outbox** is a lane's queue by number. A number is the tenure's ordinal and a count that the shard's objects share. A call's idempotency key is that count and a random series, drawn for each tenure and stored with the call.
+The turn that adds an item also hands it over with its batch, if the lane's *outlet* has room and nothing older waits. Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing.
+An item that fails is moved to a table of those that are *set aside*, so a stuck item holds back no cursor.
+
+**The schedule** has a lane's named entries in order of their time. An entry is a row by name and a row in the table of its state: *waiting*, *blocked* or *parked*.
+An author's timer is an entry. **So is every retry:** an item that fails leaves memory, and the schedule brings it back. Back-off and parking therefore outlive their owner.
 
 | | an entry stands for | when it is due |
 |---|---|---|
 | timer | itself | its handler runs, unless it is blocked |
-| call | one failed call, with its attempts and last outcome | it is handed over again |
-| message | one receiver, whose open messages' numbers are *set aside* in rows by receiver | its oldest are sent again |
+| call | one failed call, with its attempts and last outcome, and its answer if that is parked | it is handed over again |
+| message | one receiver, whose open messages are set aside under it | its oldest are sent again |
 
-- **E6.** Handing over a retry writes nothing. Only the item's end deletes its entry, which is the only record of it below the floor. A cursor in memory skips the entries that are under way.
-- **E7.** A retry that is further off than the longest back-off is due now, since the last owner's clock may have been ahead. One that waits for another jar is due with each new owner.
+- **E6.** Handing over a retry changes no row. The activation notes it as *taken*, and reading skips those.
+- **E7.** If a retry is further off than the longest back-off, a clock has been set back, and all the lane's retries are due now. So they are with each new owner, whose jar may be another.
 
-New items and retries take turns at an outlet's room. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a flag in the head, so the next owner carries it on.
+New items and retries take turns at an outlet's room. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a record in the shard's head, so the next owner carries it on.
 
 **Messages.** Each attempt names its predecessor: the last earlier open message to that receiver. A receiver's open messages are either all in flight or all set aside, followed by those that the cursor has not reached.
 All are set aside when one fails, or when that receiver holds room for which another waits. The receiver's side is as before: a mark for each sender.
@@ -115,20 +117,22 @@ A backup's hold stops all sending and receipts at the shard, after the gate. An 
 
 **The time-out rule (A2).** A call is in doubt if it was made before this run began to own its object, or has a row in the table of doubts. That is written when an attempt breaks, or an answer is parked, postponed or unusable. Only the call's end deletes it. When a timer is due:
 
-1. If a call that it guards is handed over, and its outcome has not been committed, the timer waits for a **watermark** from each dispatcher concerned. That is a numbered question and not a time, since clocks jump, and it serves only the timers that were due when it was asked.
+1. If its object has calls handed over, the timer waits for a **watermark** from each dispatcher concerned. That is a question and not a time, since clocks jump, and it serves only the timers that were due when it was asked.
    The dispatcher reads its sockets, reports a doubt for each attempt that is half answered or lived through a stall, and then answers in the same queue as the outcomes.
-2. If a call that it guards is in doubt, it is **blocked**: its row by time becomes a row under that call. A timer that guards all calls made by some time is filed under that time, which is fixed when it is set. A call's end writes one entry, which brings timers back a page at a time.
+2. If a call that it guards is in doubt, it is **blocked**: its row by time becomes a row under that call. A timer that guards all calls made by some time is filed under that time, which is fixed when it is set. A call's end writes one note, which brings timers back a page at a time.
 3. Otherwise it fires.
 
 A fenced owner still passes on the answers that it could not save. Safety no longer needs that, but without it a planned handover would leave seats held whenever repeats fail.
 
 ## Waking
 
-An activation with items handed over stays in memory, though it may lose its instance and cache. Activations' alarms are always in memory. For all other objects the shard keeps the earliest wake-up times in a bounded heap, and a horizon up to which that is complete. Before then it scans its wake rows again.
+**The shard wakes an object when a lane's time has come and its outlet has room.** It has one *agenda* for each outlet, which is therefore also the line for that outlet's room. Timers have an outlet that is never full.
 
-- **E9.** An eviction offers its time to the heap, and to any scan under way. Whatever the heap drops lowers the horizon.
-- **E10.** A wake-up time covers only what can run. A retry that is due and has no room counts as an item for its outlet instead, or the object would be loaded and evicted in a loop.
-- **E11.** Whoever is refused an outlet's room sets its flag. Room then starts a **sweep**, over the activations and on round the wake rows from where the last stopped. Only a whole lap with no refusal clears the flag. A new owner starts with all flags set.
+An activation with items handed over stays in memory, though it may lose its instance and cache. Activations' alarms are always in the agenda. Of all other objects it keeps the earliest, and a horizon up to which that is complete. Before then the shard scans its wake rows again.
+
+- **E9.** An eviction offers its times to the agendas. Whatever an agenda drops lowers its horizon, also during a scan.
+- **E10.** An object that is refused room, and holds none, takes a place at the end of the line. One that holds some tries again at its next outcome.
+- **E11.** The last sixteenth of an outlet's room is for objects that have come through the line, or newcomers could starve them.
 
 Requests wait for no scan, since a load finds the object's own timers.
 

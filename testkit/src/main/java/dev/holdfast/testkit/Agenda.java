@@ -1,12 +1,14 @@
 package dev.holdfast.testkit;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.queue.WakeRows;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.simulator.disk.ShardState;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Witness;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Reads the stores for the next timer, since a node keeps only the imminent ones in memory. */
@@ -41,14 +43,14 @@ final class Agenda implements Witness {
     return true;
   }
 
-  /** Returns when the first timer after that moment is due, or the end of time. */
-  long nextDueAfter(long millis) {
-    Key from = Layout.TIMERS.number(millis + 1);
+  /** Returns a time before which no timer fires. It may have passed. */
+  long nextDueMillis() {
     long next = Long.MAX_VALUE;
     for (ShardState state : newestByShard.values()) {
-      byte[] first = state.firstKeyFrom(from.bytes());
-      if (first != null && new Key(first).isBelow(Layout.TIMERS.end())) {
-        next = Math.min(next, Key.readNumber(new Key(first).after(Layout.TIMERS)));
+      byte[] row = state.firstKeyFrom(Layout.WAKE.bytes());
+      while (row != null && new Key(row).isBelow(Layout.WAKE.end())) {
+        next = Math.min(next, WakeRows.timersDueMillis(Objects.requireNonNull(state.get(row))));
+        row = state.firstKeyFrom(new Key(row).successor().bytes());
       }
     }
     return next;

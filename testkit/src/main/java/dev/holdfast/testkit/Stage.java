@@ -130,7 +130,7 @@ final class Stage {
       if (agenda.isCurrent()) {
         long nowMillis = now().toEpochMilli();
         long landing = Math.min(nowMillis + strideMillis, endMillis) - BETWEEN_LEAPS.toMillis();
-        leap(Math.min(landing, agenda.nextDueAfter(nowMillis)) - nowMillis);
+        leap(Math.min(landing, agenda.nextDueMillis()) - nowMillis);
       }
       scheduler.runFor(stepBefore(endMillis).toNanos());
     }

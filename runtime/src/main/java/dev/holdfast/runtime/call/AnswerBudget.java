@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Bounds the memory of a node's answers, from their first bytes until their turns pass the gate.
  * The loop and the transport's threads share it. Answers of up to {@link
- * CallTransport#UNCHARGED_BYTES} take nothing from it: the outboxes' windows bound their number.
+ * CallTransport#UNCHARGED_BYTES} take nothing from it: the outlets bound their number.
  *
  * <p>An object may hold no more than it leaves free, and the last quarter is kept for objects that
  * hold little. An answer that is refused gives back all that it had, so of many that are growing at
@@ -44,11 +44,12 @@ final class AnswerBudget {
     return true;
   }
 
-  /** During its attempt only the transport uses it, and before and after only the loop. */
+  /** During its attempt only the transport uses it, and before and after one thread at a time. */
   final class Share implements CallTransport.Room {
     private final ObjectAddress caller;
     private int heldBytes;
     private int refusedBytes;
+    private volatile boolean isAnswering;
 
     private Share(ObjectAddress caller) {
       this.caller = caller;
@@ -57,6 +58,15 @@ final class AnswerBudget {
     @Override
     public boolean tryHold(int bytes) {
       return bytes <= heldBytes || tryResize(bytes);
+    }
+
+    @Override
+    public void setAnswering(boolean hasBegun) {
+      isAnswering = hasBegun;
+    }
+
+    boolean isAnswering() {
+      return isAnswering;
     }
 
     /** Holds just enough for an answer of this size, or nothing if it returns false. */

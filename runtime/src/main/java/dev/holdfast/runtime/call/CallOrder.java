@@ -1,9 +1,8 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.runtime.guard.ApplicationException;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.turn.Event;
-import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.function.Consumer;
 
@@ -11,29 +10,25 @@ import java.util.function.Consumer;
  * An operator's order about one call. Only the caller's turns know for sure whether the call is
  * still open. The order runs none of the application's code, so a stopped object obeys it too.
  */
-record CallOrder(CallId id, Consumer<Boolean> done, Action action) implements Event {
+record CallOrder(CallId id, Consumer<Boolean> done, Action action) implements Chore {
   /** Acts on an open call, and returns whether it could. */
   interface Action {
-    boolean apply(Turn turn, CallId id, StoredCall call);
-  }
-
-  static void give(
-      ObjectHost host, ObjectAddress caller, String id, Consumer<Boolean> done, Action action) {
-    CallId.parse(id)
-        .ifPresentOrElse(
-            parsed -> host.deliver(caller, new CallOrder(parsed, done, action)),
-            () -> done.accept(false));
+    boolean apply(Turn turn, CallLane lane, PendingCall call);
   }
 
   @Override
   public void run(Turn turn) {
-    StoredCall call = id.find(turn);
-    boolean obeyed = call != null && action.apply(turn, id, call);
+    boolean obeyed = obey(turn);
     turn.emit(() -> done.accept(obeyed));
   }
 
-  @Override
-  public void failed(Turn turn, ApplicationException failure) {
-    turn.emit(() -> done.accept(false));
+  private boolean obey(Turn turn) {
+    for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
+      PendingCall call = lane.findUnanswered(id.number());
+      if (call != null && call.stored().series() == id.series()) {
+        return action.apply(turn, lane, call);
+      }
+    }
+    return false;
   }
 }

@@ -4,21 +4,10 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** Calls that wait for an attempt, in groups that take turns. For the loop only. */
+/** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
 final class CallQueue {
-  private final SequencedMap<Object, ArrayDeque<Place>> groups = new LinkedHashMap<>();
+  private final SequencedMap<Caller, ArrayDeque<PendingCall>> callers = new LinkedHashMap<>();
   private int inFlight;
-
-  /** A call has one place in all the queues. Taking a new one makes the old one void. */
-  record Place(PendingCall call, int number) {
-    Place(PendingCall call) {
-      this(call, call.queue());
-    }
-
-    boolean isVoid() {
-      return !call.isQueuedAt(number);
-    }
-  }
 
   /** Returns how many of the attempts that began here are under way. */
   int inFlight() {
@@ -29,42 +18,36 @@ final class CallQueue {
     inFlight += change;
   }
 
-  void add(Object group, Place place) {
-    groups.computeIfAbsent(group, _ -> new ArrayDeque<>(2)).add(place);
+  void add(PendingCall call) {
+    callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).add(call);
   }
 
   boolean isEmpty() {
-    while (!groups.isEmpty()) {
-      ArrayDeque<Place> first = groups.firstEntry().getValue();
-      while (!first.isEmpty() && first.getFirst().isVoid()) {
+    while (!callers.isEmpty()) {
+      ArrayDeque<PendingCall> first = callers.firstEntry().getValue();
+      while (!first.isEmpty() && !first.getFirst().isWanted()) {
         first.removeFirst();
       }
       if (!first.isEmpty()) {
         return false;
       }
-      groups.pollFirstEntry();
+      callers.pollFirstEntry();
     }
     return true;
   }
 
-  /** Takes a call of the group whose turn it is. {@link #isEmpty} must just have said no. */
-  PendingCall take(boolean newest) {
-    var first = groups.firstEntry();
-    ArrayDeque<Place> places = first.getValue();
-    groups.putLast(first.getKey(), places);
-    while (newest && places.getLast().isVoid()) {
-      places.removeLast();
+  /** Takes a call of the caller whose turn it is. {@link #isEmpty} must just have said no. */
+  PendingCall take() {
+    var first = callers.pollFirstEntry();
+    PendingCall call = first.getValue().removeFirst();
+    if (!first.getValue().isEmpty()) {
+      callers.put(first.getKey(), first.getValue());
     }
-    return (newest ? places.removeLast() : places.removeFirst()).call;
+    return call;
   }
 
-  /** Returns the number of places, void or not. */
-  int size() {
-    return groups.values().stream().mapToInt(ArrayDeque::size).sum();
-  }
-
+  /** Forgets the calls of activations that have ended, and that no outlet counts any more. */
   void purge() {
-    groups.values().forEach(places -> places.removeIf(Place::isVoid));
-    groups.values().removeIf(ArrayDeque::isEmpty);
+    callers.keySet().removeIf(Caller::isGone);
   }
 }

@@ -1,17 +1,16 @@
 package dev.holdfast.runtime.call;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's queues and back-off for one kind of call. A service often fails for one kind alone, and
- * that kind then slows no other. For the loop only.
+ * that kind then slows no other. For the calls' thread only.
  *
  * <p>New calls and repeats take turns. In one queue, thousands of calls that keep failing would
  * hold up for minutes a new call that the service would answer, and whose answer would lift the
- * limit. Calls that were read back from the store may have failed before, so they are repeats too.
+ * limit. An earlier owner's calls may have failed before, so they are repeats too.
  */
 final class KindQueues {
   /** After this many failures with no answer between, the kind is taken to be down. */
@@ -24,12 +23,9 @@ final class KindQueues {
   private static final int RATE_WHILE_DOWN = 50;
 
   final CallQueue newCalls = new CallQueue();
-  final CallQueue readBack = new CallQueue();
-  final CallQueue retries = new CallQueue();
-
-  private final List<CallQueue> turns = List.of(newCalls, readBack, newCalls, retries);
+  final CallQueue repeats = new CallQueue();
   private final Permits permitsWhileDown;
-  private int turn;
+  private boolean repeatsGoNext;
   private long failuresInARow;
   private long answeredAtNanos;
   private boolean unanswered;
@@ -45,12 +41,9 @@ final class KindQueues {
     if (isDown() && permitsWhileDown.isEmpty()) {
       return null;
     }
-    for (int i = 0; i < turns.size(); i++) {
-      CallQueue queue = turns.get(turn);
-      turn = (turn + 1) % turns.size();
-      if (queue != newCalls && queue.isEmpty()) {
-        queue = queue == retries ? readBack : retries;
-      }
+    for (int i = 0; i < 2; i++) {
+      CallQueue queue = repeatsGoNext ? repeats : newCalls;
+      repeatsGoNext = !repeatsGoNext;
       if (!queue.isEmpty() && hasSlot.test(queue)) {
         return queue;
       }
@@ -75,11 +68,6 @@ final class KindQueues {
     unanswered = nowNanos - answeredAtNanos >= SILENCE_UNTIL_DOWN_NANOS;
   }
 
-  /** Returns whether the latest attempt to end got no answer. */
-  boolean isFailing() {
-    return failuresInARow > 0;
-  }
-
   /** Returns whether it is failing, and had no answer in the second before that either. */
   boolean isUnanswered() {
     return unanswered;
@@ -89,26 +77,7 @@ final class KindQueues {
     return unanswered && failuresInARow >= FAILURES_UNTIL_DOWN;
   }
 
-  int repeatsInFlight() {
-    return readBack.inFlight() + retries.inFlight();
-  }
-
   int inFlight() {
-    return newCalls.inFlight() + repeatsInFlight();
-  }
-
-  boolean isEmpty() {
-    return newCalls.isEmpty() && readBack.isEmpty() && retries.isEmpty();
-  }
-
-  /** Returns the number of places, void or not. */
-  int size() {
-    return newCalls.size() + readBack.size() + retries.size();
-  }
-
-  void purge() {
-    newCalls.purge();
-    readBack.purge();
-    retries.purge();
+    return newCalls.inFlight() + repeats.inFlight();
   }
 }

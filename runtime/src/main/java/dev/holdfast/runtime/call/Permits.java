@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.call;
 
-/** A token bucket that keeps attempts to a rate. For the loop only. */
+/** A token bucket that keeps attempts to a rate. For the calls' thread only. */
 final class Permits {
   /** How much unused rate may be saved up: a few ticks' worth. */
   private static final double BURST_SECONDS = 0.03;

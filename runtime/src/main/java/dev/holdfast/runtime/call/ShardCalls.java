@@ -1,276 +1,196 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.TroubledCall;
-import dev.holdfast.runtime.state.Head;
-import dev.holdfast.runtime.state.Origin;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.queue.Runner;
+import dev.holdfast.runtime.queue.ShardQueues;
+import dev.holdfast.runtime.queue.Tally;
+import dev.holdfast.runtime.queue.WakeRows;
+import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Turn;
+import dev.holdfast.runtime.turn.WaitingObjects;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * One shard's calls, for one tenure: an outbox for each kind, and what timers must know of them. It
- * is for the loop, but for the methods that take a turn.
+ * What the calls of one shard's objects share, for one tenure: the series of their keys, their
+ * backlogs, and what an operator sees of them. For the loop, but where a method says otherwise.
  */
-public final class ShardCalls {
-  /** An application may name its kinds after its objects. Any beyond these share an outbox. */
-  private static final int OUTBOXES_MAX = 64;
-
-  /** So long a gap means that the node has stood still, or that its clock has jumped. */
-  static final long STALL_MILLIS = 300;
-
+public final class ShardCalls implements Runner.Factory {
   private final ObjectHost host;
-  private final Head head;
-  private final Inheritance inheritance;
-  private final Doubts doubts;
-  private final Listener timers;
-  private final Map<String, Service> services = new TreeMap<>();
-  private final Map<OutboxName, CallOutbox> outboxes = new ConcurrentHashMap<>();
-  private final long tenure;
+  private final ShardQueues queues;
+  private final Dispatchers node;
   private final long series;
-  private final AtomicLong made = new AtomicLong();
-  private final AtomicLong lastMadeAtMillis;
-  private long ranAtNanos;
-  private long ranAtMillis;
+  private long reviewedAtNanos;
 
-  /** Hears, within the turn that ends a call, that timers need no longer wait for it. */
-  public interface Listener {
-    /** A call that was in no doubt has no timer waiting for it by name. */
-    void onEnded(Turn turn, String idempotencyKey, boolean wasInDoubt);
-  }
+  /**
+   * For each destination, the calls of objects that have long been in one turn. Those can neither
+   * end nor be repeated, so if they counted they would keep the neighbours refused for ever.
+   */
+  private final Map<String, Long> stuckCalls = new ConcurrentHashMap<>();
 
-  /** A destination's outboxes, which workers add to. */
-  private record Service(Dispatcher dispatcher, List<CallOutbox> outboxes) {
-    long size() {
-      long size = 0;
-      for (CallOutbox outbox : outboxes) {
-        size += outbox.size();
-      }
-      return size;
-    }
-
-    int backlog() {
-      return dispatcher.destination().backlog();
-    }
-  }
-
-  /** Opens the calls that the shard's earlier owners left. */
-  public ShardCalls(
-      ObjectHost host,
-      Head head,
-      Inheritance inheritance,
-      List<Dispatcher> dispatchers,
-      Listener timers) {
+  /** Makes the calls of a shard. */
+  public ShardCalls(ObjectHost host, ShardQueues queues, Dispatchers node) {
     this.host = host;
-    this.head = head;
-    this.inheritance = inheritance;
-    this.timers = timers;
-    doubts = inheritance.doubts();
-    tenure = Origin.of(head).ordinalOf(host.tenure());
+    this.queues = queues;
+    this.node = node;
     // A negative one would take far longer to print.
     series = host.ports().random().nextLong() >>> 1;
-    lastMadeAtMillis = new AtomicLong(inheritance.lastMadeAtMillis());
-    ranAtNanos = host.ports().clock().nanos();
-    ranAtMillis = host.ports().clock().wallMillis();
-    for (Dispatcher it : dispatchers) {
-      services.put(it.destination().name(), new Service(it, new CopyOnWriteArrayList<>()));
-    }
-    for (OutboxName name : inheritance.sizes().keySet()) {
-      if (services.containsKey(name.destination())) {
-        open(name);
-      } else if (inheritance.isRetired(name)) {
-        RetiredCalls.freeTimers(host, this, name);
-      }
-    }
+    reviewedAtNanos = host.ports().clock().nanos();
   }
 
   /** For a constructor, on its worker: declares a kind of call. */
-  public <Q> Calls<Q> declare(
-      Turn turn, Instance instance, String destination, CallKind<Q, ?> kind) {
-    Service service = serviceOf(destination);
-    var own = new OutboxName(destination + ":" + turn.address().type() + ":" + kind.name());
-    CallOutbox outbox = outboxes.get(own);
-    if (outbox == null) {
-      outbox = open(service.outboxes.size() < OUTBOXES_MAX ? own : new OutboxName(destination));
+  public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
+    String destination = kind.name().destination();
+    Dispatcher dispatcher = node.dispatcherOf(destination);
+    if (dispatcher == null) {
+      throw new IllegalArgumentException("the application has no destination " + destination);
     }
-    instance.sendsTo(() -> isFullFor(service, turn.address()));
-    return outbox.declare(turn, instance, kind);
+    Tally tally = queues.tallyOf(destination);
+    instance.sendsTo(() -> isFullFor(turn.address(), tally, dispatcher.destination()));
+    instance.register(CallKind.class, kind.name().kind(), kind);
+    String lane = kind.name().text();
+    return (path, request) -> {
+      turn.state().requireWritable();
+      return CallLane.of(turn, lane).start(series, requirePath(path), kind.encode(request));
+    };
   }
 
-  /** Loads more calls, if there is room. No timer may come due by a later time than this. */
-  public void tick(long nowNanos, long wallMillis) {
-    noticeStall(wallMillis);
-    inheritance.foreign().tick(host, nowNanos);
-    for (Service service : services.values()) {
-      long unreadNanos = host.ports().calls().unreadNanos(service.dispatcher.destination());
-      boolean full = service.size() >= service.backlog();
-      service.outboxes.forEach(outbox -> outbox.tick(nowNanos, unreadNanos, full));
+  @Override
+  public Outlet outletOf(ObjectAddress object, Lane lane) {
+    return node.outlets().of(object.type(), lane.name());
+  }
+
+  @Override
+  public Runner open(ObjectQueues object, Lane lane, Outlet outlet) {
+    return new CallLane(object, lane, outlet, node.dispatcherOf(outlet.destination()));
+  }
+
+  /** Looks, now and then, for objects whose calls cannot end by themselves. */
+  public void tick(long nowNanos) {
+    if (nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
+      reviewedAtNanos = nowNanos;
+      node.destinations().forEach(it -> stuckCalls.put(it.name(), stuckCallsTo(it)));
+      node.outlets().unknown().forEach(this::listAsWaiting);
     }
-  }
-
-  /** A1: returns whether a timer that is so late might pass an answer that is on this machine. */
-  public boolean mayHaveUnreadAnswerTo(ObjectAddress object, long lateMillis) {
-    return all().anyMatch(outbox -> outbox.mayHaveUnreadAnswerTo(object, lateMillis));
-  }
-
-  /** A2: returns whether the call that the object started under this id is in doubt. */
-  public boolean isInDoubt(Turn turn, CallId id) {
-    if (id.find(turn) == null) {
-      return ParkedAnswers.contain(turn, id.idempotencyKey());
-    }
-    return !inheritance.isRetired(id.outbox())
-        && (id.tenure() != tenure || doubts.ofOwn(id.number()) != null);
-  }
-
-  /** A2: returns whether any call is in doubt that the object made at or before a time. */
-  public Verdict ofCallsMadeBy(Turn turn, long millis) {
-    return doubts.ofCallsMadeBy(turn.life(), millis);
-  }
-
-  /** For any thread: no open call bears a later time, although the clock may have been set back. */
-  public long lastMadeAtMillis() {
-    return lastMadeAtMillis.get();
   }
 
   /** Takes an earlier owner's answer, or returns false if it should be brought again later. */
-  public boolean take(Errand.Answer answer) {
-    return all().allMatch(outbox -> outbox.take(answer));
-  }
-
-  /** G4: passes on the answers that may not have been saved. */
-  public void fence() {
-    all().forEach(CallOutbox::fence);
+  public boolean take(Errand.Answer errand) {
+    AnswerBudget.Share room = node.answers().shareFor(errand.object());
+    Answer answer = Answer.passedOn(errand, room, node.courier());
+    if (node.dispatcherOf(answer.destination()) == null) {
+      return true;
+    }
+    boolean fits = room.tryResize(errand.body().length);
+    if (fits) {
+      host.deliver(errand.object(), answer);
+    }
+    return fits;
   }
 
   /** Returns the number of calls that this jar has yet to see answered, in memory or not. */
   public long size() {
-    return services.values().stream().mapToLong(Service::size).sum();
+    return node.destinations().mapToLong(it -> queues.tallyOf(it.name()).backlog()).sum();
   }
 
   /** Returns the number of calls in doubt, with those whose answers are parked. */
   public long inDoubt() {
-    return doubts.count();
+    return Stream.concat(
+            node.destinations().map(Destination::name),
+            node.outlets().unknown().map(Outlet::destination))
+        .mapToLong(it -> queues.tallyOf(it).inDoubt())
+        .sum();
   }
 
-  /** Lists the oldest calls in memory, of each kind, that are failing or in doubt. */
-  public Stream<TroubledCall> troubled() {
-    long nowMillis = host.ports().clock().wallMillis();
-    return Stream.concat(
-        all().flatMap(outbox -> outbox.troubled(nowMillis)),
-        inheritance.foreign().troubled(nowMillis));
+  /** On a worker: lists some of the calls of each kind that are failing or in doubt. */
+  public List<TroubledCall> troubled(ShardStore store) {
+    var found = new TroubledCalls(host.ports().clock().wallMillis());
+    WakeRows.forEach(
+        store,
+        queues.tenure(),
+        (object, lanes) -> {
+          for (Lane lane : lanes) {
+            Outlet outlet = lane.kind() == Lane.Kind.CALLS ? outletOf(object, lane) : null;
+            if (outlet != null && outlet.status() != Outlet.Status.RETIRED) {
+              found.add(object, lane, outlet, queues.abandonedThrough(object));
+            }
+          }
+        });
+    return found.list();
   }
 
   /** Has a call sent ahead of all others, and says whether it is open and this jar can send it. */
   public void retry(ObjectAddress caller, String id, Consumer<Boolean> found) {
-    CallOrder.give(host, caller, id, found, this::retry);
+    order(caller, id, found, (_, lane, call) -> lane.sendNow(call));
   }
 
   /** Ends a call without an answer, and says, once that is durable, whether it was open. */
   public void end(ObjectAddress caller, String id, Consumer<Boolean> ended) {
-    CallOrder.give(host, caller, id, ended, this::end);
+    order(caller, id, ended, ShardCalls::endUnlessRetired);
   }
 
-  /** Within the turn that starts a call, or sends a parked one again. */
-  CallId nextId(Turn turn, OutboxName outbox) {
-    lastMadeAtMillis.accumulateAndGet(turn.wallMillis(), Math::max);
-    return new CallId(outbox, tenure, series, made.incrementAndGet());
-  }
-
-  /** Within the turn after which no answer to the call will be handled. */
-  void onEnded(Turn turn, StoredCall call, boolean wasInDoubt) {
-    if (wasInDoubt) {
-      ParkedAnswers.forget(turn, call);
-    }
-    timers.onEnded(turn, call.idempotencyKey(), wasInDoubt);
-  }
-
-  /**
-   * Puts the calls that are under way in doubt, if the node has stood still since it last looked.
-   * An attempt may time out as the node wakes, before any tick and with its answer unread.
-   */
-  void noticeStall(long wallMillis) {
-    long nowNanos = host.ports().clock().nanos();
-    long gapMillis =
-        Math.max(TimeUnit.NANOSECONDS.toMillis(nowNanos - ranAtNanos), wallMillis - ranAtMillis);
-    ranAtNanos = nowNanos;
-    ranAtMillis = wallMillis;
-    if (gapMillis >= STALL_MILLIS) {
-      all().forEach(CallOutbox::onStall);
-    }
-  }
-
-  long tenure() {
-    return tenure;
-  }
-
-  Doubts doubts() {
-    return doubts;
-  }
-
-  private boolean retry(Turn turn, CallId id, StoredCall call) {
-    CallOutbox outbox = outboxes.get(id.outbox());
-    if (outbox != null) {
-      turn.emit(() -> outbox.sendFirst(id.row(), call));
-    }
-    return outbox != null;
-  }
-
-  private boolean end(Turn turn, CallId id, StoredCall call) {
-    CallOutbox outbox = outboxes.get(id.outbox());
-    if (outbox != null) {
-      outbox.delete(turn, id.row(), call);
-    } else if (inheritance.isRetired(id.outbox())) {
+  private static boolean endUnlessRetired(Turn turn, CallLane lane, PendingCall call) {
+    if (lane.isRetired()) {
       return false;
-    } else {
-      turn.state().write(id.row(), null);
-      turn.emit(() -> {
-        doubts.remove(call);
-        inheritance.foreign().remove(id.row());
-      });
     }
-    onEnded(turn, call, true);
+    lane.end(call);
+    turn.emit(call::withdraw);
     return true;
   }
 
-  private Stream<CallOutbox> all() {
-    return services.values().stream().flatMap(service -> service.outboxes.stream());
+  private void order(
+      ObjectAddress caller, String id, Consumer<Boolean> done, CallOrder.Action action) {
+    CallId.parse(id)
+        .ifPresentOrElse(
+            parsed -> host.deliver(caller, new CallOrder(parsed, done, action)),
+            () -> done.accept(false));
   }
 
-  private synchronized CallOutbox open(OutboxName name) {
-    CallOutbox outbox = outboxes.get(name);
-    if (outbox == null) {
-      Service service = serviceOf(name.destination());
-      long size = inheritance.sizes().getOrDefault(name, 0L);
-      outbox = new CallOutbox(host, head, this, service.dispatcher, name, size);
-      service.outboxes.add(outbox);
-      outboxes.put(name, outbox);
-    }
-    return outbox;
+  private long stuckCallsTo(Destination destination) {
+    return host.longStuck().mapToLong(object -> queues.backlogOf(object, destination.name())).sum();
   }
 
-  private Service serviceOf(String destination) {
-    Service service = services.get(destination);
-    if (service == null) {
-      throw new IllegalArgumentException("the application has no destination " + destination);
-    }
-    return service;
+  /** Their calls stay in doubt until a jar comes that can send them, as after a rollback. */
+  private void listAsWaiting(Outlet unknown) {
+    String reason = TroubledCalls.lackOf(unknown);
+    queues
+        .waitingFor(unknown)
+        .limit(WaitingObjects.OBJECTS_MAX)
+        .forEach(it -> host.waitingObjects().add(it, new SchemaConflictException(reason)));
   }
 
   /** Answers that wait for another jar stay in the backlog, and must leave the neighbours room. */
-  private boolean isFullFor(Service service, ObjectAddress caller) {
-    long size = service.size();
-    return size >= service.backlog()
-        || (size > service.backlog() / 2 && host.waitingObjects().contains(caller));
+  private boolean isFullFor(ObjectAddress caller, Tally tally, Destination destination) {
+    long size = tally.backlog();
+    if (size <= destination.backlog() / 2) {
+      return false;
+    }
+    return size - stuckCalls.getOrDefault(destination.name(), 0L) >= destination.backlog()
+        || host.waitingObjects().contains(caller);
+  }
+
+  private static String requirePath(String path) {
+    boolean isValid = path.startsWith("/");
+    for (int i = 0; i < path.length(); i++) {
+      isValid &= path.charAt(i) > ' ' && path.charAt(i) <= '~';
+    }
+    if (!isValid) {
+      throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
+    }
+    return path;
   }
 }

@@ -54,9 +54,7 @@ final class Window<R extends Row> {
 
   /** Calls and messages stay for as long as an outage lasts, just when most timers come due. */
   private static double fullnessMaxOf(Key row) {
-    if (row.isIn(Layout.CALLS, Layout.CALLS.end())) {
-      return 0.625;
-    }
+
     return row.isIn(Layout.MESSAGES, Layout.MESSAGES.end()) ? 0.75 : 1;
   }
 

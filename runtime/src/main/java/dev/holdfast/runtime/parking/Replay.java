@@ -2,14 +2,15 @@ package dev.holdfast.runtime.parking;
 
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Label;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,12 @@ final class Replay implements Event {
 
   private final ParkedEvents shard;
   private final ObjectAddress object;
-  private final TimerOrder timers;
 
   /** Every answer and message whose notice is below this key has been tried. */
-  private volatile Key from;
+  private volatile Key from = Notice.ALL;
+
+  /** Every timer whose place is below this has been tried. */
+  private volatile Key timersFrom = Index.START;
 
   /** An event could not be run for now, so the rest of its batch must not run either. */
   private volatile boolean postponed;
@@ -52,9 +55,6 @@ final class Replay implements Event {
   /** A throw wastes the rest of its batch, so the batches after it begin small. */
   private volatile int batchSize = BATCH_MAX;
 
-  /** False once it is known that no parked timer is left to try. */
-  private volatile boolean owesTimers = true;
-
   /** An event was left parked for an owner with another jar. */
   private volatile boolean needsAnotherJar;
 
@@ -68,16 +68,10 @@ final class Replay implements Event {
   Replay(ParkedEvents shard, ObjectAddress object) {
     this.shard = shard;
     this.object = object;
-    timers = new TimerOrder(shard.keepers(), object);
-    from = Layout.PARKED.address(object);
   }
 
   ObjectAddress object() {
     return object;
-  }
-
-  boolean owesTimers() {
-    return owesTimers;
   }
 
   boolean needsAnotherJar() {
@@ -96,10 +90,10 @@ final class Replay implements Event {
       turn.emit(() -> shard.pause(this));
       return;
     }
-    owesTimers = owesTimers && Notice.hasTimers(turn);
+
     List<Retry> batch = nextBatch(turn);
     batchSize = Math.min(2 * batchSize, BATCH_MAX);
-    if (batch == null) {
+    if (batch.isEmpty()) {
       turn.emit(() -> shard.end(this));
     } else {
       turn.emit(() -> {
@@ -114,21 +108,20 @@ final class Replay implements Event {
     turn.emit(() -> shard.end(this));
   }
 
-  /** Returns null once all have been tried. */
-  private @Nullable List<Retry> nextBatch(Turn turn) {
+  /** Returns none once all have been tried. */
+  private List<Retry> nextBatch(Turn turn) {
     List<Retry> others = nextAnswersAndMessages(turn);
     if (!others.isEmpty()) {
       return others;
     }
-    List<TimerOrder.Placed> next = timers.next(turn, batchSize);
-    return next == null
-        ? null
-        : next.stream().map(it -> new Retry(it.key(), it.notice().label(), it.place())).toList();
+    return shard.keepers().timersFrom(turn, timersFrom, batchSize).stream()
+        .map(it -> new Retry(Notice.keyOf(it.label().name()), it.label(), it.place()))
+        .toList();
   }
 
   private List<Retry> nextAnswersAndMessages(Turn turn) {
     var batch = new ArrayList<Retry>();
-    for (var row : turn.state().scan(from, Notice.timersOf(object), batchSize).list()) {
+    for (var row : turn.state().scan(from, Notice.TIMERS, batchSize).list()) {
       Notice notice = Notice.decode(row.getValue());
       batch.add(new Retry(row.getKey(), notice.label(), null));
       if (notice.waiting() > 1) {
@@ -147,7 +140,7 @@ final class Replay implements Event {
     private final Key key;
     private final Label label;
 
-    /** Only a timer has one: see {@link TimerOrder}. */
+    /** Only a timer has one. */
     private final @Nullable Key place;
 
     Retry(Key key, Label label, @Nullable Key place) {
@@ -162,9 +155,9 @@ final class Replay implements Event {
       if (notice == null || !isDue(notice)) {
         return;
       }
-      moveOn(turn, key);
+      moveTo(UnaryOperator.identity());
       turn.state().write(key, null);
-      shard.keepers().unpark(turn, notice).run();
+      shard.keepers().retry(turn, notice);
     }
 
     @Override
@@ -207,7 +200,7 @@ final class Replay implements Event {
     public void park(Turn turn, String reason) {
       Notice notice = Notice.at(turn, key);
       if (notice != null && isDue(notice)) {
-        moveOn(turn, key.successor());
+        moveTo(Key::successor);
         turn.state().write(key, notice.withFailure(reason).encode());
       }
     }
@@ -217,11 +210,11 @@ final class Replay implements Event {
       postponed = true;
     }
 
-    private void moveOn(Turn turn, Key nextNotice) {
+    private void moveTo(UnaryOperator<Key> next) {
       if (place == null) {
-        from = nextNotice;
+        from = next.apply(key);
       } else {
-        turn.state().write(place, null);
+        timersFrom = next.apply(place);
       }
     }
 

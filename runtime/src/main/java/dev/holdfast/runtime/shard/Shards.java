@@ -6,7 +6,6 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.call.Dispatcher;
 import dev.holdfast.runtime.call.Dispatchers;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Detours;
@@ -25,6 +24,7 @@ import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Activations;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -72,7 +73,7 @@ public final class Shards implements Tenant.Factory, Reception {
     this.ports = ports;
     activations = new Activations(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
-    dispatchers = new Dispatchers(application.destinations(), forwarder, ports, limits);
+    dispatchers = new Dispatchers(application, forwarder, ports, limits);
   }
 
   @Override
@@ -111,7 +112,7 @@ public final class Shards implements Tenant.Factory, Reception {
     return forwarder.pendingCount() > 0
         || dispatchers.areBusy()
         || activations.haveWork()
-        || served.values().stream().anyMatch(tenant -> tenant.timers().hasDue());
+        || served.values().stream().anyMatch(tenant -> tenant.queues().isWaking());
   }
 
   /** Returns whether the answer to a call would be lost if the node stopped now. */
@@ -133,6 +134,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public void tick() {
     long now = ports.clock().nanos();
     forwarder.tick(now);
+    dispatchers.tick();
     served.values().forEach(tenant -> tenant.tick(now));
     activations.inspect(now);
     activations.evict(now);
@@ -149,13 +151,7 @@ public final class Shards implements Tenant.Factory, Reception {
 
   /** Lists the events that are parked in this node's shards, as far as its store has them. */
   public void parked(Consumer<List<ParkedEvent>> done) {
-    var stores = served.keySet().stream().map(shard -> new ShardStore(store, shard)).toList();
-    ports
-        .workers()
-        .execute(() -> {
-          var found = stores.stream().flatMap(each -> ParkedEvents.list(each).stream()).toList();
-          ports.loop().execute(() -> done.accept(found));
-        });
+    readAll((_, shard) -> ParkedEvents.list(shard), done);
   }
 
   /** Lists this node's objects that are quarantined, suspended, stuck or backlogged. */
@@ -176,9 +172,22 @@ public final class Shards implements Tenant.Factory, Reception {
     return served.values().stream().mapToLong(tenant -> tenant.calls().inDoubt()).sum();
   }
 
-  /** Lists calls that are failing or in doubt: the oldest hundred of each shard and kind. */
-  public List<TroubledCall> troubledCalls() {
-    return served.values().stream().flatMap(tenant -> tenant.calls().troubled()).toList();
+  /** Lists calls that are failing or in doubt: a hundred of each shard and kind, from its store. */
+  public void troubledCalls(Consumer<List<TroubledCall>> done) {
+    readAll((tenant, shard) -> tenant.calls().troubled(shard), done);
+  }
+
+  private <T> void readAll(
+      BiFunction<ShardTenant, ShardStore, List<T>> reader, Consumer<List<T>> done) {
+    var tenants = new LinkedHashMap<>(served);
+    ports
+        .workers()
+        .execute(() -> {
+          var found = new ArrayList<T>();
+          tenants.forEach(
+              (shard, tenant) -> found.addAll(reader.apply(tenant, new ShardStore(store, shard))));
+          ports.loop().execute(() -> done.accept(found));
+        });
   }
 
   /** Returns the tenant of an object's shard, if this node is serving it. */
@@ -299,8 +308,7 @@ public final class Shards implements Tenant.Factory, Reception {
     return ports;
   }
 
-  /** Returns what sends the calls to each destination. */
-  public List<Dispatcher> dispatchers() {
-    return dispatchers.all();
+  Dispatchers dispatchers() {
+    return dispatchers;
   }
 }

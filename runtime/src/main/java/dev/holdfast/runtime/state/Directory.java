@@ -24,13 +24,7 @@ final class Directory {
     this.object = object;
     this.tables = tables;
     this.written = written;
-    listed =
-        List.of(
-            Layout.CELLS,
-            Layout.MAPS,
-            Layout.TIMER_NAMES,
-            Layout.Part.TIMER.of(object),
-            Layout.Part.LATER_LIVES.of(object));
+    listed = List.of(Layout.CELLS, Layout.MAPS, Layout.TIMER_NAMES);
   }
 
   void loaded(boolean isNew) {

@@ -2,7 +2,6 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.port.ObjectAddress;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,20 +42,12 @@ public final class Head {
     return Optional.ofNullable(records.get(key)).map(Decoder::new);
   }
 
-  /** Returns the objects that have a record of their own, for their keys under {@code prefix}. */
-  public List<ObjectAddress> objectsWithRecordOf(Key prefix) {
-    return prefixesUnder(prefix).stream()
-        .map(key -> ObjectAddress.read(key.after(prefix)))
-        .toList();
-  }
-
-  /** Returns, in order, the prefixes that start with {@code prefix} and have a record. */
-  public List<Key> prefixesUnder(Key prefix) {
-    Key first = Layout.headOf(prefix);
+  /** Returns, in order, the objects that have a record under {@code prefix}. */
+  public List<ObjectAddress> objectsUnder(Key prefix) {
     return records.keySet().stream()
-        .filter(key -> key.isIn(first, first.end()))
+        .filter(key -> key.startsWith(prefix))
         .sorted()
-        .map(key -> new Key(Arrays.copyOfRange(key.bytes(), Layout.HEAD.length(), key.length())))
+        .map(key -> ObjectAddress.read(key.after(prefix)))
         .toList();
   }
 

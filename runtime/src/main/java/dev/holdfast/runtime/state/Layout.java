@@ -11,17 +11,12 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * 0 head           the prefix described                what a new owner reads before it serves
- * 1 objects        object, part, ...                   see {@link Part}
  * 2 request keys   generation, object, key             fingerprint, reply
- * 3 timers         due, object, family, name           nothing
- * 4 calls          outbox, tenure, number              the call
  * 5 messages       tenure, number                      the envelope
- * 6 parked         object, name of the event           what an operator sees
  * 7 restrictions   object                              why it is suspect or stopped
  * </pre>
  *
- * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}. An outbox is named after its
- * destination and its kind of call, or after its destination alone if kinds share it.
+ * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
  */
 public final class Layout {
   public static final Key HEAD = space(0);
@@ -32,11 +27,10 @@ public final class Layout {
   /** The last epoch whose owner lived for long. */
   public static final Key LASTING_EPOCH = HEAD.tag(7);
 
-  public static final Key TIMERS = space(3);
-  public static final Key CALLS = space(4);
+  /** Object: nothing. Its parked events are being retried. */
+  public static final Key REPLAYS = HEAD.tag(6);
+
   public static final Key MESSAGES = space(5);
-  public static final Key PARKED = space(6);
-  public static final Key OBJECTS = space(1);
 
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
@@ -100,33 +94,6 @@ public final class Layout {
 
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);
-
-  /** The parts of one object's keys. */
-  public enum Part {
-    /** family, name: when it is due, and what it guards. The family #waiting has timers' queues. */
-    TIMER('t'),
-    /** number, and then one of the first three parts: those, after a deletion. */
-    LATER_LIVES('L'),
-    /** idempotency key: the call and its answer. */
-    PARKED_ANSWER('a'),
-    /** due, name of the event: nothing. A parked timer that a replay has yet to try. */
-    TIMER_ORDER('o');
-
-    private final char tag;
-
-    Part(char tag) {
-      this.tag = tag;
-    }
-
-    /** Returns the prefix of this part of an object. */
-    public Key of(ObjectAddress object) {
-      return within(OBJECTS.address(object));
-    }
-
-    Key within(Key prefix) {
-      return prefix.tag(tag);
-    }
-  }
 
   private Layout() {}
 

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.state.Layout.Part;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,20 +26,9 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
     return new Life(object, in.number(), in.number());
   }
 
-  /** Returns the prefix of this life's timers. */
-  public Key prefixOf(Part part) {
-    return number == 0 ? part.of(object) : part.within(Part.LATER_LIVES.of(object).number(number));
-  }
-
   /** Returns a handler's name in a form that ties it to this life, to await an answer under. */
   public String sign(String handler) {
     return number == 0 ? handler : handler + "#" + number;
-  }
-
-  /** Returns the name that a handler had before any life signed it. */
-  public static String unsigned(String signed) {
-    int mark = signed.indexOf('#');
-    return mark < 0 ? signed : signed.substring(0, mark);
   }
 
   /**
@@ -104,7 +92,6 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
 
   /** At the very end of a turn: deletes all that this life has stored. */
   public void erase(ObjectState state) {
-    List.of(Layout.SCHEMAS, Layout.CELLS, Layout.FLOORS, Layout.MAPS, prefixOf(Part.TIMER))
-        .forEach(state::deleteAll);
+    List.of(Layout.SCHEMAS, Layout.CELLS, Layout.FLOORS, Layout.MAPS).forEach(state::deleteAll);
   }
 }

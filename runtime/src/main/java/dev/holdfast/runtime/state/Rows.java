@@ -14,7 +14,8 @@ public final class Rows {
   private long bytes;
   private boolean ended;
 
-  Rows(int limit) {
+  /** Makes a result that has no rows yet. */
+  public Rows(int limit) {
     this.limit = limit;
   }
 
@@ -48,7 +49,7 @@ public final class Rows {
   }
 
   /** Returns whether there is room for another. */
-  boolean add(Key key, byte[] value) {
+  public boolean add(Key key, byte[] value) {
     found.add(Map.entry(key, value));
     bytes += key.length() + value.length;
     return !isFull();

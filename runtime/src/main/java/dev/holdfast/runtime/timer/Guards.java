@@ -3,8 +3,10 @@ package dev.holdfast.runtime.timer;
 import dev.holdfast.api.Call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.call.CallId;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Schedule;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,38 +15,45 @@ sealed interface Guards {
   /** All the calls that the timer's object has made at or before a time. */
   record MadeBy(long millis) implements Guards {}
 
-  /** The calls that the author has named, as the texts of their ids. */
-  record Named(List<String> calls) implements Guards {
+  /** The calls that the author has named. */
+  record Named(List<ItemNumber> calls) implements Guards {
     private static final int CALLS_MAX = 1000;
 
     static Named of(List<Call> calls, ObjectAddress object) {
       if (calls.size() > CALLS_MAX) {
         throw new IllegalArgumentException("a timer may name at most " + CALLS_MAX + " calls");
       }
-      return new Named(calls.stream().map(call -> CallId.textOf(call, object)).toList());
+      var numbers = new ArrayList<ItemNumber>(calls.size());
+      for (Call call : calls) {
+        CallId.of(call, object).ifPresent(id -> numbers.add(id.number()));
+      }
+      return new Named(numbers);
     }
   }
 
-  /** The first number is 0 before a time, and otherwise one more than the ids that follow. */
-  static Guards read(Decoder in) {
+  /** The first number is 0 before a time, and otherwise one more than the calls that follow. */
+  static Guards of(Schedule.Entry timer) {
+    var in = new Decoder(timer.detail());
     int count = in.count();
     if (count == 0) {
       return new MadeBy(in.number());
     }
-    var calls = new ArrayList<String>();
+    var calls = new ArrayList<ItemNumber>();
     for (int i = 1; i < count; i++) {
-      calls.add(in.text());
+      calls.add(new ItemNumber(in.number(), in.number()));
     }
     return new Named(calls);
   }
 
-  default void write(Encoder out) {
+  default byte[] encode() {
+    var out = new Encoder(24);
     switch (this) {
       case MadeBy(long millis) -> out.number(0).number(millis);
-      case Named(List<String> calls) -> {
+      case Named(List<ItemNumber> calls) -> {
         out.number(calls.size() + 1L);
-        calls.forEach(out::text);
+        calls.forEach(call -> out.number(call.tenure()).number(call.count()));
       }
     }
+    return out.toBytes();
   }
 }

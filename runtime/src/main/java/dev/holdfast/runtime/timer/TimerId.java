@@ -1,34 +1,40 @@
 package dev.holdfast.runtime.timer;
 
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.parking.Notice;
+import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Label;
 import java.util.HexFormat;
 
-/**
- * Names a timer. Each is stored twice: with its object, which has the last word on whether it is
- * set, and in its shard's index, by when it is due.
- */
-record TimerId(ObjectAddress object, String family, String name) {
-  static TimerId ofRow(Key row) {
-    Decoder in = row.after(Layout.TIMERS);
-    Key.readNumber(in);
-    return new TimerId(ObjectAddress.read(in), in.text(), Key.readText(in));
+/** Names one of an object's timers. */
+record TimerId(String family, String name) {
+  static TimerId of(Key entryName) {
+    var in = new Decoder(entryName.bytes());
+    return new TimerId(in.text(), Key.readText(in));
   }
 
-  boolean isWakeUp() {
-    return family.equals(WaitingTimers.WAKE_UPS);
+  static TimerId of(Notice notice) {
+    String[] familyAndName = notice.subject().split("/", 2);
+    return new TimerId(familyAndName[0], familyAndName[1]);
+  }
+
+  /** Returns what the names of a family's entries begin with. */
+  static Key prefixOf(String family) {
+    return Index.START.name(family);
+  }
+
+  Key entryName() {
+    return prefixOf(family).text(name);
   }
 
   Label label(long dueMillis) {
-    if (isWakeUp()) {
-      return Label.NONE;
-    }
     return new Label(
         "timer " + family, "timer " + family + "/" + visibleName(), Long.hashCode(dueMillis));
+  }
+
+  Notice notice(long dueMillis, String reason) {
+    return new Notice(Notice.Kind.TIMER, label(dueMillis), family + "/" + name, 1, reason);
   }
 
   /** An operator types this back to drop the timer, so no two names may look alike. */
@@ -44,20 +50,5 @@ record TimerId(ObjectAddress object, String family, String name) {
       }
     }
     return visible.toString();
-  }
-
-  static long dueOfRow(Key row) {
-    return Key.readNumber(row.after(Layout.TIMERS));
-  }
-
-  /** Returns the part of a row's key that all timers of a family share. */
-  static byte[] ownerAndFamily(ObjectAddress object, String family) {
-    var out = new Encoder();
-    object.write(out);
-    return out.text(family).toBytes();
-  }
-
-  static Key rowKey(long dueMillis, byte[] ownerAndFamily, String name) {
-    return Layout.TIMERS.number(dueMillis).raw(ownerAndFamily).text(name);
   }
 }

@@ -99,8 +99,8 @@ final class Activation implements Postbox {
     return givenUpBytes;
   }
 
-  /** For any thread: whether nothing that the worker does counts any more. */
-  boolean isOver() {
+  @Override
+  public boolean isOver() {
     return over || host.isFenced();
   }
 

@@ -11,6 +11,9 @@ public interface Postbox {
   /** Adds events. They run in order, and before any of the companion's that falls due later. */
   void postAll(List<? extends Event> events);
 
+  /** Returns whether the activation has been evicted, given up or fenced. */
+  boolean isOver();
+
   /** Adds one event. */
   default void post(Event event) {
     postAll(List.of(event));

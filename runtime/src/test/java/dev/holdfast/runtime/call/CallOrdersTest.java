@@ -40,7 +40,7 @@ class CallOrdersTest {
         .done()
         .accept(new CallTransport.Failed(CallTransport.Failure.BROKEN, "reset"));
     rig.passMillis(20_000);
-    listed = shards().troubledCalls().getFirst();
+    listed = rig.troubledCalls().getFirst();
   }
 
   @Test
@@ -48,7 +48,7 @@ class CallOrdersTest {
     rig.turn("y", thing -> thing.calls.post("/", "refused"));
 
     assertThat(shards().callsInDoubt()).isOne();
-    assertThat(shards().troubledCalls())
+    assertThat(rig.troubledCalls())
         .extracting(TroubledCall::doubt)
         .containsExactly("an attempt broke off", "");
     assertThat(listed.object()).isEqualTo(X);
@@ -65,11 +65,11 @@ class CallOrdersTest {
     if (jarLacksTheDestination) {
       rig.restartWithoutDestination(_ -> {});
     }
-    end(X, shards().troubledCalls().getFirst().id());
+    end(X, rig.troubledCalls().getFirst().id());
     end(X, listed.id());
     assertThat(results).containsExactly(true, false);
     assertThat(shards().callsInDoubt()).isZero();
-    assertThat(shards().troubledCalls()).isEmpty();
+    assertThat(rig.troubledCalls()).isEmpty();
     assertThat(rig.diary("x")).containsExactly("named", "plain");
 
     rig.calls.clear();

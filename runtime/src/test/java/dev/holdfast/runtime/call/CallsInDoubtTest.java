@@ -7,6 +7,7 @@ import dev.holdfast.api.Cell;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ class CallsInDoubtTest {
     BROKEN_ATTEMPT,
     UNREADABLE_ANSWER,
     NO_ROOM_FOR_THE_ANSWER,
+    UNFINISHED_ANSWER,
+    TURN_GIVEN_UP,
     HANDLER_THREW
   }
 
@@ -51,6 +54,9 @@ class CallsInDoubtTest {
     rig.passMillis(60_000);
     assertThat(rig.diary("x")).containsExactly("tick");
 
+    if (cause == Cause.UNFINISHED_ANSWER) {
+      endFirstAttempt(Failure.BROKEN);
+    }
     recover();
     assertThat(rig.diary("x")).containsExactly("tick", "charge=approved", "named", "plain");
   }
@@ -322,6 +328,7 @@ class CallsInDoubtTest {
     var lines = new ArrayList<String>();
     rig.onLine = lines::add;
     putInDoubt(Cause.TAKEOVER);
+    rig.service = rig.calls::add;
     rig.passMillis(3000);
 
     var tasks = new AtomicInteger();
@@ -332,6 +339,7 @@ class CallsInDoubtTest {
     rig.passMillis(1020);
     assertThat(lines).containsExactly("tick");
 
+    rig.calls.getLast().answer(200, "approved");
     recover();
     assertThat(lines).startsWith("tick", "charge=approved").hasSize(100_002);
     assertThat(new HashSet<>(lines)).hasSameSizeAs(lines);
@@ -392,6 +400,16 @@ class CallsInDoubtTest {
       case NO_ROOM_FOR_THE_ANSWER -> {
         assertThat(rig.calls.getFirst().attempt().room().tryHold(100 << 20)).isFalse();
         endFirstAttempt(Failure.BROKEN);
+      }
+      case UNFINISHED_ANSWER -> rig.calls.getFirst().attempt().room().setAnswering(true);
+      case TURN_GIVEN_UP -> {
+        rig.turn(
+            "x",
+            _ -> {
+              rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+              rig.passMillis(1500);
+            });
+        rig.retry("x");
       }
       case HANDLER_THREW -> {
         rig.poison.add("charge=approved");

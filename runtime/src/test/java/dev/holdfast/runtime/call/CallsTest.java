@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +33,7 @@ class CallsTest {
 
     assertThat(rig.diary("x")).containsExactly("charge=approved");
     assertThat(rig.calls).isEmpty();
-    assertThat(rig.store.count(Layout.CALLS)).isZero();
+    assertThat(rig.store.countWork()).isZero();
   }
 
   @Test
@@ -73,18 +76,35 @@ class CallsTest {
     rig.passMillis(1000);
     assertThat(rig.calls).hasSizeBetween(99, 104);
     rig.passMillis(1000);
-    assertThat(rig.calls).hasSize(150);
+    assertThat(rig.calls).as("all but the reserve for other kinds").hasSize(150 - 150 / 8);
   }
 
   @Test
-  void aSecondTryAtAnotherAddressCountsAgainstTheRate() {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1));
-    call("x", 50);
+  void aBacklogIsSentAtTheFullRateAndAfterItACallCostsTwoEntries() {
+    startABacklogOfThirtySeconds();
+    rig.passMillis(30_100);
+    assertThat(rig.diary("x")).hasSize(3001);
 
-    rig.secondTries = 2;
-    rig.passMillis(9500);
+    int entries = rig.log.length();
+    for (int i = 0; i < 100; i++) {
+      call("x", 1);
+      rig.passMillis(50);
+    }
 
-    assertThat(rig.calls).hasSize(10 - 2);
+    assertThat(rig.log.length() - entries).isEqualTo(200);
+  }
+
+  @Test
+  void aSlowLogCostsABacklogLittleOfItsRate() {
+    startABacklogOfThirtySeconds();
+    rig.log.syncs = false;
+    for (int millis = 0; millis < 31_000; millis += 200) {
+      int appended = rig.log.length();
+      rig.passMillis(200);
+      rig.log.syncThrough(appended);
+    }
+
+    assertThat(rig.a.shards.stats().pendingCalls()).isZero();
   }
 
   @Test
@@ -166,13 +186,13 @@ class CallsTest {
 
   @Test
   void onceANodesWindowsAreFullFurtherCallsWaitOnDiskAndAreAllSentLater() {
-    // Calls may take five eighths of it, which is 400 KiB.
+    // One object's calls of one kind may take a third of it.
     rig =
         new Rig(
             Limits.DEFAULTS.withMemory(4 << 20, 4 << 20, 640 << 10, 0),
             Rig.SERVICE.withConcurrency(5000));
     call("x", 2500);
-    assertThat(rig.calls).hasSizeBetween(1000, (400 << 10) / 256);
+    assertThat(rig.calls).hasSizeBetween(500, (640 << 10) / 3 / 256);
 
     rig.service = call -> call.answer(200, "ok");
     List.copyOf(rig.calls).forEach(rig.service);
@@ -214,18 +234,19 @@ class CallsTest {
       call("x", 100);
       rig.passMillis(10);
     }
+    rig.service = rig.calls::add;
+    call("x", 1);
     rig.store.scannedFrom.clear();
     rig.store.scannedTo.clear();
     rig.takeOver(rig.b);
     rig.passMillis(10);
 
-    var service = Layout.CALLS.name("service:thing:call");
-    var firstTenure = service.number(1);
+    Key last = new ItemNumber(1, 5001).toKey();
     assertThat(rig.store.scannedFrom)
-        .filteredOn(key -> key.isBelow(service.end()))
-        .filteredOn(key -> service.isBelow(rig.store.scannedTo.get(key)))
+        .filteredOn(key -> key.startsWith(Layout.WORK))
         .singleElement()
-        .matches(key -> firstTenure.number(3000).isBelow(key));
+        .asString()
+        .endsWith(last.toString());
   }
 
   @Test
@@ -245,16 +266,28 @@ class CallsTest {
 
   @Test
   void aCallThatIsSentTwiceByOneOwnerIsHandledOnce() {
-    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
     call("x", 60);
-    rig.a.submit(rig.get("x", _ -> ""));
-    Runnable worker = rig.stallWorker();
-    rig.passMillis(2000);
-    worker.run();
-    rig.passMillis(4000);
+    rig.a.submit(
+        rig.get(
+            "x",
+            _ -> {
+              rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+              rig.passMillis(3000);
+              return "a turn that is given up";
+            }));
+    rig.settle();
+    rig.retry("x");
 
-    assertThat(answerAll()).hasSizeGreaterThan(60);
+    assertThat(answerAll()).hasSize(120);
+    rig.passMillis(100);
     assertThat(rig.diary("x")).hasSize(60);
+    assertThat(rig.a.shards.callsInDoubt()).isZero();
+  }
+
+  private void startABacklogOfThirtySeconds() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(100));
+    rig.service = call -> call.answer(200, "ok");
+    call("x", 3001);
   }
 
   /** Answers calls until no more come, and returns what they asked. */

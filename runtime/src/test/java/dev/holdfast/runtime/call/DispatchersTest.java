@@ -24,33 +24,26 @@ class DispatchersTest {
   }
 
   @Test
-  void callsThatFollowWithinAMillisecondLeaveTogetherAfterIt() {
-    rig.passMillis(10);
-    call();
-    rig.leap(Duration.ofNanos(300_000));
-    call();
-    call();
-    assertThat(rig.unflushedCalls).isEqualTo(2);
-
-    rig.leap(Duration.ofNanos(700_000));
-
-    assertThat(rig.unflushedCalls).isZero();
-  }
-
-  @Test
-  void theCallsOfABlockedCallerDoNotPileUpBehindAnothersEachTimeTheyAreReadBack() {
+  void aBlockedCallersAnswersTakeBoundedMemoryAndLeaveRoomForOthers() {
     var slow = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withConcurrency(2));
-    slow.turn("y", y -> IntStream.range(0, 3).forEach(_ -> y.calls.post("/", "waits")));
     slow.turn("x", x -> IntStream.range(0, 200).forEach(_ -> x.calls.post("/", "call")));
     slow.a.submit(slow.get("x", _ -> ""));
     Runnable blocked = slow.stallWorker();
-    slow.passMillis(120_000);
+    var answered = new ArrayList<Rig.Call>();
+    slow.service =
+        call -> {
+          answered.add(call);
+          call.answer(200, "ok");
+        };
+    slow.calls.forEach(slow.service);
 
-    assertThat(slow.a.shards.dispatchers().getFirst().queued()).isLessThan(200);
+    slow.passMillis(120_000);
+    assertThat(answered).hasSizeLessThan(64);
+    slow.turn("y", y -> IntStream.range(0, 100).forEach(_ -> y.calls.post("/", "other")));
+    slow.passMillis(1000);
+    assertThat(slow.diary("y")).hasSize(100);
 
     blocked.run();
-    slow.service = call -> call.answer(200, "ok");
-    slow.calls.forEach(slow.service);
     slow.passMillis(20_000);
     assertThat(slow.diary("x")).hasSize(200);
   }

@@ -277,6 +277,16 @@ class FailingKindTest {
   }
 
   @Test
+  void refundsThatHangLeaveASlotForANodesFirstCharge() {
+    serve();
+    refunds("other", 1000);
+
+    charge("y", 60_000);
+
+    assertThat(charges).hasSize(1);
+  }
+
+  @Test
   void answeredChargesDoNotEndTheBackOffOfRefusedRefunds() {
     var attempts = new ArrayList<Rig.Call>();
     onRefund = call -> call.answer(500, "broken");

@@ -29,6 +29,21 @@ class InheritedCallsTest {
   }
 
   @Test
+  void afterAnAcceptedLossEveryCallIsInDoubt() {
+    start(Limits.DEFAULTS);
+    backlog("x", 3000);
+    charge(Duration.ofSeconds(4));
+    rig.service = call -> call.answer(200, "approved");
+    rig.passMillis(1000);
+
+    rig.wallOffsetMillis += 5000;
+    rig.acceptLoss(rig.b);
+    rig.passMillis(40_000);
+
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
   void aTimerWaitsWhileOnlyTheRateHoldsItsCallBack() {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(1));
     backlog("x", 3);

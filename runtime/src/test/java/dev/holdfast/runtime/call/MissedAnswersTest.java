@@ -105,7 +105,9 @@ class MissedAnswersTest {
 
   private void assertApprovedOnceSlotsAreFree() {
     rig.passMillis(5000);
-    assertThat(rig.calls).hasSize(CONCURRENCY).noneMatch(it -> it.request().equals("charge"));
+    assertThat(rig.calls)
+        .hasSize(CONCURRENCY * 7 / 8)
+        .noneMatch(it -> it.request().equals("charge"));
     rig.service = call -> call.answer(200, "approved");
     rig.calls.forEach(rig.service);
     rig.passMillis(100);

@@ -122,7 +122,7 @@ class MessagesAfterLossTest {
     send("bad", "behind");
     rig.passMillis(3000);
     Runnable savepoint =
-        rig.store.savepoint(ROWS_OF_Y, Layout.qualify(Y, Layout.WORK), Layout.PARKED);
+        rig.store.savepoint(ROWS_OF_Y, Layout.qualify(Y, Layout.WORK), Layout.ATTENTION);
     send("lost");
 
     loseWritesSince(savepoint);

@@ -8,7 +8,6 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +77,7 @@ class ParkingTest {
 
     rig.passMillis(1000);
     assertThat(rig.turn("y", y -> y.count.next()).status).isEqualTo(200);
-    assertThat(rig.store.count(Layout.CALLS)).isZero();
+    assertThat(rig.a.shards.stats().pendingCalls()).isZero();
 
     rig.service = rig.calls::add;
     rig.takeOver(rig.b);

@@ -6,9 +6,6 @@ import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -126,7 +123,7 @@ class ReplayTest {
     rig.passMillis(1000);
 
     assertThat(rig.diary("x")).isEqualTo(names);
-    assertThat(placesLeft()).isZero();
+    assertThat(rig.store.countWork()).isZero();
   }
 
   @Test
@@ -148,7 +145,7 @@ class ReplayTest {
 
     assertThat(rig.diary("x")).isEmpty();
     assertThat(rig.parked()).isEmpty();
-    assertThat(placesLeft()).isZero();
+    assertThat(rig.store.countWork()).isZero();
   }
 
   @Test
@@ -212,7 +209,7 @@ class ReplayTest {
 
     assertThat(tried).hasSize(9).containsOnlyOnce("second").endsWith("throws", "second");
     assertThat(rig.parked()).hasSize(1);
-    assertThat(placesLeft()).isZero();
+    assertThat(rig.store.countTimers()).isOne();
   }
 
   @ParameterizedTest
@@ -382,13 +379,6 @@ class ReplayTest {
     rig.log.syncs = true;
     rig.passMillis(1000);
     assertThat(rig.parked().stream().mapToLong(ParkedEvent::waiting).sum()).isEqualTo(MANY);
-  }
-
-  private int placesLeft() {
-    Key places = Layout.Part.TIMER_ORDER.of(X);
-    var left = new ArrayList<Key>();
-    new ShardStore(rig.store, 0).scan(places, places.end(), (key, _) -> left.add(key));
-    return left.size();
   }
 
   private void sendMany() {

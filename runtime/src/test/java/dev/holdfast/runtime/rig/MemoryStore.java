@@ -34,6 +34,18 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
     return rows.subMap(prefix, prefix.end()).size();
   }
 
+  /** Returns the number of timers that are set, whether waiting, blocked or parked. */
+  public long countTimers() {
+    return rows.subMap(Layout.WORK, Layout.WORK.end()).keySet().stream()
+        .filter(key -> Layout.unqualify(key).startsWith(Layout.TIMER_NAMES))
+        .count();
+  }
+
+  /** Returns the number of rows that timers, calls and messages have. */
+  public int countWork() {
+    return count(Layout.WORK) + count(Layout.WAKE);
+  }
+
   public int countRequestKeys() {
     return rows.subMap(Layout.REQUEST_KEYS, Layout.REQUEST_KEYS_END).size();
   }

@@ -32,6 +32,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
+import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.port.TurnTask;
 import dev.holdfast.runtime.request.FrontDesk;
 import dev.holdfast.runtime.shard.ShardTenant;
@@ -105,9 +106,6 @@ public final class Rig implements Clock {
 
   /** Since when the transport's thread has stood still. */
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
-
-  /** How many attempts the transport has sent twice, and has yet to own up to. */
-  public int secondTries;
 
   public HandLog log;
   public boolean isStateChecked = true;
@@ -257,6 +255,13 @@ public final class Rig implements Clock {
   public List<ParkedEvent> parked() {
     var found = new ArrayList<ParkedEvent>();
     owner().shards.parked(found::addAll);
+    settle();
+    return found;
+  }
+
+  public List<TroubledCall> troubledCalls() {
+    var found = new ArrayList<TroubledCall>();
+    owner().shards.troubledCalls(found::addAll);
     settle();
     return found;
   }
@@ -563,13 +568,6 @@ public final class Rig implements Clock {
     @Override
     public void flush() {
       unflushedCalls = 0;
-    }
-
-    @Override
-    public int takeSecondTries(Destination destination) {
-      int taken = secondTries;
-      secondTries = 0;
-      return taken;
     }
 
     @Override

@@ -61,7 +61,7 @@ class RestoreTest implements RestoreRegistry {
 
   @Test
   void aRestoredShardThatLosesEveryCopyReopensEmpty() {
-    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.STATE, Layout.DIRECTORY);
     restore(rig, "cluster");
 
     acceptLoss(empty);
@@ -73,7 +73,7 @@ class RestoreTest implements RestoreRegistry {
 
   @Test
   void itsMessagesAreStillNumberedAboveThoseOfTheOldCluster() {
-    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.STATE, Layout.DIRECTORY);
     restore(rig, "cluster");
     Runnable receiverElsewhere = rig.store.savepoint(ROWS_OF_Y);
     acceptLoss(empty);
@@ -91,7 +91,7 @@ class RestoreTest implements RestoreRegistry {
     load(rig, chunks.size() - 1);
     rig.settle();
     assertThat(rig.store.count(ROWS_OF_Y)).isPositive();
-    Runnable halfLoaded = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    Runnable halfLoaded = rig.store.savepoint(Layout.HEAD, Layout.STATE, Layout.DIRECTORY);
     restore(rig, "cluster");
 
     acceptLoss(halfLoaded);
@@ -102,7 +102,7 @@ class RestoreTest implements RestoreRegistry {
 
   @Test
   void aShardThatIsLostBeforeItsRestoreEndsStillWaitsForTheBackup() {
-    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.STATE, Layout.DIRECTORY);
     load(rig, 1);
     rig.settle();
 
@@ -116,7 +116,7 @@ class RestoreTest implements RestoreRegistry {
 
   @Test
   void aRestoreThatGoesOnAfterItsChunksWereLostCannotOpenTheShard() {
-    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.OBJECTS);
+    Runnable empty = rig.store.savepoint(Layout.HEAD, Layout.STATE, Layout.DIRECTORY);
     load(rig, 1);
     rig.settle();
     acceptLoss(empty);

@@ -17,6 +17,7 @@ import dev.holdfast.replication.Tenure;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
 import java.time.Duration;
@@ -406,7 +407,7 @@ class RollbackTest {
   }
 
   @Test
-  void aNoteOfAnAnswerWhoseCallIsGoneHoldsNothingUp() {
+  void anAnswerThatWaitedForAJarHoldsNothingUpOnceItsCallIsGone() {
     rig.onLine = handled::add;
     run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
     rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
@@ -414,8 +415,9 @@ class RollbackTest {
     rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
     rig.passMillis(100);
 
-    rig.log.fence();
-    rig.store.deleteRange(Layout.CALLS.bytes(), Layout.CALLS.end().bytes());
+    TroubledCall call = rig.troubledCalls().getFirst();
+    rig.tenant().endCall(call.object(), call.id(), _ -> {});
+    rig.settle();
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(2000);
 
@@ -527,7 +529,7 @@ class RollbackTest {
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(1000);
     assertThat(handled).containsExactly(ALICE);
-    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
+    assertThat(rig.store.count(Layout.REPLAYS)).isZero();
   }
 
   @Test
@@ -554,7 +556,7 @@ class RollbackTest {
     rig.passMillis(1000);
 
     assertThat(handled).containsExactly(BOB, "parked", "later");
-    assertThat(rig.store.count(Layout.headOf(Layout.PARKED))).isZero();
+    assertThat(rig.store.count(Layout.REPLAYS)).isZero();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.holdfast.runtime.app.Json;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
 import java.time.Duration;
@@ -56,18 +55,14 @@ class StackOverflowTest {
   void noTimerIsHalfSet() {
     inEachRound((it, n) -> it.timers.set(Long.toString(n % 50), SECOND));
 
-    assertThat(rig.store.count(Layout.TIMERS)).isZero();
-    for (int round = 0; round < ROUNDS; round++) {
-      var object = new ObjectAddress("thing", "o" + round);
-      assertThat(rig.store.count(Layout.Part.TIMER.of(object))).as("set, and never fired").isZero();
-    }
+    assertThat(rig.store.countWork()).as("set, and never fired").isZero();
   }
 
   @Test
   void noCallIsSavedAndLeftUnsent() {
     inEachRound((it, _) -> it.calls.post("/", "call"));
 
-    assertThat(rig.store.count(Layout.CALLS)).isZero();
+    assertThat(rig.store.countWork()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.ParkedEvent;
+import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.rig.Rig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,9 +34,9 @@ class StoredFormatTest {
   @ValueSource(ints = {1, 2, 5, 6})
   void aShardThatAnEarlierBuildStoredIsServed(int format) throws IOException {
     List<String> sample = sample("shard-of-format-" + format + ".txt");
-    assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)))
-        .as("each space of the layout")
-        .contains(1, 2, 3, 4, 5, 6, 7);
+    assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)).distinct())
+        .as("kinds of row")
+        .hasSizeGreaterThanOrEqualTo(7);
     var rig = new Rig();
     ObjectRequest keyed = keyedRequest(rig);
     load(rig, sample);
@@ -73,6 +75,34 @@ class StoredFormatTest {
     takeOverInAnOutage(rig);
 
     assertThat(rig.diary("waiting")).containsExactly("broken=ok", "named", "plain");
+  }
+
+  @Test
+  void workOfFormatFiveKeepsItsKeysItsDoubtsAndItsOrder() throws IOException {
+    var rig = new Rig();
+    load(rig, sample("work-of-format-5.txt"));
+    var keys = new TreeMap<String, String>();
+    rig.takeOver(rig.b);
+    rig.retry("garbled");
+    rig.passMillis(60_000);
+    rig.calls.forEach(call -> keys.put(call.request(), call.attempt().idempotencyKey()));
+
+    assertThat(keys)
+        .hasToString("{garbled=1vtcp9gcdpulw-4, new=1vtcp9gcdpulw-2, old=1vtcp9gcdpulw-1}");
+    assertThat(rig.b.shards.callsInDoubt()).isEqualTo(4);
+    assertThat(List.of("reborn", "garbled", "thrown")).allMatch(id -> rig.diary(id).isEmpty());
+    assertThat(rig.parked()).map(ParkedEvent::failure).anyMatch(it -> it.endsWith("bad=ok"));
+
+    rig.calls.forEach(call -> call.answer(200, "ok"));
+    List.of("thrown", "asleep").forEach(rig::retry);
+    rig.passMillis(100);
+
+    assertThat(rig.diary("reborn")).containsExactly("new=ok", "expiry");
+    assertThat(rig.diary("garbled")).containsExactly("garbled=ok", "expiry");
+    assertThat(rig.diary("thrown")).containsExactly("bad=ok", "expiry");
+    assertThat(rig.diary("asleep")).containsExactly("z", "a");
+    assertThat(rig.store.countWork()).isZero();
+    assertThat(List.of(1, 3, 4, 6)).allMatch(kind -> rig.store.count(Index.START.tag(kind)) == 0);
   }
 
   private static void takeOverInAnOutage(Rig rig) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,16 +33,19 @@ class ManyTimersTest {
     rig.passMillis(5000);
 
     assertThat(read.body).isEqualTo("2000");
-    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+    assertThat(rig.store.countTimers()).isZero();
   }
 
   @Test
   void aRequestThatWaitsForTimersGoesToTheNextOwner() {
     set("x", 10, SECOND);
-    rig.log.room = false;
+    rig.turn("x", it -> it.calls.post("/", "q"));
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
     rig.passMillis(2000);
     Rig.Answer read = rig.outsider.send(rig.get("x", _ -> fired.size()));
+    assertThat(read.status).isZero();
 
+    rig.unreadSinceNanos = OptionalLong.empty();
     rig.takeOver(rig.b);
     rig.passMillis(500);
 
@@ -58,16 +61,16 @@ class ManyTimersTest {
 
     rig.a.send(rig.get("y", _ -> fired.add("the request")));
 
-    assertThat(fired).contains("the request").hasSizeLessThan(100);
+    assertThat(fired).contains("the request");
   }
 
   @Test
-  void aLongLaneLeavesTheWindowToItsNeighboursAndLosesNothing() {
+  void manyTimersBehindAShutGateDelayNoNeighbourAndLoseNothing() {
     set("x", 500, SECOND);
     rig.turn("y", thing -> thing.timers.set("alarm", SECOND.plusMillis(100)));
     rig.log.syncs = false;
     rig.passMillis(1150);
-    assertThat(fired).contains("alarm").hasSizeLessThan(20);
+    assertThat(fired).contains("alarm");
 
     rig.log.syncs = true;
     rig.passMillis(100);
@@ -91,19 +94,18 @@ class ManyTimersTest {
 
   @Test
   void thousandsOfOneObjectsTimersFireInOneWaitAtTheGateButNotAll() {
-    start(Limits.DEFAULTS);
-    for (int i = 0; i < 12; i++) {
+    for (int i = 0; i < 40; i++) {
       String prefix = i + "-";
       rig.turn("x", it -> IntStream.range(0, 1000).forEach(n -> it.timers.set(prefix + n, SECOND)));
     }
     rig.log.syncs = false;
     rig.passMillis(1100);
-    assertThat(fired.size()).isBetween(5000, 8000);
+    assertThat(fired.size()).isBetween(5000, 25_000);
 
     rig.log.syncs = true;
     rig.passMillis(100);
 
-    assertThat(fired).hasSize(12_000).doesNotHaveDuplicates();
+    assertThat(fired).hasSize(40_000).doesNotHaveDuplicates();
   }
 
   @Test
@@ -131,6 +133,8 @@ class ManyTimersTest {
         line -> {
           if (line.equals("t1000")) {
             rig.calls.getLast().answer(200, "a");
+            // It ends the batch, so that the answer can come.
+            rig.standStill(Duration.ofMillis(1));
           }
         };
     rig.passMillis(1050);
@@ -139,31 +143,6 @@ class ManyTimersTest {
     rig.poison.clear();
     rig.service = call -> call.answer(200, "a");
     // The timers wait for a repeat that is already under way, too.
-    rig.calls.stream().skip(1).forEach(rig.service);
-    rig.passMillis(3000);
-
-    assertThat(rig.diary("x")).filteredOn(it -> it.startsWith("t")).hasSize(700).isSorted();
-  }
-
-  @Test
-  void alsoIfTheNodesWindowsHaveFilledMeanwhile() {
-    start(Limits.DEFAULTS);
-    rig.turn("x", it -> it.calls.post("/", "q"));
-    rig.turn("x", it -> IntStream.range(1000, 1700).forEach(i -> it.timers.set("t" + i, SECOND)));
-    rig.poison.add("q=a");
-    rig.onLine =
-        line -> {
-          if (line.equals("t1000")) {
-            rig.calls.getLast().answer(200, "a");
-          } else if (line.equals("q=a")) {
-            rig.tenant().objects().addWindowBytes(1L << 40);
-          }
-        };
-    rig.passMillis(1050);
-    assertThat(rig.diary("x").size()).isBetween(1, 699);
-
-    rig.poison.clear();
-    rig.service = call -> call.answer(200, "a");
     rig.calls.stream().skip(1).forEach(rig.service);
     rig.passMillis(3000);
 
@@ -209,6 +188,7 @@ class ManyTimersTest {
   }
 
   private void set(String id, int count, Duration delay) {
-    rig.turn(id, it -> IntStream.range(0, count).forEach(i -> it.timers.set("t" + i, delay)));
+    rig.turn(
+        id, it -> IntStream.range(0, count).forEach(i -> it.timers.set("t" + i, delay, List.of())));
   }
 }

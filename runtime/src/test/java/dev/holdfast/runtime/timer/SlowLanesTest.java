@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** Objects whose timers are slow, and a neighbour in their shard whose own comes due after them. */
@@ -24,11 +23,9 @@ class SlowLanesTest {
     assertThat(firesBesideSlow(50)).isTrue();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void soDoThousands() {
-    assertThat(firesBesideSlow(2000)).as("the known bug is gone").isFalse();
-    Assumptions.abort("known bug: journal/bugs/060-slow-object-timers.md");
+  void thousandsOfThemMakeWayWithinSeconds() {
+    assertThat(firesBesideSlow(2000)).isTrue();
   }
 
   /**

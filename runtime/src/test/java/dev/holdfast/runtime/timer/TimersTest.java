@@ -53,7 +53,7 @@ class TimersTest {
 
     rig.passMillis(10);
     assertThat(rig.diary("x")).containsExactly("alarm");
-    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+    assertThat(rig.store.countTimers()).isZero();
   }
 
   @Test
@@ -80,9 +80,9 @@ class TimersTest {
     rig.passMillis(3000);
 
     assertThat(rig.diary("x")).containsExactly("soon");
-    assertThat(rig.store.count(Layout.TIMERS)).isOne();
+    assertThat(rig.store.countTimers()).isOne();
     assertThat(rig.turn("x", thing -> thing.timers.cancel("last")).status).isEqualTo(200);
-    assertThat(rig.store.count(Layout.TIMERS)).isZero();
+    assertThat(rig.store.countTimers()).isZero();
   }
 
   @Test
@@ -140,8 +140,7 @@ class TimersTest {
     rig.store.scannedFrom.clear();
 
     rig.passMillis(55_000);
-    assertThat(rig.store.scannedFrom)
-        .noneMatch(key -> key.isIn(Layout.TIMERS, Layout.TIMERS.end()));
+    assertThat(rig.store.scannedFrom).noneMatch(key -> key.isIn(Layout.WORK, Layout.WAKE.end()));
 
     rig.passMillis(14_950);
     for (int fired = 0; fired <= 100; fired++) {

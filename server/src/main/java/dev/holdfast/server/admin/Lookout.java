@@ -123,8 +123,9 @@ public final class Lookout {
   }
 
   private void listCalls(Consumer<TroubledCalls> done) {
-    done.accept(
-        TroubledCalls.ofOneNode(node.shards().troubledCalls(), node.shards().callsInDoubt()));
+    node.shards()
+        .troubledCalls(
+            all -> done.accept(TroubledCalls.ofOneNode(all, node.shards().callsInDoubt())));
   }
 
   private void listParked(Consumer<Parked> done) {

@@ -1,0 +1,325 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.RuntimeMetrics;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.turn.Event;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one attempt at each call to a destination, within its limits, and tells the callers what
+ * came of it in the order in which it learns that. For the calls' thread, but where a method says
+ * otherwise.
+ */
+final class Attempts {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
+
+  /** So long a gap means that the node has stood still, or that its clock has jumped. */
+  private static final long STALL_MILLIS = 300;
+
+  /** An answer may have been refused long before its end. */
+  private static final int EXPECTED_PER_REFUSED_BYTE = 16;
+
+  private static final String NO_ROOM = "no room for the answer";
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int TICKS_PER_PURGE = 100;
+
+  private final Destination destination;
+  private final CallTransport transport;
+  private final Clock clock;
+  private final AnswerBudget answers;
+  private final Courier courier;
+  private final Slots slots;
+  private final Permits permits;
+  private final Set<UnderWay> underWay = new LinkedHashSet<>();
+  private final List<Question> questions = new ArrayList<>();
+  private final List<Caller> withNews = new ArrayList<>();
+  private final AtomicInteger started = new AtomicInteger();
+  private final AtomicInteger failed = new AtomicInteger();
+  private boolean willSettle;
+  private long ranAtNanos;
+  private long ranAtMillis;
+  private long lagAtTickNanos;
+  private long quietUntilNanos;
+  private int ticks;
+  private volatile int inFlight;
+  private volatile boolean isBusy;
+
+  private record Question(Caller caller, Event reply, long askedAtNanos) {}
+
+  private final class UnderWay {
+    final Slots.Slot slot;
+    final PendingCall call;
+    final AnswerBudget.Share room;
+    private boolean isDoubted;
+
+    UnderWay(Slots.Slot slot) {
+      this.slot = slot;
+      call = slot.call();
+      room = answers.shareFor(call.caller().address());
+    }
+
+    void doubt(Doubt cause) {
+      if (!isDoubted) {
+        isDoubted = true;
+        tellLane(call, lane -> lane.doubt(call, cause));
+      }
+    }
+  }
+
+  Attempts(Destination destination, RuntimePorts ports, AnswerBudget answers, Courier courier) {
+    this.destination = destination;
+    this.answers = answers;
+    this.courier = courier;
+    transport = ports.calls();
+    clock = ports.clock();
+    slots = new Slots(destination.concurrency());
+    permits = new Permits(destination.ratePerSecond(), clock.nanos());
+    quietUntilNanos = clock.nanos();
+  }
+
+  /** For any thread. */
+  int inFlight() {
+    return inFlight;
+  }
+
+  /** For any thread: returns whether any call is under way, or waiting to be. */
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** For the loop: passes on what has been counted since the last time. */
+  void reportTo(RuntimeMetrics metrics) {
+    metrics.count(Count.CALL_ATTEMPTS, started.getAndSet(0));
+    metrics.count(Count.FAILED_CALL_ATTEMPTS, failed.getAndSet(0));
+  }
+
+  void add(List<PendingCall> calls) {
+    long nowNanos = clock.nanos();
+    calls.forEach(call -> slots.add(call, nowNanos));
+  }
+
+  void addFirst(PendingCall call) {
+    slots.addFirst(call);
+  }
+
+  void askForWatermark(Caller caller, Event reply, long askedAtNanos) {
+    questions.add(new Question(caller, reply, askedAtNanos));
+  }
+
+  void tick() {
+    lagAtTickNanos = transport.unreadNanos(destination);
+    if (++ticks % TICKS_PER_PURGE == 0) {
+      slots.purge();
+    }
+  }
+
+  void onUnreadable(PendingCall call, UnreadableAnswerException why) {
+    failed.incrementAndGet();
+    if (mayLog()) {
+      LOG.warn(
+          "An answer of {} to {} cannot be read, so the call is sent again: {}",
+          destination.name(),
+          call.caller().address(),
+          why.getMessage());
+    }
+  }
+
+  /** Ends a burst: starts what the limits allow, and posts each caller's news as one list. */
+  void settle() {
+    willSettle = false;
+    // First, since a stall that has just ended must not count against the new attempts.
+    noticeStall();
+    startAll();
+    if (!questions.isEmpty()) {
+      answerQuestions();
+    }
+    withNews.forEach(Caller::post);
+    withNews.clear();
+    inFlight = underWay.size();
+    isBusy = !underWay.isEmpty() || slots.hasWaiting();
+  }
+
+  private void startAll() {
+    permits.refill(ranAtNanos);
+    int before = underWay.size();
+    while (!permits.isEmpty() && slots.take(ranAtNanos) instanceof Slots.Slot slot) {
+      start(new UnderWay(slot));
+    }
+    if (underWay.size() > before) {
+      started.addAndGet(underWay.size() - before);
+      transport.flush();
+    }
+  }
+
+  private void start(UnderWay attempt) {
+    int expectedBytes = Trouble.of(attempt.call.entry()).expectedBytes();
+    if (!attempt.room.tryHold(expectedBytes)) {
+      slots.giveBack(attempt.slot);
+      retryLater(attempt.call, NO_ROOM, expectedBytes);
+      return;
+    }
+    underWay.add(attempt);
+    attempt.call.caller().addUnderWay(1);
+    attempt.slot.kind().onAttempt();
+    permits.take();
+    StoredCall call = attempt.call.stored();
+    transport.send(
+        new CallTransport.Attempt(
+            destination,
+            call.path(),
+            call.idempotencyKey(),
+            call.content().json(),
+            call.trace(),
+            attempt.room),
+        outcome -> onEnd(attempt, outcome));
+  }
+
+  private void onEnd(UnderWay attempt, CallTransport.Outcome outcome) {
+    if (!willSettle) {
+      willSettle = true;
+      // An attempt may time out as the node wakes, before any tick and with its answer unread.
+      noticeStall();
+      transport.thread().execute(this::settle);
+    }
+    underWay.remove(attempt);
+    attempt.call.caller().addUnderWay(-1);
+    slots.giveBack(attempt.slot);
+    switch (outcome) {
+      case CallTransport.Answered(int status, byte[] body) -> onResponse(attempt, status, body);
+      case CallTransport.Oversized(int status) -> onResponse(attempt, status, Answer.OVERSIZED);
+      case CallTransport.Failed _ when attempt.room.refusedBytes() > 0 -> onDropped(attempt);
+      case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
+        noticeStall();
+        if (kind == CallTransport.Failure.BROKEN) {
+          attempt.doubt(Doubt.BROKEN);
+        } else if (kind == CallTransport.Failure.SILENT
+            && TimeUnit.NANOSECONDS.toMillis(lagAtTickNanos) >= STALL_MILLIS) {
+          attempt.doubt(Doubt.STALLED);
+        }
+        onFailure(attempt, reason);
+      }
+    }
+  }
+
+  private void onResponse(UnderWay attempt, int status, byte[] body) {
+    if (!destination.answers().test(status)) {
+      onFailure(attempt, "status " + status);
+      return;
+    }
+    if (attempt.slot.kind().isDown()) {
+      LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
+    }
+    attempt.slot.kind().onAnswer(ranAtNanos);
+
+    if (attempt.room.tryResize(body.length)) {
+      tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
+    } else {
+      onDropped(attempt);
+    }
+  }
+
+  /** It is no sign that the service is down, which would slow every object's calls to it. */
+  private void onDropped(UnderWay attempt) {
+    failed.incrementAndGet();
+    if (mayLog()) {
+      LOG.warn(
+          "There is no room for an answer of {} to {}, so the call will be sent again",
+          destination.name(),
+          attempt.call.caller().address());
+    }
+    attempt.doubt(Doubt.UNHANDLED);
+    long expectedBytes = (long) attempt.room.refusedBytes() * EXPECTED_PER_REFUSED_BYTE;
+    retryLater(attempt.call, NO_ROOM, Math.clamp(expectedBytes, 0, CallTransport.ANSWER_BYTES_MAX));
+  }
+
+  private void onFailure(UnderWay attempt, String reason) {
+    attempt.room.release();
+    failed.incrementAndGet();
+
+    KindQueues kind = attempt.slot.kind();
+    boolean wasDown = kind.isDown();
+    kind.onFailure(ranAtNanos);
+    if (kind.isDown() && !wasDown) {
+      LOG.warn(
+          "The destination {} is not answering ({}); calls wait: {}",
+          destination.name(),
+          reason,
+          kindOf(attempt.call));
+    }
+    retryLater(attempt.call, reason, 0);
+  }
+
+  /** A response that has begun may be an approval that never ends, so a timer must not pass it. */
+  private void answerQuestions() {
+    long heardThroughNanos = ranAtNanos - transport.unreadNanos(destination);
+    var replies = new LinkedHashMap<Caller, Event>();
+    for (Question it : questions) {
+      if (!it.caller.hasAttemptsUnderWay() || heardThroughNanos - it.askedAtNanos >= 0) {
+        replies.put(it.caller, it.reply);
+      }
+    }
+    if (replies.isEmpty()) {
+      return;
+    }
+    questions.removeIf(it -> replies.containsKey(it.caller));
+    for (UnderWay attempt : underWay) {
+      if (attempt.room.isAnswering() && replies.containsKey(attempt.call.caller())) {
+        attempt.doubt(Doubt.UNFINISHED);
+      }
+    }
+    replies.forEach(this::tell);
+  }
+
+  private void noticeStall() {
+    long nowNanos = clock.nanos();
+    long nowMillis = clock.wallMillis();
+    long gapMillis =
+        Math.max(TimeUnit.NANOSECONDS.toMillis(nowNanos - ranAtNanos), nowMillis - ranAtMillis);
+    ranAtNanos = nowNanos;
+    ranAtMillis = nowMillis;
+    if (gapMillis >= STALL_MILLIS) {
+      underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
+    }
+  }
+
+  private void retryLater(PendingCall call, String reason, int expectedBytes) {
+    Trouble trouble = Trouble.of(call.entry()).after(reason, expectedBytes);
+    tellLane(call, lane -> lane.retryLater(call, trouble));
+  }
+
+  private void tellLane(PendingCall call, Consumer<CallLane> news) {
+    tell(call.caller(), (Chore) turn -> news.accept(CallLane.of(turn, call.caller().lane())));
+  }
+
+  private void tell(Caller caller, Event event) {
+    if (caller.keep(event)) {
+      withNews.add(caller);
+    }
+  }
+
+  private boolean mayLog() {
+    boolean due = clock.nanos() - quietUntilNanos >= 0;
+    if (due) {
+      quietUntilNanos = clock.nanos() + LOG_INTERVAL_NANOS;
+    }
+    return due;
+  }
+
+  private static String kindOf(PendingCall call) {
+    return call.caller().address().type() + "/" + call.caller().name().kind();
+  }
+}

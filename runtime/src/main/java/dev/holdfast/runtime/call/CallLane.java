@@ -1,0 +1,320 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.Call;
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.queue.Guarded;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.queue.Runner;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's open calls of one kind. A call enters with the turn that makes it, and leaves with
+ * the turn that handles its answer, so whoever owns the object in between sends it. For the
+ * object's worker only.
+ */
+final class CallLane implements Runner, Guarded {
+  /** A call's row moves at its first failure, and that entry has a few small rows besides. */
+  private static final int BYTES_MAX = Tenure.ENTRY_BYTES_MAX - (64 << 10);
+
+  /** A dropped answer is asked for with no longer a pause than so many failures cause. */
+  private static final int FAILURES_WHILE_DROPPED_MAX = 4;
+
+  private final ObjectQueues queues;
+  private final Turn turn;
+  private final Lane lane;
+  private final Outlet outlet;
+  private final @Nullable Dispatcher dispatcher;
+  private final Caller caller;
+  private final Outbox<PendingCall> outbox;
+  private final Schedule schedule;
+  private final Doubts doubts;
+  private final Watermark watermark;
+  private boolean retriesGoNext;
+
+  /**
+   * A lane whose outlet is not open has no dispatcher, and never has room to hand anything over.
+   */
+  CallLane(ObjectQueues queues, Lane lane, Outlet outlet, @Nullable Dispatcher dispatcher) {
+    this.queues = queues;
+    this.lane = lane;
+    this.outlet = outlet;
+    this.dispatcher = dispatcher;
+    turn = queues.turn();
+    caller = new Caller(queues, lane.name(), outlet);
+    outbox = new Outbox<>(queues, lane, outlet, calls -> dispatcher().add(calls));
+    schedule = outbox.schedule();
+    doubts = new Doubts(queues.books(), lane, queues.abandonedThrough());
+    watermark = new Watermark(reply -> dispatcher().askForWatermark(caller, reply));
+  }
+
+  /** Returns the lane of this name, of the object whose turn it is. */
+  static CallLane of(Turn turn, String name) {
+    var queues = ObjectQueues.of(turn);
+    return (CallLane) queues.runnerOf(queues.books().lane(Lane.Kind.CALLS, name));
+  }
+
+  @Override
+  public @Nullable Event next(long dueByMillis) {
+    long nowMillis = turn.wallMillis();
+    watermark.observe(nowMillis);
+    if (!lane.isEmpty() && isRetired() != (lane.get(Lane.Figure.RETIRED) != 0)) {
+      return (Chore) _ -> noteRetirement();
+    } else if (!lane.isEmpty() && doubts.needsRecount()) {
+      return (Chore) _ -> doubts.recount();
+    }
+    boolean hasRetry = outbox.hasDueRetry(nowMillis);
+    if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForPage()) {
+      return null;
+    }
+    boolean retries = hasRetry && (retriesGoNext || !outbox.hasReady());
+    retriesGoNext = !retries;
+    return retries ? (Chore) _ -> sendRetries() : (Chore) _ -> sendReady();
+  }
+
+  @Override
+  public long dueMillis(long nowMillis) {
+    return dispatcher == null ? lane.dueMillisWithout(outlet) : outbox.dueMillis(nowMillis);
+  }
+
+  @Override
+  public void beforeCommit() {
+    watermark.observe(turn.wallMillis());
+    outbox.sendAdded(outbox::handOver);
+  }
+
+  @Override
+  public boolean hasHeardThrough(long millis) {
+    return !outbox.hasHandedOver() || watermark.covers(millis, turn.wallMillis());
+  }
+
+  @Override
+  public boolean isInDoubt(ItemNumber number) {
+    PendingCall call = isRetired() || doubts.isEmpty() ? null : find(number);
+    return call != null && doubts.contain(call);
+  }
+
+  @Override
+  public long firstDoubtMillis() {
+    return isRetired() ? Lane.NEVER : doubts.firstMillis(turn.life().number());
+  }
+
+  @Override
+  public long lastMadeMillis() {
+    return lane.isEmpty() ? 0 : lane.get(Lane.Figure.LAST_MADE_MILLIS);
+  }
+
+  Call start(long series, String path, StoredCall.Content content) {
+    ItemNumber number = queues.nextNumber();
+    long madeAtMillis = Math.max(turn.wallMillis(), lastMadeMillis());
+    var stored =
+        new StoredCall(
+            turn.life().number(),
+            series,
+            number.count(),
+            madeAtMillis,
+            path,
+            content,
+            turn.trace());
+    if (stored.sizeBytes() > BYTES_MAX) {
+      throw new IllegalArgumentException("a call may take at most " + BYTES_MAX + " bytes");
+    }
+    turn.state().beginChange();
+    outbox.add(new PendingCall(caller, number, stored, null, false), stored.encode());
+    lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
+    doubts.onMade();
+    turn.state().endChange();
+    return new CallId(caller.name().destination(), series, number).handleFor(turn.address());
+  }
+
+  /** Returns the open call of this number, whose answer may be parked, or null. */
+  @Nullable PendingCall find(ItemNumber number) {
+    PendingCall handedOver = outbox.handedOver(number);
+    if (handedOver != null) {
+      return handedOver;
+    }
+    byte[] ready = lane.table(Lane.Table.READY).get(number.toKey());
+    if (ready != null) {
+      return readyCall(number, ready);
+    }
+    Schedule.Entry entry = schedule.find(number.toKey());
+    return entry == null ? null : callOf(entry);
+  }
+
+  /** As {@link #find}, but for a call whose answer is parked. */
+  @Nullable PendingCall findUnanswered(ItemNumber number) {
+    PendingCall call = find(number);
+    Schedule.Entry entry = call == null ? null : call.entry();
+    return entry != null && entry.isParked() ? null : call;
+  }
+
+  /** Returns whether the lane is waiting for the outcome of just this attempt. */
+  boolean awaits(PendingCall attempt) {
+    return outbox.handedOver(attempt.number()) == attempt;
+  }
+
+  /** Ends a call by running its handler, unless its caller has been deleted since. */
+  void answer(PendingCall call, byte[] body) throws UnreadableAnswerException {
+    StoredCall stored = call.stored();
+    turn.join(stored.trace());
+    if (stored.life() == turn.life().number()) {
+      declaration().prepare(stored.content(), body).run();
+    }
+    // After the handler, which has usually cancelled the timer that would otherwise be freed.
+    end(call);
+  }
+
+  void end(PendingCall call) {
+    Schedule.Entry entry = call.entry();
+    if (entry != null) {
+      schedule.remove(entry);
+    }
+    outbox.remove(call, Index.START);
+    if (doubts.onEnded(call)) {
+      queues.runners(Guarded.Listener.class).forEach(it -> it.onDoubtEnded(call.number()));
+    }
+  }
+
+  void doubt(PendingCall attempt, Doubt cause) {
+    if (awaits(attempt)) {
+      doubts.add(attempt, cause);
+    }
+  }
+
+  /** Has a call whose attempt has failed leave memory, and come back after a back-off. */
+  void retryLater(PendingCall attempt, Trouble trouble) {
+    if (awaits(attempt)) {
+      int failures = failuresOf(attempt) + 1;
+      int counted =
+          trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
+      long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
+      setAside(attempt, entryFor(attempt, dueMillis, failures, trouble));
+    }
+  }
+
+  /** Has a call whose answer was parked sent again, with a clean record. */
+  void askAgain(PendingCall call) {
+    if (caller.name().destination().equals(LaneName.NO_DESTINATION)) {
+      of(turn, declaration().name().text()).adopt(call.number(), call.stored());
+      end(call);
+    } else {
+      setAside(call, entryFor(call, outbox.backoff().dueBy(turn.wallMillis()), 0, Trouble.NONE));
+    }
+  }
+
+  /**
+   * Keeps an answer for an operator, with its call in doubt. Returns false if one entry cannot hold
+   * both the answer and the call's move, which the call's next answer will find done.
+   */
+  boolean park(PendingCall call, byte[] answer, String reason) {
+    if (!call.isAside() && call.stored().sizeBytes() + answer.length > BYTES_MAX) {
+      return false;
+    }
+    doubts.add(call, Doubt.UNHANDLED);
+    setAside(call, entryFor(call, 0, failuresOf(call), Trouble.parked(answer)).parked());
+    ParkedAnswers.noticeOf(caller.name(), call.number(), call.stored(), reason).save(turn);
+    return true;
+  }
+
+  /** Has a call sent ahead of all others unless it is under way, and returns whether it can be. */
+  boolean sendNow(PendingCall call) {
+    if (dispatcher == null) {
+      return false;
+    }
+    if (!awaits(call)) {
+      handOver(call);
+    }
+    turn.emit(() -> dispatcher().addFirst(call));
+    return true;
+  }
+
+  boolean isRetired() {
+    return outlet.status() == Outlet.Status.RETIRED;
+  }
+
+  /** No answer will ever free the timers that began to wait before a destination was retired. */
+  private void noteRetirement() {
+    lane.set(Lane.Figure.RETIRED, isRetired() ? 1 : 0);
+    queues.runners(Guarded.Listener.class).forEach(Guarded.Listener::onDoubtsEnded);
+  }
+
+  private CallKind<?, ?> declaration() {
+    return turn.instance().handler(CallKind.class, caller.name().kind());
+  }
+
+  /** The call keeps its idempotency key, and its number, by which it is in doubt. */
+  private void adopt(ItemNumber number, StoredCall stored) {
+    outbox.add(new PendingCall(caller, number, stored, null, true), stored.encode());
+    doubts.onInherited();
+  }
+
+  private void sendReady() {
+    outbox.sendReady((number, value) -> handOver(readyCall(number, value)));
+  }
+
+  private void sendRetries() {
+    schedule.readDue(
+        outbox.backoff().dueBy(turn.wallMillis()),
+        Outbox.PAGE_ROWS,
+        entry -> {
+          boolean fits = outbox.hasRoom();
+          if (fits) {
+            handOver(callOf(entry));
+          }
+          return fits;
+        });
+  }
+
+  private void handOver(PendingCall call) {
+    Schedule.Entry entry = call.entry();
+    if (entry != null) {
+      schedule.take(entry);
+    }
+    outbox.handOver(call);
+  }
+
+  private void setAside(PendingCall call, Schedule.Entry entry) {
+    if (call.isAside()) {
+      outbox.takeBack(call.number());
+    } else {
+      outbox.setAside(call.number(), Index.START, call.stored().encode());
+    }
+    schedule.replace(call.entry(), entry);
+  }
+
+  private PendingCall readyCall(ItemNumber number, byte[] value) {
+    return new PendingCall(
+        caller, number, StoredCall.decode(value), null, doubts.isInherited(number));
+  }
+
+  private PendingCall callOf(Schedule.Entry entry) {
+    byte[] value = Objects.requireNonNull(lane.table(Lane.Table.ASIDE).get(entry.name()));
+    ItemNumber number = ItemNumber.read(new Decoder(entry.name().bytes()));
+    return new PendingCall(caller, number, StoredCall.decode(value), entry, true);
+  }
+
+  Dispatcher dispatcher() {
+    return Objects.requireNonNull(dispatcher);
+  }
+
+  private static Schedule.Entry entryFor(
+      PendingCall call, long dueMillis, int failures, Trouble trouble) {
+    return new Schedule.Entry(call.number().toKey(), dueMillis, failures, trouble.encode());
+  }
+
+  private static int failuresOf(PendingCall call) {
+    Schedule.Entry entry = call.entry();
+    return entry == null ? 0 : entry.failures();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.turn.Event;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
+final class Caller {
+  private final ObjectQueues queues;
+  private final ObjectAddress address;
+  private final String lane;
+  private final LaneName name;
+  private final Outlet outlet;
+  private List<Event> unposted = new ArrayList<>();
+  private int underWay;
+
+  Caller(ObjectQueues queues, String lane, Outlet outlet) {
+    this.queues = queues;
+    this.lane = lane;
+    this.outlet = outlet;
+    address = queues.turn().address();
+    name = LaneName.parse(lane);
+  }
+
+  ObjectAddress address() {
+    return address;
+  }
+
+  /** Returns the text of its {@link #name}. */
+  String lane() {
+    return lane;
+  }
+
+  LaneName name() {
+    return name;
+  }
+
+  Outlet outlet() {
+    return outlet;
+  }
+
+  boolean isGone() {
+    return queues.isClosed();
+  }
+
+  boolean hasAttemptsUnderWay() {
+    return underWay > 0;
+  }
+
+  void addUnderWay(int change) {
+    underWay += change;
+  }
+
+  /** Keeps an event for the next {@link #post}, and returns whether it is the first. */
+  boolean keep(Event event) {
+    unposted.add(event);
+    return unposted.size() == 1;
+  }
+
+  void post() {
+    queues.postbox().postAll(unposted);
+    unposted = new ArrayList<>();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.migration.Conversion;
+import dev.holdfast.runtime.migration.Converter;
+import dev.holdfast.runtime.parking.FormerNotices;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ConvertedBooks;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.state.Key;
+
+/** Converts the calls that data formats 1 to 5 kept in their shard's outboxes. */
+public final class FormerCalls implements Converter {
+  /** Destination, tenure, count: the call. */
+  private static final Key PREFIX = Index.START.tag(4);
+
+  private record Former(ObjectAddress caller, String kind, StoredCall call) {
+    static Former decode(byte[] stored) {
+      var in = new Decoder(stored);
+      ObjectAddress caller = ObjectAddress.read(in);
+      String[] kindAndLife = in.text().split("#", 2);
+      var call =
+          new StoredCall(
+              kindAndLife.length == 1 ? 0 : Long.parseLong(kindAndLife[1]),
+              in.number(),
+              in.number(),
+              0,
+              in.text(),
+              new StoredCall.Content(in.bytes(), in.bytes(), in.count()),
+              Trace.readIfAny(in));
+      return new Former(caller, kindAndLife[0], call);
+    }
+  }
+
+  @Override
+  public Key prefix() {
+    return PREFIX;
+  }
+
+  @Override
+  public boolean convert(Key key, byte[] value, Conversion into) {
+    var former = Former.decode(value);
+    Decoder in = key.after(PREFIX);
+    String lane = new LaneName(in.text(), former.kind).text();
+    Key number = ItemNumber.read(in).toKey();
+    ConvertedBooks.change(
+        former.caller,
+        into,
+        books ->
+            books
+                .lane(Lane.Kind.CALLS, lane)
+                .table(Lane.Table.READY)
+                .add(number, former.call.encode()));
+    return true;
+  }
+
+  /**
+   * E12: makes an open call in doubt of a row that had a call and its parked answer. The row says
+   * neither where the call went nor in which tenure it was made.
+   */
+  public static void convertParked(byte[] value, Conversion into) {
+    var in = new Decoder(value);
+    var former = Former.decode(in.bytes());
+    byte[] trouble = Trouble.parked(in.bytes()).encode();
+    var name = new LaneName(LaneName.NO_DESTINATION, former.kind);
+    String reason = FormerNotices.failureOf(former.caller, former.call.label(name), into);
+    ConvertedBooks.change(
+        former.caller,
+        into,
+        books -> {
+          Lane lane = books.lane(Lane.Kind.CALLS, name.text());
+          var number = new ItemNumber(0, lane.items());
+          lane.table(Lane.Table.ASIDE).add(number.toKey(), former.call.encode());
+          new Schedule(lane).add(new Schedule.Entry(number.toKey(), 0, 0, trouble).parked());
+          FormerNotices.write(
+              former.caller, ParkedAnswers.noticeOf(name, number, former.call, reason), into);
+        });
+  }
+}

@@ -1,0 +1,112 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.runtime.queue.Outlet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A5: chooses which call to one destination gets the next attempt. For the calls' thread only.
+ *
+ * <p>Each kind of call has {@linkplain KindQueues queues and a back-off} of its own. The kinds take
+ * turns, and within a queue so do the objects, so none waits for another's backlog. Attempts may
+ * hang, so neither one kind nor its repeats may take all the slots.
+ */
+final class Slots {
+  /** A kind leaves this part of the slots to other kinds, and its repeats as much to new calls. */
+  private static final int RESERVED_PART = 8;
+
+  private final int concurrency;
+
+  /** In the order of their next turns. */
+  private final SequencedMap<Outlet, KindQueues> kinds = new LinkedHashMap<>();
+
+  /** The calls that an operator wants sent now. */
+  private final CallQueue ordered = new CallQueue();
+
+  private int inFlight;
+
+  /** A call that has been given a slot. */
+  record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
+
+  Slots(int concurrency) {
+    this.concurrency = concurrency;
+  }
+
+  void add(PendingCall call, long nowNanos) {
+    KindQueues kind = kindOf(call, nowNanos);
+    (call.isRepeat() ? kind.repeats : kind.newCalls).add(call);
+  }
+
+  void addFirst(PendingCall call) {
+    ordered.add(call);
+  }
+
+  boolean hasWaiting() {
+    for (KindQueues kind : kinds.values()) {
+      if (!kind.newCalls.isEmpty() || !kind.repeats.isEmpty()) {
+        return true;
+      }
+    }
+    return !ordered.isEmpty();
+  }
+
+  /** Gives a slot to the call whose turn it is, or returns null if the limits let none start. */
+  @Nullable Slot take(long nowNanos) {
+    if (inFlight >= concurrency) {
+      return null;
+    } else if (!ordered.isEmpty()) {
+      PendingCall call = ordered.take();
+      return occupy(call, kindOf(call, nowNanos), ordered);
+    }
+    for (var entry : kinds.entrySet()) {
+      KindQueues kind = entry.getValue();
+      CallQueue queue = kind.next(it -> hasSlot(kind, it), nowNanos);
+      if (queue != null) {
+        kinds.putLast(entry.getKey(), kind);
+        return occupy(queue.take(), kind, queue);
+      }
+    }
+    return null;
+  }
+
+  void giveBack(Slot slot) {
+    inFlight--;
+    slot.from.addInFlight(-1);
+  }
+
+  void purge() {
+    for (KindQueues kind : kinds.values()) {
+      kind.newCalls.purge();
+      kind.repeats.purge();
+    }
+  }
+
+  private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
+    call.take();
+    inFlight++;
+    from.addInFlight(1);
+    return new Slot(call, kind, from);
+  }
+
+  private KindQueues kindOf(PendingCall call, long nowNanos) {
+    return kinds.computeIfAbsent(call.caller().outlet(), _ -> new KindQueues(nowNanos));
+  }
+
+  private boolean hasSlot(KindQueues kind, CallQueue queue) {
+    int slots = slotsOf(kind);
+    return kind.inFlight() < slots
+        && (queue == kind.newCalls || queue.inFlight() < slots - slots / RESERVED_PART);
+  }
+
+  /**
+   * A kind that gets no answers may hold only half of the slots that the others leave. Even the
+   * only kind so far leaves a reserve, since a new owner has yet to see the others.
+   */
+  private int slotsOf(KindQueues kind) {
+    int left = concurrency - inFlight + kind.inFlight();
+    return kind.isUnanswered() && kinds.size() > 1
+        ? Math.ceilDiv(left, 2)
+        : concurrency - concurrency / RESERVED_PART;
+  }
+}

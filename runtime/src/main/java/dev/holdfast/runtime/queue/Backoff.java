@@ -1,0 +1,52 @@
+package dev.holdfast.runtime.queue;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Times a lane's retries. Their times are stored, so they go by the wall clock. E7: if one lies
+ * further ahead than any back-off, a clock has been set back, and all are due at once. So they are
+ * for a new owner, whose jar or network may do better than the last one's.
+ */
+public final class Backoff {
+  /** No retry waits longer. */
+  static final long LONGEST_MILLIS = 4_000;
+
+  private static final long FIRST_MILLIS = 50;
+
+  private final Lane lane;
+  private final RandomGenerator random;
+
+  /** How far the stored times are ahead of the wall clock. */
+  private long aheadMillis;
+
+  Backoff(Lane lane, RandomGenerator random, long nowMillis) {
+    this.lane = lane;
+    this.random = random;
+    if (lane.isInherited()) {
+      aheadMillis = Math.max(0, lane.get(Lane.Figure.LATEST_RETRY_MILLIS) - nowMillis);
+    }
+  }
+
+  /** Returns the time to store for a retry. Half is left to chance, so that a crowd spreads out. */
+  public long dueAfter(int failures, long nowMillis) {
+    long ceiling = Math.min(LONGEST_MILLIS, FIRST_MILLIS << Math.clamp(failures - 1, 0, 16));
+    long dueMillis = dueBy(nowMillis) + random.nextLong(ceiling / 2, ceiling);
+    long latestMillis = Math.max(dueMillis, lane.get(Lane.Figure.LATEST_RETRY_MILLIS));
+    lane.set(Lane.Figure.LATEST_RETRY_MILLIS, latestMillis);
+    return dueMillis;
+  }
+
+  /** Returns the stored time up to which retries are due now. */
+  public long dueBy(long nowMillis) {
+    long latestMillis = lane.get(Lane.Figure.LATEST_RETRY_MILLIS);
+    if (latestMillis > nowMillis + aheadMillis + LONGEST_MILLIS) {
+      aheadMillis = latestMillis - nowMillis;
+    }
+    return nowMillis + aheadMillis;
+  }
+
+  /** Returns when, by the wall clock, a stored time comes. */
+  long toWallMillis(long storedMillis, long nowMillis) {
+    return storedMillis == Lane.NEVER ? Lane.NEVER : storedMillis - dueBy(nowMillis) + nowMillis;
+  }
+}

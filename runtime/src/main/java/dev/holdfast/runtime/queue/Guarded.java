@@ -1,0 +1,28 @@
+package dev.holdfast.runtime.queue;
+
+/** What the timers of an object must know of one of its lanes of calls (A1 and A2). */
+public interface Guarded {
+  /** A lane that has entries blocked by calls in doubt. */
+  interface Listener {
+    /** Hears, in the turn that ends it, of a call that was in doubt. */
+    void onDoubtEnded(ItemNumber call);
+
+    /** Hears that any number of doubts have ended. */
+    void onDoubtsEnded();
+  }
+
+  /**
+   * A1: returns whether every outcome that had reached this machine by then has had its turn. If
+   * not, an event will be posted once that may have changed.
+   */
+  boolean hasHeardThrough(long millis);
+
+  /** Returns whether the lane has this call, and it is in doubt. */
+  boolean isInDoubt(ItemNumber call);
+
+  /** Returns when this life made the first of its calls in doubt, or {@link Lane#NEVER}. */
+  long firstDoubtMillis();
+
+  /** Returns a time after which no open call was made, though the clock may have been set back. */
+  long lastMadeMillis();
+}

@@ -1,0 +1,234 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a {@link Lane}'s tables, which knows how many rows it has and where they begin. So an
+ * empty one is never read, and a scan does not step over what was deleted long ago. Its methods
+ * take and return keys without the table's prefix.
+ *
+ * <p>A row is <em>taken</em> while the activation has it in hand, as it has a call that is under
+ * way. Reading skips those. That is known only in memory, so the next activation reads them again.
+ */
+public final class Index {
+  /** The empty key, which is below all others. */
+  public static final Key START = new Key(new byte[0]);
+
+  /** Is above every key, since none may begin with this byte. */
+  private static final Key END = START.tag(0xFF);
+
+  /** Looking for the first row this often bounds the tombstones that any one scan must pass. */
+  private static final int REMOVALS_PER_LOOK = 8192;
+
+  /** A prefix of the floor is a floor too, and keeps the wake row small. */
+  private static final int FLOOR_BYTES_MAX = 24;
+
+  private final Books books;
+  private final Key prefix;
+  private final NavigableSet<Key> taken = new TreeSet<>();
+  private long size;
+
+  /** Every row below this is taken. It means nothing while all rows are. */
+  private Key cursor = START;
+
+  private int removals;
+
+  /** It has had no row since the object was loaded. */
+  private boolean isUnused = true;
+
+  /** A key and its value. */
+  public record Row(Key key, byte[] value) {}
+
+  Index(Books books, Key prefix) {
+    this.books = books;
+    this.prefix = prefix;
+  }
+
+  /** Returns the number of rows, taken or not. */
+  public long size() {
+    return size;
+  }
+
+  /** Returns whether there is no row at all. */
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** Returns whether any row is not taken. */
+  public boolean hasUntaken() {
+    return size > taken.size();
+  }
+
+  /** Returns the value of a key, or null. */
+  public byte @Nullable [] get(Key key) {
+    return size == 0 ? null : books.storage().get(prefix.raw(key.bytes()));
+  }
+
+  /** Adds a row under a key that has none. */
+  public void add(Key key, byte[] value) {
+    if (isUnused) {
+      isUnused = false;
+      books.storage().knownEmpty(prefix);
+    }
+    resize(size + 1, hasUntaken() ? cursor.min(key) : key);
+    replace(key, value);
+  }
+
+  /** Changes the value of a row that exists. */
+  public void replace(Key key, byte[] value) {
+    books.storage().write(prefix.raw(key.bytes()), value);
+  }
+
+  /** Removes a row that exists. */
+  public void remove(Key key) {
+    resize(size - 1, cursor);
+    forget(key);
+    books.storage().write(prefix.raw(key.bytes()), null);
+    removals++;
+  }
+
+  /** Notes that the activation has a row in hand. */
+  public void take(Key key) {
+    books.onUndo(() -> taken.remove(key));
+    Invariant.check(taken.add(key), "a row was taken twice");
+  }
+
+  /** Has a row that was taken read again. */
+  public void putBack(Key key) {
+    resize(size, hasUntaken() ? cursor.min(key) : key);
+    forget(key);
+  }
+
+  /** Returns the lowest key that is taken, or null if none is. */
+  public @Nullable Key firstTaken() {
+    return taken.isEmpty() ? null : taken.first();
+  }
+
+  /**
+   * Offers up to {@code limit} untaken rows in order, until one is declined. The reader must take
+   * or remove each row for which it returns true, and may not add any.
+   */
+  public void read(int limit, Predicate<Row> reader) {
+    if (!hasUntaken()) {
+      return;
+    }
+    List<Row> rows = rowsIn(cursor, END, limit);
+    Invariant.check(!rows.isEmpty(), "a table has fewer rows than its wake row says");
+    Key next = rows.getLast().key.successor();
+    for (Row row : rows) {
+      if (!taken.contains(row.key) && !reader.test(row)) {
+        next = row.key;
+        break;
+      }
+    }
+    removals = 0;
+    if (!next.equals(cursor)) {
+      resize(size, next);
+    }
+  }
+
+  /** Returns the first rows at or above a key, taken or not. There may be more than it returns. */
+  public List<Row> scan(Key from, int limit) {
+    return scan(from, END, limit);
+  }
+
+  /** As {@link #scan(Key, int)}, up to but not {@code to}. */
+  public List<Row> scan(Key from, Key to, int limit) {
+    Key first = from.isBelow(floor()) ? floor() : from;
+    return size == 0 || !first.isBelow(to) ? List.of() : rowsIn(first, to, limit);
+  }
+
+  /** Returns the first row at or above a key, or null. It may raise the floor, which is a write. */
+  public @Nullable Row firstFrom(Key from) {
+    List<Row> rows = scan(from, 1);
+    if (rows.isEmpty()) {
+      return null;
+    }
+    Row first = rows.getFirst();
+    if (taken.isEmpty() && !cursor.isBelow(from) && cursor.isBelow(first.key)) {
+      resize(size, first.key);
+    }
+    return first;
+  }
+
+  /** Returns a key that no untaken row is below. */
+  Key cursor() {
+    return cursor;
+  }
+
+  void clear() {
+    List.copyOf(taken).forEach(this::forget);
+    resize(0, START);
+    books.storage().deleteAll(prefix);
+  }
+
+  void passTombstones() {
+    if (removals >= REMOVALS_PER_LOOK) {
+      removals = 0;
+      read(1, _ -> false);
+    }
+  }
+
+  void load(Decoder in) {
+    isUnused = false;
+    size = in.number();
+    cursor = new Key(in.bytes());
+  }
+
+  void save(Encoder out) {
+    byte[] floor = floor().bytes();
+    out.number(size)
+        .bytes(floor.length > FLOOR_BYTES_MAX ? Arrays.copyOf(floor, FLOOR_BYTES_MAX) : floor);
+  }
+
+  private Key floor() {
+    if (taken.isEmpty()) {
+      return cursor;
+    }
+    return hasUntaken() ? cursor.min(taken.first()) : taken.first();
+  }
+
+  /** Asking for no more rows than there are spares the tombstones behind the last. */
+  private List<Row> rowsIn(Key from, Key to, int limit) {
+    Rows found =
+        books
+            .storage()
+            .scan(prefix.raw(from.bytes()), prefix.raw(to.bytes()), Math.clamp(size, 1, limit));
+    var rows = new ArrayList<Row>();
+    for (var row : found.list()) {
+      byte[] key = row.getKey().bytes();
+      rows.add(
+          new Row(new Key(Arrays.copyOfRange(key, prefix.length(), key.length)), row.getValue()));
+    }
+    return rows;
+  }
+
+  private void forget(Key key) {
+    if (taken.contains(key)) {
+      books.onUndo(() -> taken.add(key));
+      taken.remove(key);
+    }
+  }
+
+  private void resize(long newSize, Key newCursor) {
+    long oldSize = size;
+    Key oldCursor = cursor;
+    books.change(() -> {
+      size = oldSize;
+      cursor = oldCursor;
+    });
+    size = newSize;
+    cursor = newCursor;
+  }
+}

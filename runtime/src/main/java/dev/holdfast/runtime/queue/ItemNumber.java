@@ -1,0 +1,37 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.state.Key;
+
+/**
+ * Names and orders the items of an object's outboxes. The numbers have gaps, and keep rising even
+ * if the object's data goes back in time, because its shard's epoch never does.
+ *
+ * @param tenure the ordinal of the tenure in which the item was made
+ * @param count how many items the shard had made in that tenure, this one included
+ */
+public record ItemNumber(long tenure, long count) implements Comparable<ItemNumber> {
+  /** Is below the number of every item. */
+  public static final ItemNumber NONE = new ItemNumber(0, 0);
+
+  /** Reads what {@link #toKey} made. */
+  public static ItemNumber read(Decoder in) {
+    return new ItemNumber(Key.readNumber(in), Key.readNumber(in));
+  }
+
+  /** Returns a key that keeps the order of the numbers, and that more can follow. */
+  public Key toKey() {
+    return Index.START.number(tenure).number(count);
+  }
+
+  /** Returns whether this number is higher than {@code other}. */
+  public boolean isAfter(ItemNumber other) {
+    return compareTo(other) > 0;
+  }
+
+  @Override
+  public int compareTo(ItemNumber other) {
+    int order = Long.compare(tenure, other.tenure);
+    return order != 0 ? order : Long.compare(count, other.count);
+  }
+}

@@ -1,0 +1,233 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Layout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one object has stored of one sort of work: its timers, its messages, or one kind of call. It
+ * is a few tables, and a few figures in the wake row. All three enums are stored by position.
+ */
+public final class Lane {
+  /** The time of work that there is none of. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** That of {@link Layout#TIMER_NAMES}. */
+  private static final int FIRST_TABLE_TAG = 0x40;
+
+  private static final Table[] TABLES = Table.values();
+  private static final Figure[] FIGURES = Figure.values();
+
+  /** The sorts of work. */
+  public enum Kind {
+    TIMERS,
+    CALLS,
+    MESSAGES
+  }
+
+  /** The tables of a lane, and what their keys are made of. There may be eight at most. */
+  public enum Table {
+    /** Name: an entry of the {@link Schedule}. It has a place in the table of its state too. */
+    ENTRIES,
+    /** Number: an item that can be worked on at once. */
+    READY,
+    /** Group, number: an item that waits for an entry of the schedule. */
+    ASIDE,
+
+    /** Time, name. */
+    WAITING,
+    /** Time, name: the entry waits for an operator. */
+    PARKED,
+    /** The number of a call in doubt, time, name. */
+    BLOCKED_BY_CALL,
+    /** The time up to which the entry guards all calls, time, name. */
+    BLOCKED_BY_TIME,
+    /** The calls that have come into doubt since they were made. */
+    DOUBTS
+  }
+
+  /**
+   * The figures of a lane. Each is 0 until it is set, and is stored only while the lane has rows.
+   */
+  public enum Figure {
+    /** No retry was ever due later. */
+    LATEST_RETRY_MILLIS(true),
+    /** No item was made later. */
+    LAST_MADE_MILLIS(true),
+    /** 1 once the object has dealt with the retirement of the lane's outlet. */
+    RETIRED(true),
+    /** The lane does nothing before this time. */
+    RESTS_UNTIL_MILLIS(false),
+    /** How many items are in no doubt. */
+    UNDOUBTED(false),
+    /** This tenure's items are in doubt up to this count, as all of earlier tenures are. */
+    DOUBTED_THROUGH(false);
+
+    private final boolean outlastsTenure;
+
+    Figure(boolean outlastsTenure) {
+      this.outlastsTenure = outlastsTenure;
+    }
+  }
+
+  private final Books books;
+  private final Kind kind;
+  private final String name;
+  private final long id;
+  private final byte[] header;
+  private final @Nullable Index[] tables = new Index[TABLES.length];
+  private final long[] figures = new long[FIGURES.length];
+  private boolean inherited;
+
+  /** The {@code id} stands for the name in keys, and no other lane of the kind has it. */
+  Lane(Books books, Kind kind, String name, long id) {
+    this.books = books;
+    this.kind = kind;
+    this.name = name;
+    this.id = id;
+    header = new Encoder().choice(kind).text(name).number(id).toBytes();
+  }
+
+  static Lane load(Books books, Decoder in, boolean inherited) {
+    var lane = new Lane(books, in.choice(Kind.values()), in.text(), in.number());
+    lane.inherited = inherited;
+    long present = in.number();
+    for (Table table : TABLES) {
+      if ((present & 1) != 0) {
+        lane.table(table).load(in);
+      }
+      present >>= 1;
+    }
+    for (int i = 0; i < FIGURES.length; i++, present >>= 1) {
+      long value = (present & 1) != 0 ? in.number() : 0;
+      lane.figures[i] = inherited && !FIGURES[i].outlastsTenure ? 0 : value;
+    }
+    return lane;
+  }
+
+  /** Returns the sort of work. */
+  public Kind kind() {
+    return kind;
+  }
+
+  /** Returns what tells it from the object's other lanes of its kind. */
+  public String name() {
+    return name;
+  }
+
+  /** Returns one of its tables. */
+  @SuppressWarnings("EnumOrdinal") // Stored by position.
+  public Index table(Table which) {
+    Index table = tables[which.ordinal()];
+    if (table == null) {
+      int tag = FIRST_TABLE_TAG + kind.ordinal() * TABLES.length + which.ordinal();
+      table = new Index(books, Layout.WORK.tag(tag).number(id));
+      tables[which.ordinal()] = table;
+    }
+    return table;
+  }
+
+  /** Returns one of its figures. */
+  @SuppressWarnings("EnumOrdinal") // Stored by position.
+  public long get(Figure figure) {
+    return figures[figure.ordinal()];
+  }
+
+  /** Sets one of its figures, as part of the turn. */
+  @SuppressWarnings("EnumOrdinal") // Stored by position.
+  public void set(Figure figure, long value) {
+    long old = get(figure);
+    if (value != old) {
+      books.change(() -> figures[figure.ordinal()] = old);
+      figures[figure.ordinal()] = value;
+    }
+  }
+
+  /** Returns the number of items in its outbox. */
+  public long items() {
+    return sizeOf(Table.READY) + sizeOf(Table.ASIDE);
+  }
+
+  /** Returns the number of items that are not parked. */
+  public long backlog() {
+    return items() - sizeOf(Table.PARKED);
+  }
+
+  /** For a lane of calls: returns how many are in doubt. */
+  public long inDoubt() {
+    return items() - get(Figure.UNDOUBTED);
+  }
+
+  /** Returns whether it has no rows. */
+  public boolean isEmpty() {
+    return items() == 0 && sizeOf(Table.ENTRIES) == 0;
+  }
+
+  /** Deletes all its rows. */
+  public void clear() {
+    for (Index table : tables) {
+      if (table != null && !table.isEmpty()) {
+        table.clear();
+      }
+    }
+  }
+
+  /** Returns whether an earlier owner wrote the wake row from which it was loaded. */
+  boolean isInherited() {
+    return inherited;
+  }
+
+  long id() {
+    return id;
+  }
+
+  /** For an object that is not in memory: returns a time before which the lane has no work. */
+  long dueMillis() {
+    if (sizeOf(Table.READY) > 0) {
+      return get(Figure.RESTS_UNTIL_MILLIS);
+    } else if (sizeOf(Table.WAITING) == 0) {
+      return NEVER;
+    } else if (inherited && kind != Kind.TIMERS) {
+      return 0;
+    }
+    return Math.max(new Schedule(this).nextDueMillis(), get(Figure.RESTS_UNTIL_MILLIS));
+  }
+
+  /** Returns when a lane needs attention whose outlet is not open: now, or never again. */
+  public long dueMillisWithout(Outlet outlet) {
+    boolean isSettled =
+        outlet.status() == Outlet.Status.RETIRED ? get(Figure.RETIRED) != 0 : backlog() == 0;
+    return isEmpty() || isSettled ? NEVER : 0;
+  }
+
+  void save(Encoder out) {
+    if (sizeOf(Table.WAITING) > 0) {
+      table(Table.WAITING).passTombstones();
+    }
+    long present = 0;
+    for (int i = figures.length - 1; i >= 0; i--) {
+      present = present << 1 | (figures[i] == 0 ? 0 : 1);
+    }
+    for (int i = tables.length - 1; i >= 0; i--) {
+      present = present << 1 | (sizeOf(TABLES[i]) == 0 ? 0 : 1);
+    }
+    out.raw(header).number(present);
+    for (Index table : tables) {
+      if (table != null && !table.isEmpty()) {
+        table.save(out);
+      }
+    }
+    for (long figure : figures) {
+      if (figure != 0) {
+        out.number(figure);
+      }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Stored by position.
+  long sizeOf(Table which) {
+    Index table = tables[which.ordinal()];
+    return table == null ? 0 : table.size();
+  }
+}

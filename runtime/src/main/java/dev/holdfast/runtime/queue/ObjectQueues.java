@@ -1,0 +1,278 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.runtime.turn.Companion;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Postbox;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queues of one activation. It gives its lanes turns, and tells the shard when to wake it. Only
+ * the activation's worker uses it, but where a method says otherwise.
+ */
+public final class ObjectQueues implements Companion {
+  private final ShardQueues shard;
+  private final Turn turn;
+  private final Postbox postbox;
+  private final Books books;
+  private final List<Open> open = new CopyOnWriteArrayList<>();
+
+  private final List<Link> links = new CopyOnWriteArrayList<>();
+
+  /** Whose turn it is among the open lanes, and how many events that one has had. */
+  private int current;
+
+  private int eventsInARow;
+
+  /** A lane, its runner, and what the shard's tally has been told of it. */
+  private static final class Open {
+    final Lane lane;
+    final Runner runner;
+    final Link link;
+    final Tally tally;
+    volatile long backlog;
+    long inDoubt;
+
+    Open(Lane lane, Runner runner, Link link, Tally tally) {
+      this.lane = lane;
+      this.runner = runner;
+      this.link = link;
+      this.tally = tally;
+      backlog = lane.backlog();
+      inDoubt = lane.inDoubt();
+    }
+
+    void updateTally() {
+      tally.add(lane.backlog() - backlog, lane.inDoubt() - inDoubt);
+      backlog = lane.backlog();
+      inDoubt = lane.inDoubt();
+    }
+  }
+
+  /** The activation's dealings with one outlet. */
+  static final class Link {
+    final Outlet outlet;
+    final Outlet.Share share;
+
+    /** The shard will wake the object at this time, or as soon after it as the outlet has room. */
+    private long alarmMillis = Lane.NEVER;
+
+    /** The shard has just woken the object, so its turn for the outlet's room has come. */
+    private boolean hasWaited;
+
+    private Link(Outlet outlet) {
+      this.outlet = outlet;
+      share = outlet.new Share();
+    }
+
+    boolean hasRoom(long slackBytes) {
+      return share.hasRoom(hasWaited, slackBytes);
+    }
+  }
+
+  ObjectQueues(ShardQueues shard, Turn turn, Postbox postbox, Books books) {
+    this.shard = shard;
+    this.turn = turn;
+    this.postbox = postbox;
+    this.books = books;
+  }
+
+  /** Returns the queues of the object whose turn it is. */
+  public static ObjectQueues of(Turn turn) {
+    return (ObjectQueues) turn.companion();
+  }
+
+  /** Returns the activation's turn. */
+  public Turn turn() {
+    return turn;
+  }
+
+  /** For any thread: returns the way into the activation's mailbox. */
+  public Postbox postbox() {
+    return postbox;
+  }
+
+  /** Returns the object's lanes. */
+  public Books books() {
+    return books;
+  }
+
+  /** For any thread: returns whether the activation has been evicted, given up or fenced. */
+  public boolean isClosed() {
+    return postbox.isOver();
+  }
+
+  /** Returns a number above that of every item so far. */
+  public ItemNumber nextNumber() {
+    return shard.nextNumber();
+  }
+
+  /** E5: returns the number up to which outcomes may have gone to an earlier activation. */
+  public ItemNumber abandonedThrough() {
+    return shard.abandonedThrough(turn.address());
+  }
+
+  /** Returns the runner of one of the object's lanes. */
+  public Runner runnerOf(Lane lane) {
+    for (Open it : open) {
+      if (it.lane == lane) {
+        return it.runner;
+      }
+    }
+    Runner.Factory factory = shard.factoryOf(lane.kind());
+    Outlet outlet = factory.outletOf(turn.address(), lane);
+    Runner runner = factory.open(this, lane, outlet);
+    open.add(new Open(lane, runner, linkTo(outlet), shard.tallyOf(outlet.destination())));
+    return runner;
+  }
+
+  /** Returns the object's runners that are of a type. */
+  public <R> List<R> runners(Class<R> type) {
+    var found = new ArrayList<R>(open.size());
+    for (Open it : open) {
+      if (type.isInstance(it.runner)) {
+        found.add(type.cast(it.runner));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public @Nullable Event next(long dueByMillis) {
+    for (int left = open.size(); left > 0; left--) {
+      Runner runner = open.get(current % open.size()).runner;
+      Event event = runner.next(dueByMillis);
+      if (event == null || ++eventsInARow >= runner.eventsInARow()) {
+        current = (current + 1) % open.size();
+        eventsInARow = 0;
+      }
+      if (event != null) {
+        return event;
+      }
+    }
+    setAlarms();
+    return null;
+  }
+
+  @Override
+  public boolean holdsBack(long cameAtMillis) {
+    for (int i = 0; i < open.size(); i++) {
+      if (open.get(i).runner.holdsBack(cameAtMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void beforeCommit() {
+    for (int i = 0; i < open.size(); i++) {
+      open.get(i).runner.beforeCommit();
+    }
+    books.save();
+  }
+
+  @Override
+  public void committed() {
+    if (books.committed() && !isClosed()) {
+      for (int i = 0; i < open.size(); i++) {
+        open.get(i).updateTally();
+      }
+    }
+  }
+
+  @Override
+  public void undone() {
+    books.undone();
+  }
+
+  @Override
+  public boolean isPinned() {
+    for (int i = 0; i < open.size(); i++) {
+      if (open.get(i).link.share.heldBytes() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Link linkTo(Outlet outlet) {
+    for (Link link : links) {
+      if (link.outlet == outlet) {
+        return link;
+      }
+    }
+    shard.onActive(turn.address(), this);
+    var link = new Link(outlet);
+    links.add(link);
+    if (isClosed()) {
+      link.share.close();
+    }
+    return link;
+  }
+
+  RandomGenerator newRandom() {
+    return shard.newRandom();
+  }
+
+  /** The shard has used up the alarm for this outlet. */
+  void onWoken(Outlet outlet) {
+    for (Link link : links) {
+      if (link.outlet == outlet) {
+        link.alarmMillis = Lane.NEVER;
+        link.hasWaited = true;
+      }
+    }
+  }
+
+  /** For the loop, when no worker has the activation: returns when each outlet has work. */
+  Map<Outlet, Long> dueMillisByOutlet(long nowMillis) {
+    var times = new LinkedHashMap<Outlet, Long>();
+    links.forEach(link -> times.put(link.outlet, Lane.NEVER));
+    open.forEach(it -> times.merge(it.link.outlet, it.runner.dueMillis(nowMillis), Math::min));
+    return times;
+  }
+
+  /** For any thread: returns the object's backlog for a destination, as of its last turn. */
+  long backlogFor(String destination) {
+    return open.stream()
+        .filter(it -> it.link.outlet.destination().equals(destination))
+        .mapToLong(it -> it.backlog)
+        .sum();
+  }
+
+  /** For any thread: returns the outlets for which the object may have work. */
+  Stream<Outlet> outlets() {
+    return links.stream().map(link -> link.outlet);
+  }
+
+  /** For any thread: gives back all the room that the activation holds. */
+  void close() {
+
+    links.forEach(link -> link.share.close());
+  }
+
+  /**
+   * An alarm is only ever moved forward, so a busy object seldom troubles the loop. A lane that
+   * lacks room, and holds some, sets none: its next outcome brings a worker.
+   */
+  private void setAlarms() {
+    long nowMillis = turn.wallMillis();
+    for (int i = 0; i < open.size(); i++) {
+      Link link = open.get(i).link;
+      long millis = Math.max(nowMillis, open.get(i).runner.dueMillis(nowMillis));
+      link.hasWaited = false;
+      if (millis < link.alarmMillis && (millis > nowMillis || link.share.heldBytes() == 0)) {
+        link.alarmMillis = millis;
+        shard.setAlarm(turn.address(), link.outlet, millis);
+      }
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.turn.Sink;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's numbered items, from the turn that adds each until the turn that removes it. An item is
+ * <em>ready</em>, or else <em>set aside</em> until an entry of the {@link Schedule} brings it back,
+ * so one that keeps failing holds up no other. Either kind may be <em>handed over</em> to the
+ * outlet, through the gate. The activation keeps those, so that an outcome reads nothing.
+ *
+ * <p>All of it is part of the turn, and is undone with it.
+ */
+public final class Outbox<T extends Outbox.Item> {
+  /** How many rows to read in one turn. */
+  public static final int PAGE_ROWS = 128;
+
+  /** Rows are read back only once there is room for a good few, and not after every outcome. */
+  private static final int SLACK_PART = 8;
+
+  private static final int SLACK_BYTES_MAX = 128 << 10;
+
+  /** An item in memory. */
+  public interface Item {
+    /** Returns its number. */
+    ItemNumber number();
+
+    /** Returns the memory that it takes while it is handed over. It must never change. */
+    int weightBytes();
+
+    /** Returns whether its row is among those that are set aside. It must never change. */
+    boolean isAside();
+  }
+
+  private final ObjectQueues queues;
+  private final Books books;
+  private final ObjectQueues.Link link;
+  private final Sink<T> sink;
+  private final Index ready;
+  private final Index aside;
+  private final Schedule schedule;
+  private final Backoff backoff;
+  private final Map<ItemNumber, T> handedOver = new HashMap<>();
+
+  /** What this turn has added. */
+  private final List<T> added = new ArrayList<>();
+
+  /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
+  public Outbox(ObjectQueues queues, Lane lane, Outlet outlet, Sink<T> sink) {
+    this.queues = queues;
+    this.sink = sink;
+    books = queues.books();
+    link = queues.linkTo(outlet);
+    ready = lane.table(Lane.Table.READY);
+    aside = lane.table(Lane.Table.ASIDE);
+    schedule = new Schedule(lane);
+    backoff = new Backoff(lane, queues.newRandom(), queues.turn().wallMillis());
+  }
+
+  /** Returns the lane's schedule. */
+  public Schedule schedule() {
+    return schedule;
+  }
+
+  /** Returns what times the schedule's entries. */
+  public Backoff backoff() {
+    return backoff;
+  }
+
+  /** Adds a ready item, whose number is {@linkplain ObjectQueues#nextNumber new}. */
+  public void add(T item, byte[] value) {
+    if (added.isEmpty()) {
+      books.onUndo(added::clear);
+    }
+    // One that has older ones ahead of it will be read back in its turn.
+    if (!added.isEmpty() || !ready.hasUntaken()) {
+      added.add(item);
+    }
+    ready.add(item.number().toKey(), value);
+  }
+
+  /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
+  public void sendAdded(Consumer<T> sender) {
+    for (int i = 0; i < added.size() && hasRoom(); i++) {
+      sender.accept(added.get(i));
+    }
+    added.clear();
+  }
+
+  /**
+   * Gives {@code sender} some of the oldest ready items, for as long as there is room. It must hand
+   * over, set aside or remove each, and may put none back.
+   */
+  public void sendReady(BiConsumer<ItemNumber, byte[]> sender) {
+    ready.read(
+        PAGE_ROWS,
+        row -> {
+          boolean fits = hasRoom();
+          if (fits) {
+            sender.accept(ItemNumber.read(new Decoder(row.key().bytes())), row.value());
+          }
+          return fits;
+        });
+  }
+
+  /** Returns whether any ready item has yet to be handed over. */
+  public boolean hasReady() {
+    return ready.hasUntaken();
+  }
+
+  /** Returns whether an entry of the schedule may be due. */
+  public boolean hasDueRetry(long nowMillis) {
+    return schedule.nextDueMillis() <= backoff.dueBy(nowMillis);
+  }
+
+  /** Returns a time before which there is nothing more to hand over. */
+  public long dueMillis(long nowMillis) {
+    return hasReady() ? nowMillis : backoff.toWallMillis(schedule.nextDueMillis(), nowMillis);
+  }
+
+  /** Returns whether the outlet has room for another item. */
+  public boolean hasRoom() {
+    return link.hasRoom(0);
+  }
+
+  /** Returns whether the outlet has so much room that it is worth reading rows. */
+  public boolean hasRoomForPage() {
+    return link.hasRoom(Math.min(link.share.heldBytes() / SLACK_PART, SLACK_BYTES_MAX));
+  }
+
+  /** Sends an item through the gate to the outlet, whether that has room or not. */
+  public void handOver(T item) {
+    if (!item.isAside()) {
+      ready.take(item.number().toKey());
+    }
+    books.onUndo(() -> release(item));
+    hold(item);
+    queues.turn().emit(sink, item, item.weightBytes());
+  }
+
+  /** Returns the item of this number if it is handed over, and otherwise null. */
+  public @Nullable T handedOver(ItemNumber number) {
+    return handedOver.get(number);
+  }
+
+  /** Returns whether any item is handed over. */
+  public boolean hasHandedOver() {
+    return !handedOver.isEmpty();
+  }
+
+  /**
+   * Gives an item's room back, if it is handed over. A ready one must be removed or set aside in
+   * the same turn.
+   */
+  public void takeBack(ItemNumber number) {
+    T item = handedOver.get(number);
+    if (item != null) {
+      books.onUndo(() -> hold(item));
+      release(item);
+    }
+  }
+
+  /** Moves a ready item among those that are set aside, under a group that may be empty. */
+  public void setAside(ItemNumber number, Key group, byte[] value) {
+    takeBack(number);
+    Key key = number.toKey();
+    ready.remove(key);
+    aside.add(group.raw(key.bytes()), value);
+  }
+
+  /** Ends an item. Its {@code group} counts only if it is set aside. */
+  public void remove(T item, Key group) {
+    takeBack(item.number());
+    Key key = item.number().toKey();
+    if (item.isAside()) {
+      aside.remove(group.raw(key.bytes()));
+    } else {
+      ready.remove(key);
+    }
+  }
+
+  private void hold(T item) {
+    handedOver.put(item.number(), item);
+    link.share.add(item.weightBytes());
+  }
+
+  private void release(T item) {
+    handedOver.remove(item.number());
+    link.share.add(-item.weightBytes());
+  }
+}

@@ -1,0 +1,117 @@
+package dev.holdfast.runtime.queue;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A node's way out for one sort of item, such as one kind of call. It bounds the memory of what
+ * objects have handed over to it. All else waits on disk. Any thread may use it.
+ *
+ * <p>No outlet may hold more than it leaves free of the node's room, and no object more than it
+ * leaves free of the outlet's. A reserve is kept for objects that have waited their turn.
+ */
+public final class Outlet {
+  /** Timers hand nothing over, so theirs always has room. */
+  public static final Outlet TIMERS = of("#timers", Long.MAX_VALUE);
+
+  private static final int RESERVED_PART = 16;
+
+  /** An activation cannot be evicted while it has items handed over. */
+  private static final int ACTIVATION_BYTES = 4096;
+
+  private static final int ACTIVATIONS_MIN = 64;
+
+  /** What the application's jar makes of an outlet. */
+  public enum Status {
+    OPEN,
+    /** Its items wait for another jar. */
+    UNKNOWN,
+    /** Its items stay stored, in case an earlier jar comes back, but nothing waits for them. */
+    RETIRED
+  }
+
+  private final String destination;
+  private final Status status;
+  private final long bytesMax;
+  private final long activationBytes;
+  private final AtomicLong nodeFreeBytes;
+  private final AtomicLong bytes = new AtomicLong();
+
+  /**
+   * Makes an outlet that holds nothing.
+   *
+   * @param destination outlets that have the same one share a {@link Tally}
+   * @param nodeFreeBytes what is left of the room that it shares with other outlets
+   */
+  public Outlet(String destination, Status status, long bytesMax, AtomicLong nodeFreeBytes) {
+    this.destination = destination;
+    this.status = status;
+    this.bytesMax = bytesMax;
+    this.nodeFreeBytes = nodeFreeBytes;
+    activationBytes = Math.min(ACTIVATION_BYTES, bytesMax / ACTIVATIONS_MIN);
+  }
+
+  /** Makes an outlet that shares its room with no other. */
+  public static Outlet of(String destination, long bytesMax) {
+    return new Outlet(destination, Status.OPEN, bytesMax, new AtomicLong(Long.MAX_VALUE));
+  }
+
+  /** Returns where its items go. */
+  public String destination() {
+    return destination;
+  }
+
+  /** Returns what the jar makes of it. */
+  public Status status() {
+    return status;
+  }
+
+  /** Returns whether to wake one more object that waits for room, when so many are on their way. */
+  boolean hasRoomAfter(int objects) {
+    return status != Status.UNKNOWN && freeBytes() > objects * activationBytes;
+  }
+
+  private long freeBytes() {
+    return Math.min(bytesMax, nodeFreeBytes.get()) - bytes.get();
+  }
+
+  /**
+   * What one activation holds of an outlet. The loop closes it, and only its worker does the rest.
+   */
+  final class Share {
+    private long heldBytes;
+    private boolean closed;
+
+    /** Returns whether it may take another item, and would still if it held {@code slack} more. */
+    boolean hasRoom(boolean hasWaited, long slackBytes) {
+      long free = status == Status.OPEN ? freeBytes() : 0;
+      if (heldBytes == 0 && hasWaited) {
+        return free > 0;
+      }
+      return free - (free + bytes.get()) / RESERVED_PART > heldBytes + slackBytes;
+    }
+
+    long heldBytes() {
+      return heldBytes;
+    }
+
+    synchronized void add(long change) {
+      long before = chargedBytes();
+      heldBytes += change;
+      charge(chargedBytes() - before);
+    }
+
+    synchronized void close() {
+      charge(-chargedBytes());
+      closed = true;
+    }
+
+    private long chargedBytes() {
+      return closed || heldBytes == 0 ? 0 : activationBytes + heldBytes;
+    }
+
+    private void charge(long change) {
+      bytes.addAndGet(change);
+      nodeFreeBytes.addAndGet(-change);
+    }
+  }
+}

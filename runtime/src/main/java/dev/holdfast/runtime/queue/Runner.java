@@ -1,0 +1,42 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.Event;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of one {@link Lane} into events, for one activation. Only its worker calls it. */
+public interface Runner {
+  /** Makes the runners of one {@link Lane.Kind}, for one shard. Any thread may call it. */
+  interface Factory {
+    /** Returns the outlet of a lane. It must be the same each time. */
+    Outlet outletOf(ObjectAddress object, Lane lane);
+
+    /** Makes the runner of a lane, which may not read or write yet. */
+    Runner open(ObjectQueues queues, Lane lane, Outlet outlet);
+  }
+
+  /**
+   * Returns the lane's next event, as {@link Companion#next} does. It must be cheap if it has none.
+   */
+  @Nullable Event next(long dueByMillis);
+
+  /**
+   * Returns a time before which the lane has no event, even if its outlet has room. That is {@link
+   * Lane#NEVER} if it waits for an event that will be posted. It may not read or write, since the
+   * loop asks too as it evicts the activation.
+   */
+  long dueMillis(long nowMillis);
+
+  /** Returns how many events it may have in a row while other lanes have some. */
+  default int eventsInARow() {
+    return 1;
+  }
+
+  /** As {@link Companion#holdsBack}. */
+  default boolean holdsBack(long cameAtMillis) {
+    return false;
+  }
+
+  /** Makes its last changes in a turn. */
+  default void beforeCommit() {}
+}

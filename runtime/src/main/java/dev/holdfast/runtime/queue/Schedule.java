@@ -1,0 +1,140 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Key;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's named entries, in the order of their times. An author's timer is an entry, and so is
+ * each retry. An entry is two rows: one by its name, and its <em>place</em> in the table of its
+ * state.
+ */
+public final class Schedule {
+  private static final byte[] NOTHING = {};
+  private static final Lane.Table[] TABLES = Lane.Table.values();
+
+  private final Lane lane;
+  private final Index entries;
+  private final Index waiting;
+
+  /**
+   * What is stored under a name.
+   *
+   * @param state the table that has the entry's place
+   * @param blocker what the place of a blocked entry begins with, and otherwise empty
+   * @param detail whatever the lane's kind keeps besides
+   */
+  public record Entry(
+      Key name, Lane.Table state, Key blocker, long dueMillis, int failures, byte[] detail) {
+
+    /** Makes an entry that waits for its time. */
+    public Entry(Key name, long dueMillis, int failures, byte[] detail) {
+      this(name, Lane.Table.WAITING, Index.START, dueMillis, failures, detail);
+    }
+
+    /** Returns this entry in another state. */
+    public Entry in(Lane.Table newState, Key newBlocker) {
+      return new Entry(name, newState, newBlocker, dueMillis, failures, detail);
+    }
+
+    /** Returns this entry as one that waits for an operator, and will then begin afresh. */
+    public Entry parked() {
+      return new Entry(name, Lane.Table.PARKED, Index.START, dueMillis, 0, detail);
+    }
+
+    /** Returns whether it waits for an operator. */
+    public boolean isParked() {
+      return state == Lane.Table.PARKED;
+    }
+
+    private Key place() {
+      return blocker.number(dueMillis).raw(name.bytes());
+    }
+  }
+
+  /** Makes a view of a lane's tables, which keeps nothing of its own. */
+  public Schedule(Lane lane) {
+    this.lane = lane;
+    entries = lane.table(Lane.Table.ENTRIES);
+    waiting = lane.table(Lane.Table.WAITING);
+  }
+
+  /** Returns the entry of this name, or null. */
+  public @Nullable Entry find(Key name) {
+    byte[] stored = entries.get(name);
+    if (stored == null) {
+      return null;
+    }
+    var in = new Decoder(stored);
+    return new Entry(
+        name, in.choice(TABLES), new Key(in.bytes()), in.number(), in.count(), in.bytes());
+  }
+
+  /** Returns the entry that has a place, given a decoder that has passed any blocker in it. */
+  public Entry at(Decoder place) {
+    Key.readNumber(place);
+    var name = new Key(place.raw(place.remaining()));
+    return Objects.requireNonNull(find(name), "a place in a schedule has no entry");
+  }
+
+  /** Adds an entry whose name has none. */
+  public void add(Entry entry) {
+    var out = new Encoder(32 + entry.detail.length).choice(entry.state);
+    out.bytes(entry.blocker.bytes()).number(entry.dueMillis).number(entry.failures);
+    entries.add(entry.name, out.bytes(entry.detail).toBytes());
+    lane.table(entry.state).add(entry.place(), NOTHING);
+  }
+
+  /** Removes an entry, as it is stored. */
+  public void remove(Entry entry) {
+    entries.remove(entry.name);
+    lane.table(entry.state).remove(entry.place());
+  }
+
+  /** Adds an entry in place of {@code old}, if there is one. */
+  public void replace(@Nullable Entry old, Entry entry) {
+    if (old != null) {
+      remove(old);
+    }
+    add(entry);
+  }
+
+  /** Returns a time before which no waiting entry is due, but for those that are taken. */
+  public long nextDueMillis() {
+    return waiting.hasUntaken() ? timeOf(waiting.cursor()) : Lane.NEVER;
+  }
+
+  /**
+   * Offers some of the entries that were due by then, earliest first, until one is declined. The
+   * reader must {@link #take} or remove each for which it returns true, and may not add any.
+   */
+  public void readDue(long byMillis, int limit, Predicate<Entry> reader) {
+    waiting.read(
+        limit,
+        row -> timeOf(row.key()) <= byMillis && reader.test(at(new Decoder(row.key().bytes()))));
+  }
+
+  /** E6: notes, in memory only, that a waiting entry is being worked on until it is removed. */
+  public void take(Entry entry) {
+    waiting.take(entry.place());
+  }
+
+  /** Returns the earliest entry that is taken, or null. */
+  public @Nullable Entry firstTaken() {
+    Key place = waiting.firstTaken();
+    return place == null ? null : at(new Decoder(place.bytes()));
+  }
+
+  /** Returns the time of {@link #firstTaken}, without reading anything. */
+  public long firstTakenMillis() {
+    Key place = waiting.firstTaken();
+    return place == null ? Lane.NEVER : timeOf(place);
+  }
+
+  private static long timeOf(Key place) {
+    return Key.readNumber(new Decoder(place.bytes()));
+  }
+}

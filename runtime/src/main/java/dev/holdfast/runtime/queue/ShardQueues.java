@@ -1,0 +1,179 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Companion;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Postbox;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * What the queues of one shard's objects share, for one tenure: their numbers, their tallies, and
+ * being woken. It knows nothing of any single call, message or timer.
+ */
+public final class ShardQueues implements Companion.Keeper {
+  private final long tenure;
+  private final long seed;
+  private final Clock clock;
+  private final Waker waker;
+  private final Function<Lane.Kind, Runner.Factory> factories;
+  private final Census census = new Census();
+  private final AtomicLong made = new AtomicLong();
+  private final AtomicLong randoms = new AtomicLong();
+  private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
+
+  /** The activations that have, or have had, any work. */
+  private final Map<ObjectAddress, ObjectQueues> active = new ConcurrentHashMap<>();
+
+  /** E5: for each object that has been given up, how many items the shard had made by then. */
+  private final Map<ObjectAddress, Long> givenUpAt = new ConcurrentHashMap<>();
+
+  /** For the loop: opens the queues of the tenure with this ordinal. Its first tick reads them. */
+  public ShardQueues(ObjectHost host, long tenure, Function<Lane.Kind, Runner.Factory> factories) {
+    this.tenure = tenure;
+    this.factories = factories;
+    seed = host.ports().random().nextLong();
+    clock = host.ports().clock();
+    waker = new Waker(host, this);
+  }
+
+  @Override
+  public Companion create(Turn turn, Postbox postbox) {
+    Books books = Books.read(turn.state(), tenure);
+    var queues = new ObjectQueues(this, turn, postbox, books);
+    if (isInherited(books.lanes()) && census.claimForActivation(wakeRowOf(turn.address()))) {
+      count(turn.address(), books.lanes());
+    }
+    books.lanes().forEach(queues::runnerOf);
+    return queues;
+  }
+
+  @Override
+  public void evicted(ObjectAddress object) {
+    ObjectQueues queues = active.remove(object);
+    if (queues != null) {
+      queues.close();
+      waker.onEvicted(object, queues.dueMillisByOutlet(clock.wallMillis()));
+    }
+  }
+
+  @Override
+  public void givenUp(ObjectAddress object) {
+    ObjectQueues queues = active.remove(object);
+    if (queues != null) {
+      queues.close();
+      givenUpAt.put(object, made.get());
+      queues.outlets().forEach(outlet -> waker.setAlarm(object, outlet, 0));
+    }
+  }
+
+  /** For the loop: wakes the objects whose time has come. */
+  public void tick() {
+    waker.advance();
+  }
+
+  /** For the loop: returns whether any object is about to be woken. */
+  public boolean isWaking() {
+    return waker.isBusy();
+  }
+
+  /** For the loop, G4: gives back the room that the shard's objects hold. */
+  public void fence() {
+
+    active.values().forEach(ObjectQueues::close);
+  }
+
+  /** Returns the ordinal of the tenure. */
+  public long tenure() {
+    return tenure;
+  }
+
+  /** For any thread: returns the count of the items for a destination. */
+  public Tally tallyOf(String destination) {
+    return tallies.computeIfAbsent(destination, _ -> new Tally());
+  }
+
+  /** For any thread: returns an object's part of a {@link Tally#backlog}, if it is in memory. */
+  public long backlogOf(ObjectAddress object, String destination) {
+    ObjectQueues queues = active.get(object);
+    return queues == null ? 0 : queues.backlogFor(destination);
+  }
+
+  /** For the loop: returns objects that have work for an outlet, though maybe not all of them. */
+  public Stream<ObjectAddress> waitingFor(Outlet outlet) {
+    return waker.waitingFor(outlet);
+  }
+
+  /** On a worker: visits the lanes of the objects that are not in memory. */
+  void scan(ShardStore store, BiConsumer<ObjectAddress, Lane> visitor) {
+    WakeRows.forEach(
+        store,
+        tenure,
+        (object, lanes) -> {
+          if (census.claimForPass(wakeRowOf(object)) && isInherited(lanes)) {
+            count(object, lanes);
+          }
+          if (!isActive(object)) {
+            lanes.forEach(lane -> visitor.accept(object, lane));
+          }
+        });
+    census.onPassEnded();
+  }
+
+  Runner.Factory factoryOf(Lane.Kind kind) {
+    return factories.apply(kind);
+  }
+
+  ItemNumber nextNumber() {
+    return new ItemNumber(tenure, made.incrementAndGet());
+  }
+
+  /** For any thread: as {@link ObjectQueues#abandonedThrough}. */
+  public ItemNumber abandonedThrough(ObjectAddress object) {
+    return new ItemNumber(tenure, givenUpAt.getOrDefault(object, 0L));
+  }
+
+  RandomGenerator newRandom() {
+    return new SplittableRandom(seed + randoms.incrementAndGet());
+  }
+
+  boolean isActive(ObjectAddress object) {
+    return active.containsKey(object);
+  }
+
+  void onActive(ObjectAddress object, ObjectQueues queues) {
+    // A worker that was given up may come here late, and must not displace its successor.
+    active.compute(object, (_, known) -> queues.isClosed() ? known : queues);
+  }
+
+  void setAlarm(ObjectAddress object, Outlet outlet, long millis) {
+    waker.setAlarm(object, outlet, millis);
+  }
+
+  private void count(ObjectAddress object, List<Lane> lanes) {
+    for (Lane lane : lanes) {
+      Outlet outlet = factoryOf(lane.kind()).outletOf(object, lane);
+      tallyOf(outlet.destination()).add(lane.backlog(), lane.inDoubt());
+    }
+  }
+
+  private static boolean isInherited(List<Lane> lanes) {
+    return !lanes.isEmpty() && lanes.getFirst().isInherited();
+  }
+
+  private static Key wakeRowOf(ObjectAddress object) {
+    return Layout.qualify(object, Layout.WAKE);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Wakes a shard's objects, in memory or not, by one rule: when a lane's time has come and its
+ * outlet has room. For the loop only, but where a method says otherwise.
+ */
+final class Waker {
+  /** Bounds the objects that wait to be loaded, for each outlet. */
+  private static final int WAKING_MAX = 256;
+
+  /** A pass over the wake rows begins this long before its alarms are needed. */
+  private static final long LOOK_AHEAD_MILLIS = 3_000;
+
+  /** An agenda takes about a sixth of an outlet's room. */
+  private static final int OUTLET_BYTES_PER_ALARM = 1024;
+
+  private final ObjectHost host;
+  private final ShardQueues shard;
+  private final int sleepersMax;
+  private final Map<Outlet, Line> lines = new LinkedHashMap<>();
+  private boolean hasScanned;
+  private boolean isScanning;
+
+  /** One outlet's agenda, and the objects that have been woken for it and have yet to run. */
+  private final class Line {
+    final Outlet outlet;
+    final Agenda agenda = new Agenda(sleepersMax);
+    final Set<ObjectAddress> waking = new LinkedHashSet<>();
+
+    Line(Outlet outlet) {
+      this.outlet = outlet;
+    }
+
+    void wakeDue() {
+      long nowMillis = host.ports().clock().wallMillis();
+      // E7: no retry is that far off, unless the clock has been set back.
+      long implausibleMillis =
+          outlet == Outlet.TIMERS ? Lane.NEVER : nowMillis + Backoff.LONGEST_MILLIS;
+      while (waking.size() < WAKING_MAX && outlet.hasRoomAfter(waking.size())) {
+        ObjectAddress object = agenda.firstDue(nowMillis, implausibleMillis);
+        if (object == null) {
+          return;
+        }
+        agenda.remove(object);
+        // One that is in memory may be busy for long, and must then keep no other asleep.
+        if (outlet != Outlet.TIMERS || !shard.isActive(object)) {
+          waking.add(object);
+        }
+        host.deliver(object, (Chore) this::onAwake);
+      }
+    }
+
+    /** On the object's worker. */
+    private void onAwake(Turn turn) {
+      ObjectQueues.of(turn).onWoken(outlet);
+      host.soon(() -> {
+        if (waking.remove(turn.address())) {
+          wakeDue();
+          scanIfNeeded();
+        }
+      });
+    }
+  }
+
+  Waker(ObjectHost host, ShardQueues shard) {
+    this.host = host;
+    this.shard = shard;
+    sleepersMax = Math.clamp(host.limits().windowBytes() / OUTLET_BYTES_PER_ALARM, 2, 1 << 20);
+  }
+
+  void advance() {
+    for (Line line : lines.values()) {
+      line.waking.removeIf(host::isStuck);
+      line.wakeDue();
+    }
+    scanIfNeeded();
+  }
+
+  boolean isBusy() {
+    return isScanning || lines.values().stream().anyMatch(line -> !line.waking.isEmpty());
+  }
+
+  /** For any thread: has an object woken at a time, unless it will be earlier. */
+  void setAlarm(ObjectAddress object, Outlet outlet, long millis) {
+    host.soon(() -> lineOf(outlet).agenda.add(object, millis, shard.isActive(object)));
+  }
+
+  /** E9: an object whose work is due keeps its place in the line. */
+  void onEvicted(ObjectAddress object, Map<Outlet, Long> dueMillisByOutlet) {
+    long nowMillis = host.ports().clock().wallMillis();
+    dueMillisByOutlet.forEach((outlet, millis) -> {
+      Agenda agenda = lineOf(outlet).agenda;
+      if (millis > nowMillis) {
+        agenda.remove(object);
+      }
+      agenda.add(object, Math.max(millis, nowMillis), false);
+    });
+  }
+
+  Stream<ObjectAddress> waitingFor(Outlet outlet) {
+    Line line = lines.get(outlet);
+    return line == null ? Stream.empty() : line.agenda.objects();
+  }
+
+  private Line lineOf(Outlet outlet) {
+    return lines.computeIfAbsent(outlet, Line::new);
+  }
+
+  private void scanIfNeeded() {
+    if (isScanning || (hasScanned && !lacksAlarms())) {
+      return;
+    }
+    hasScanned = true;
+    isScanning = true;
+    lines.values().forEach(line -> line.agenda.onScanBegun());
+    host.read(
+        this::findEarliest,
+        found -> {
+          isScanning = false;
+          found.forEach((outlet, agenda) -> lineOf(outlet).agenda.merge(agenda, shard::isActive));
+          advance();
+        });
+  }
+
+  private boolean lacksAlarms() {
+    long neededMillis = host.ports().clock().wallMillis() + LOOK_AHEAD_MILLIS;
+    for (Line line : lines.values()) {
+      // A scan would only find those again that are still on their way.
+      if (line.waking.size() <= sleepersMax / 2 && line.agenda.needsScanBy(neededMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** On a worker. */
+  private Map<Outlet, Agenda> findEarliest(ShardStore store) {
+    var found = new LinkedHashMap<Outlet, Agenda>();
+    shard.scan(
+        store,
+        (object, lane) -> {
+          Outlet outlet = shard.factoryOf(lane.kind()).outletOf(object, lane);
+          long millis =
+              outlet.status() == Outlet.Status.OPEN
+                  ? lane.dueMillis()
+                  : lane.dueMillisWithout(outlet);
+          found.computeIfAbsent(outlet, _ -> new Agenda(sleepersMax)).add(object, millis, false);
+        });
+    return found;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.holdfast.runtime.shard;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.call.FormerCalls;
+import dev.holdfast.runtime.migration.Conversion;
+import dev.holdfast.runtime.migration.Converter;
+import dev.holdfast.runtime.parking.FormerNotices;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.timer.FormerTimers;
+import java.util.List;
+
+/** The converters for the calls, timers and parked events of data formats 1 to 5. */
+final class FormerWork {
+  private static final int OBJECTS = 1;
+  private static final int TIMERS_BY_TIME = 3;
+  private static final int CALLS = 4;
+
+  private FormerWork() {}
+
+  /** They must run in this order, and after {@link FormerObjects}. */
+  static List<Converter> converters() {
+    return List.of(
+        new FormerCalls(),
+        new AmongState(),
+        new FormerNotices(),
+        new Needless(Index.START.tag(TIMERS_BY_TIME)),
+        new Needless(Layout.HEAD.tag(TIMERS_BY_TIME)),
+        new Needless(Layout.HEAD.tag(CALLS)));
+  }
+
+  /** Takes the parts of an object that {@link FormerObjects} has left. */
+  private record AmongState() implements Converter {
+    @Override
+    public Key prefix() {
+      return Index.START.tag(OBJECTS);
+    }
+
+    @Override
+    public boolean convert(Key key, byte[] value, Conversion into) {
+      Decoder in = key.after(prefix());
+      ObjectAddress object = ObjectAddress.read(in);
+      int part = in.tag();
+      if (part == 'L') {
+        var _ = Key.readNumber(in);
+        part = in.tag();
+      }
+      if (part == 't') {
+        FormerTimers.convert(object, in, value, into);
+      } else if (part == 'a') {
+        FormerCalls.convertParked(value, into);
+      }
+      // The part o only sorted parked timers by their times.
+      return part == 't' || part == 'a' || part == 'o';
+    }
+  }
+
+  /** Deletes a shard's index, or what described one. */
+  private record Needless(Key prefix) implements Converter {
+    @Override
+    public boolean convert(Key key, byte[] value, Conversion into) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.queue.Guarded;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.state.Key;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A2: one object's timers that have come due while a call that they guard is in doubt. They wait on
+ * disk, where they take no memory and no turns, and no request or other timer waits for them.
+ *
+ * <p>A timer that names its calls is filed under the first that is in doubt. Any other is filed
+ * under the time up to which it guards. The turn that ends a call only notes which of those to look
+ * at, and later turns bring the timers back a page at a time.
+ */
+final class BlockedTimers {
+  private static final int PAGE_ROWS = 256;
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /**
+   * Notes the timers that are filed under times. Any other note is a prefix of those under calls.
+   */
+  private static final Key BY_TIME = Index.START.tag(0);
+
+  private final ObjectQueues queues;
+  private final Schedule schedule;
+  private final Index byCall;
+  private final Index byTime;
+
+  /** Each note's value is the place from which to go on. */
+  private final Index notes;
+
+  BlockedTimers(ObjectQueues queues, Lane lane, Schedule schedule) {
+    this.queues = queues;
+    this.schedule = schedule;
+    byCall = lane.table(Lane.Table.BLOCKED_BY_CALL);
+    byTime = lane.table(Lane.Table.BLOCKED_BY_TIME);
+    notes = lane.table(Lane.Table.READY);
+  }
+
+  /** Files a timer that has just left the schedule, or returns false if it may fire. */
+  boolean addIfInDoubt(Schedule.Entry timer) {
+    Optional<Schedule.Entry> filed =
+        switch (Guards.of(timer)) {
+          case Guards.MadeBy(long millis) when firstDoubtMillis() <= millis ->
+              Optional.of(timer.in(Lane.Table.BLOCKED_BY_TIME, Index.START.number(millis)));
+          case Guards.MadeBy _ -> Optional.empty();
+          case Guards.Named(List<ItemNumber> calls) ->
+              calls.stream()
+                  .filter(this::isInDoubt)
+                  .findFirst()
+                  .map(call -> timer.in(Lane.Table.BLOCKED_BY_CALL, call.toKey()));
+        };
+    filed.ifPresent(schedule::add);
+    return filed.isPresent();
+  }
+
+  void free(ItemNumber call) {
+    Key prefix = call.toKey();
+    if (!byCall.scan(prefix, prefix.end(), 1).isEmpty()) {
+      note(prefix);
+    }
+    if (!byTime.isEmpty()) {
+      note(BY_TIME);
+    }
+  }
+
+  void freeAll() {
+    if (!byCall.isEmpty() || !byTime.isEmpty()) {
+      note(Index.START);
+      note(BY_TIME);
+    }
+  }
+
+  boolean hasFreed() {
+    return !notes.isEmpty();
+  }
+
+  void bringSomeBack() {
+    Index.Row note = notes.firstFrom(Index.START);
+    if (note == null) {
+      return;
+    }
+    Key rest =
+        note.key().equals(BY_TIME)
+            ? bringBackByTime()
+            : bringBack(byCall, new Key(note.value()), note.key().tag(0xFF), 2);
+    if (rest == null) {
+      notes.remove(note.key());
+    } else {
+      notes.replace(note.key(), rest.bytes());
+    }
+  }
+
+  private @Nullable Key bringBackByTime() {
+    Index.Row first = byTime.firstFrom(Index.START);
+    Key end = Index.START.number(firstDoubtMillis());
+    return first == null ? null : bringBack(byTime, first.key(), end, 1);
+  }
+
+  /** Returns where to go on, or null if no timer is left in the range. */
+  private @Nullable Key bringBack(Index table, Key from, Key to, int numbersInBlocker) {
+    Key rest = null;
+    long bytes = 0;
+    for (Index.Row row : table.scan(from, to, PAGE_ROWS)) {
+      var place = new Decoder(row.key().bytes());
+      for (int i = 0; i < numbersInBlocker; i++) {
+        Key.readNumber(place);
+      }
+      Schedule.Entry timer = schedule.at(place);
+      schedule.replace(timer, timer.in(Lane.Table.WAITING, Index.START));
+      rest = row.key().successor();
+      bytes += rest.length() + timer.detail().length;
+      if (bytes >= PAGE_BYTES) {
+        break;
+      }
+    }
+    return rest;
+  }
+
+  private void note(Key prefix) {
+    if (notes.get(prefix) == null) {
+      notes.add(prefix, prefix.bytes());
+    }
+  }
+
+  private boolean isInDoubt(ItemNumber call) {
+    return queues.runners(Guarded.class).stream().anyMatch(lane -> lane.isInDoubt(call));
+  }
+
+  private long firstDoubtMillis() {
+    long first = Lane.NEVER;
+    for (Guarded lane : queues.runners(Guarded.class)) {
+      first = Math.min(first, lane.firstDoubtMillis());
+    }
+    return first;
+  }
+}

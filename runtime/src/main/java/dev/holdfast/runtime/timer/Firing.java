@@ -1,0 +1,86 @@
+package dev.holdfast.runtime.timer;
+
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.parking.Notice;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Label;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.function.BiConsumer;
+
+/** The turn of a timer that is due. */
+record Firing(Schedule.Entry timer, ShardTimers shard) implements Event {
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long SHORT_REST_MILLIS = 200;
+
+  @Override
+  public void run(Turn turn) {
+    ifStillSet(
+        turn,
+        (lane, current) -> {
+          // The clock may just have been set back, or the object resumed.
+          if (current.dueMillis() <= turn.wallMillis() && !lane.isHeld()) {
+            lane.fireOrBlock(current);
+          }
+        });
+  }
+
+  @Override
+  public void failed(Turn turn, ApplicationException failure) {
+    int failures = timer.failures() + 1;
+    if (failures >= Notice.Kind.TIMER.throwsUntilParked()) {
+      park(turn, failure.getMessage());
+      return;
+    }
+    long dueMillis = turn.wallMillis() + (FIRST_RETRY_MILLIS << timer.failures());
+    ifStillSet(
+        turn,
+        (lane, current) -> {
+          var later = new Schedule.Entry(current.name(), dueMillis, failures, current.detail());
+          lane.schedule().replace(current, later);
+        });
+  }
+
+  @Override
+  public Label label() {
+    return TimerId.of(timer.name()).label(timer.dueMillis());
+  }
+
+  /**
+   * An earlier owner whose clock was ahead may have, but a later one will know it to be overdue.
+   */
+  @Override
+  public boolean mayHaveRun() {
+    return timer.dueMillis() <= shard.openedAtMillis();
+  }
+
+  @Override
+  public void park(Turn turn, String reason) {
+    ifStillSet(
+        turn,
+        (lane, current) -> {
+          lane.schedule().replace(current, current.parked());
+          TimerId.of(current.name()).notice(current.dueMillis(), reason).save(turn);
+        });
+  }
+
+  @Override
+  public void postpone(Turn turn) {
+    TimerLane.of(turn).restUntil(turn.wallMillis() + SHORT_REST_MILLIS);
+  }
+
+  @Override
+  public void awaitAnotherJar(Turn turn, ApplicationException failure) {
+    TimerLane.of(turn).restUntil(shard.nextTryMillis(turn.wallMillis()));
+  }
+
+  private void ifStillSet(Turn turn, BiConsumer<TimerLane, Schedule.Entry> action) {
+    TimerLane lane = TimerLane.of(turn);
+    Schedule.Entry current = lane.schedule().find(timer.name());
+    if (current != null
+        && current.state() == timer.state()
+        && current.dueMillis() == timer.dueMillis()) {
+      action.accept(lane, current);
+    }
+  }
+}
