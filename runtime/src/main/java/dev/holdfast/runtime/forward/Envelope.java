@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Envelope(
     ObjectAddress sender,
     ObjectAddress receiver,
-    MessageNumber number,
+    ItemNumber number,
     Kind kind,
     String handler,
     byte[] payload,
@@ -33,7 +34,7 @@ public record Envelope(
     return new Envelope(
         ObjectAddress.read(in),
         ObjectAddress.read(in),
-        MessageNumber.read(in),
+        ItemNumber.decode(in),
         in.choice(Kind.values()),
         in.text(),
         in.bytes(),
@@ -45,7 +46,7 @@ public record Envelope(
     var out = new Encoder(128 + payload.length);
     sender.write(out);
     receiver.write(out);
-    number.write(out).choice(kind).text(handler).bytes(payload);
+    number.encode(out).choice(kind).text(handler).bytes(payload);
     return Trace.write(trace, out).toBytes();
   }
 }

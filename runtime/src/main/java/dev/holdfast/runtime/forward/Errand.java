@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -33,7 +34,7 @@ public sealed interface Errand {
    */
   static Errand read(Decoder in, @Nullable Errand before) {
     return switch (in.tag()) {
-      case 0 -> new Delivery(Envelope.decode(in.bytes()), MessageNumber.read(in));
+      case 0 -> new Delivery(Envelope.decode(in.bytes()), ItemNumber.decode(in));
       case 1 -> Request.read(in, before instanceof Request(var like) ? like : null);
       case 2 -> new Answer(ObjectAddress.read(in), in.bytes(), in.bytes());
       default -> throw new MalformedException("unknown kind of errand");
@@ -126,9 +127,9 @@ public sealed interface Errand {
    * A message.
    *
    * @param predecessor the last earlier message between the same two objects for which the sender
-   *     has no receipt as it makes this attempt, or {@link MessageNumber#NONE}
+   *     has no receipt as it makes this attempt, or {@link ItemNumber#NONE}
    */
-  record Delivery(Envelope envelope, MessageNumber predecessor) implements Errand {
+  record Delivery(Envelope envelope, ItemNumber predecessor) implements Errand {
     @Override
     public ObjectAddress object() {
       return envelope.receiver();
@@ -146,7 +147,7 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      predecessor.write(out.tag(0).bytes(envelope.encode()));
+      predecessor.encode(out.tag(0).bytes(envelope.encode()));
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.message;
 
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.forward.MessageNumber;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Turn;
@@ -21,12 +21,12 @@ import java.util.Map;
  */
 public record AskedQuestions(long since) {
   /** Within the turn that asks. It reads nothing. */
-  void add(Turn turn, MessageNumber question) {
-    turn.state().write(Layout.ASKED.number(since), question.write(new Encoder(20)).toBytes());
+  void add(Turn turn, ItemNumber question) {
+    turn.state().write(Layout.ASKED.number(since), question.encode(new Encoder(20)).toBytes());
   }
 
   /** Within a turn of the asker. It reads the store only for a question of an earlier timeline. */
-  boolean contains(Turn turn, MessageNumber question) {
+  boolean contains(Turn turn, ItemNumber question) {
     if (question.tenure() > since) {
       return true;
     }
@@ -37,6 +37,6 @@ public record AskedQuestions(long since) {
         .list()
         .stream()
         .map(Map.Entry::getValue)
-        .anyMatch(last -> !question.isAfter(MessageNumber.read(new Decoder(last))));
+        .anyMatch(last -> !question.isAfter(ItemNumber.decode(new Decoder(last))));
   }
 }

@@ -1,56 +1,49 @@
 package dev.holdfast.runtime.message;
 
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
-import dev.holdfast.runtime.forward.MessageNumber;
-import dev.holdfast.runtime.index.Row;
-import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.port.Trace;
+/**
+ * A message that has not been accepted yet, while it is in its sender's memory.
+ *
+ * @param predecessor the last earlier message to the same receiver that may still be open
+ */
+record Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside) implements Outbox.Item {
+  /** Its objects, and their places in the outbox and the forwarder. */
+  private static final int OVERHEAD_BYTES = 384;
 
-/** An open message, while it is in its sender's memory. */
-final class Outgoing extends Row {
-  private final MessageOutbox outbox;
-  private final Envelope envelope;
-  private final Pair pair;
-  private long sentAtNanos;
-
-  Outgoing(MessageOutbox outbox, Key key, byte[] value) {
-    super(key, value);
-    this.outbox = outbox;
-    envelope = Envelope.decode(value);
-    pair = new Pair(envelope.sender(), envelope.receiver());
+  /** Reads a message's row. */
+  static Envelope decode(ObjectAddress sender, ItemNumber number, byte[] row) {
+    var in = new Decoder(row);
+    return new Envelope(
+        sender,
+        ObjectAddress.read(in),
+        number,
+        in.choice(Envelope.Kind.values()),
+        in.text(),
+        in.bytes(),
+        Trace.readIfAny(in));
   }
 
-  Envelope envelope() {
-    return envelope;
+  /** Returns a message's row, whose key has the sender and the number. */
+  static byte[] encode(Envelope message) {
+    var out = new Encoder(64 + message.payload().length);
+    message.receiver().write(out);
+    out.choice(message.kind()).text(message.handler()).bytes(message.payload());
+    return Trace.write(message.trace(), out).toBytes();
   }
 
-  MessageNumber number() {
+  @Override
+  public ItemNumber number() {
     return envelope.number();
   }
 
-  Pair pair() {
-    return pair;
-  }
-
-  void sentAt(long nowNanos) {
-    sentAtNanos = nowNanos;
-  }
-
-  long sentAtNanos() {
-    return sentAtNanos;
-  }
-
   @Override
-  protected void loaded() {
-    outbox.onLoaded(this);
-  }
-
-  @Override
-  protected void setAside() {
-    outbox.onSetAside(pair);
-  }
-
-  @Override
-  protected boolean isStuck() {
-    return outbox.isStuck(pair);
+  public int weightBytes() {
+    return OVERHEAD_BYTES + envelope.payload().length;
   }
 }

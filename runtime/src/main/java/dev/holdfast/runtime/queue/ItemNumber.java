@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 
@@ -22,6 +23,16 @@ public record ItemNumber(long tenure, long count) implements Comparable<ItemNumb
   /** Returns a key that keeps the order of the numbers, and that more can follow. */
   public Key toKey() {
     return Index.START.number(tenure).number(count);
+  }
+
+  /** Reads what {@link #encode} wrote. */
+  public static ItemNumber decode(Decoder in) {
+    return new ItemNumber(in.number(), in.number());
+  }
+
+  /** Writes the number as part of a value or a frame, and returns {@code out}. */
+  public Encoder encode(Encoder out) {
+    return out.number(tenure).number(count);
   }
 
   /** Returns whether this number is higher than {@code other}. */

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import java.util.function.Predicate;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Sink;
@@ -89,7 +90,12 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
   public void sendAdded(Consumer<T> sender) {
-    for (int i = 0; i < added.size() && hasRoom(); i++) {
+    sendAddedWhile(_ -> true, sender);
+  }
+
+  /** As {@link #sendAdded}, but only up to the first item that may not go. */
+  public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender) {
+    for (int i = 0; i < added.size() && hasRoom() && mayGo.test(added.get(i)); i++) {
       sender.accept(added.get(i));
     }
     added.clear();
@@ -114,6 +120,11 @@ public final class Outbox<T extends Outbox.Item> {
   /** Returns whether any ready item has yet to be handed over. */
   public boolean hasReady() {
     return ready.hasUntaken();
+  }
+
+  /** Returns false only if every ready item below a number is handed over. */
+  public boolean mayHaveReadyBefore(ItemNumber number) {
+    return hasReady() && ready.cursor().isBelow(number.toKey());
   }
 
   /** Returns whether an entry of the schedule may be due. */

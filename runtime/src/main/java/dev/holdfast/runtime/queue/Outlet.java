@@ -14,6 +14,7 @@ public final class Outlet {
   public static final Outlet TIMERS = of("#timers", Long.MAX_VALUE);
 
   private static final int RESERVED_PART = 16;
+  private static final int CROWDED_PART = 5;
 
   /** An activation cannot be evicted while it has items handed over. */
   private static final int ACTIVATION_BYTES = 4096;
@@ -63,6 +64,16 @@ public final class Outlet {
   /** Returns what the jar makes of it. */
   public Status status() {
     return status;
+  }
+
+  /** Returns the most that it may hold. */
+  public long bytesMax() {
+    return bytesMax;
+  }
+
+  /** Returns whether it holds so much that some object may soon be refused room. */
+  public boolean isCrowded() {
+    return bytes.get() >= bytesMax / CROWDED_PART;
   }
 
   /** Returns whether to wake one more object that waits for room, when so many are on their way. */

@@ -62,6 +62,11 @@ public final class Schedule {
     waiting = lane.table(Lane.Table.WAITING);
   }
 
+  /** Returns whether it has no entry at all. */
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   /** Returns the entry of this name, or null. */
   public @Nullable Entry find(Key name) {
     byte[] stored = entries.get(name);

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.message.FormerMessages;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.call.FormerCalls;
 import dev.holdfast.runtime.migration.Conversion;
@@ -12,11 +13,12 @@ import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.timer.FormerTimers;
 import java.util.List;
 
-/** The converters for the calls, timers and parked events of data formats 1 to 5. */
+/** The converters for the calls, messages, timers and parked events of data formats 1 to 5. */
 final class FormerWork {
   private static final int OBJECTS = 1;
   private static final int TIMERS_BY_TIME = 3;
   private static final int CALLS = 4;
+  private static final int MESSAGES = 5;
 
   private FormerWork() {}
 
@@ -24,11 +26,13 @@ final class FormerWork {
   static List<Converter> converters() {
     return List.of(
         new FormerCalls(),
+new FormerMessages(),
         new AmongState(),
         new FormerNotices(),
         new Needless(Index.START.tag(TIMERS_BY_TIME)),
         new Needless(Layout.HEAD.tag(TIMERS_BY_TIME)),
-        new Needless(Layout.HEAD.tag(CALLS)));
+        new Needless(Layout.HEAD.tag(CALLS)),
+new Needless(Layout.HEAD.tag(MESSAGES)));
   }
 
   /** Takes the parts of an object that {@link FormerObjects} has left. */

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.message.ShardMessages;
 import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.cluster.Peer;
@@ -50,6 +52,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Activations activations;
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
+  private final Outlet messageOutlet;
   private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private final Map<Integer, Migration> converting = new LinkedHashMap<>();
@@ -72,6 +75,7 @@ public final class Shards implements Tenant.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
+    messageOutlet = ShardMessages.newOutlet(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
     dispatchers = new Dispatchers(application, forwarder, ports, limits);
   }
@@ -306,6 +310,10 @@ public final class Shards implements Tenant.Factory, Reception {
 
   RuntimePorts ports() {
     return ports;
+  }
+
+  Outlet messageOutlet() {
+    return messageOutlet;
   }
 
   Dispatchers dispatchers() {

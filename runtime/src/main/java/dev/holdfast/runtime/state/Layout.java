@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
  * <pre>
  * 0 head           the prefix described                what a new owner reads before it serves
  * 2 request keys   generation, object, key             fingerprint, reply
- * 5 messages       tenure, number                      the envelope
  * 7 restrictions   object                              why it is suspect or stopped
  * </pre>
  *
@@ -29,8 +28,6 @@ public final class Layout {
 
   /** Object: nothing. Its parked events are being retried. */
   public static final Key REPLAYS = HEAD.tag(6);
-
-  public static final Key MESSAGES = space(5);
 
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);

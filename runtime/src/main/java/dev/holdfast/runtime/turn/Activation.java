@@ -125,6 +125,8 @@ final class Activation implements Postbox {
       usedAtNanos = nowNanos;
       admission.setBusyBytes(objectBytes);
       sendWorker();
+    } else {
+      resumeIfRoom();
     }
   }
 

@@ -41,7 +41,6 @@ public final class Activations {
 
   private int heapShortages;
   private long cachedBytes;
-  private long windowBytes;
   private volatile long objectCacheBytesMax;
 
   /** Makes an empty set. */
@@ -176,14 +175,6 @@ public final class Activations {
 
   Trials trials() {
     return trials;
-  }
-
-  void addWindowBytes(long change) {
-    windowBytes += change;
-  }
-
-  double windowsFullness() {
-    return (double) windowBytes / limits.nodeWindowBytes();
   }
 
   void addCachedBytes(long change) {

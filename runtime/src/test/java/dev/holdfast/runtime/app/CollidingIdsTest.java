@@ -22,9 +22,8 @@ class CollidingIdsTest {
     assertThat(new TreeSet<>(colliding)).hasSize(4);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"feed.Topic", "message.Pair"})
-  void keysThatHoldAnAddressHaveAnOrderToo(String key) throws ClassNotFoundException {
-    assertThat(Comparable.class).isAssignableFrom(Class.forName("dev.holdfast.runtime." + key));
+  @Test
+  void aTopicHasAnOrderLikeTheAddressThatItHolds() throws ClassNotFoundException {
+    assertThat(Comparable.class).isAssignableFrom(Class.forName("dev.holdfast.runtime.feed.Topic"));
   }
 }

@@ -100,13 +100,9 @@ class BusyPairsTest {
     assertThat(rig.store.rowsScanned).isLessThan(10 * 40_000);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void norDoMoreReceiversThanTheWindowHasRows() {
-    assertThat(isServedBesideSlow(20_000, Duration.ofNanos(500_000)))
-        .as("the known bug is gone")
-        .isFalse();
-    Assumptions.abort("known bug: journal/bugs/hundreds-of-slow-receivers.md");
+  void norDoMoreReceiversThanTheOutletHasRoomFor() {
+    assertThat(isServedBesideSlow(20_000, Duration.ofNanos(500_000))).isTrue();
   }
 
   @ParameterizedTest
@@ -205,6 +201,6 @@ class BusyPairsTest {
       assertThat(rig.diary("r" + receiver))
           .isEqualTo(IntStream.range(0, sent[receiver]).mapToObj(i -> prefix + i).toList());
     }
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 }

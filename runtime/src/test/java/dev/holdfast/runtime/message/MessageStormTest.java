@@ -47,7 +47,7 @@ class MessageStormTest {
     }
     calmDown();
 
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
     assertThat(rig.parked()).isEmpty();
     assertThat(handledByPair()).isNotEmpty().isEqualTo(sentByPair());
   }

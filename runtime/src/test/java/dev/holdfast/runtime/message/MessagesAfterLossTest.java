@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.message;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -14,15 +15,16 @@ import org.junit.jupiter.api.Test;
 class MessagesAfterLossTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
   private static final ObjectAddress Y = new ObjectAddress("thing", "y");
-  private static final Key ROWS_OF_X = Layout.qualify(X, Layout.STATE);
-  private static final Key ROWS_OF_Y = Layout.qualify(Y, Layout.STATE);
+  private static final Key STATE_OF_X = Layout.qualify(X, Layout.STATE);
+  private static final Key[] ROWS_OF_X = rowsOf(X);
+  private static final Key[] ROWS_OF_Y = rowsOf(Y);
 
   private final Rig rig = new Rig();
 
   @Test
   void theNewMessagesOfASenderThatWentBackAreNotTakenForRepeats() {
     send("kept");
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
     send("forgotten 1", "forgotten 2");
 
     loseWritesSince(savepoint);
@@ -41,7 +43,7 @@ class MessagesAfterLossTest {
     send("a", "b", "c");
 
     assertThat(rig.diary("y")).containsExactly("kept", "a", "b", "c");
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test
@@ -50,8 +52,8 @@ class MessagesAfterLossTest {
     send("first", "second");
     rig.log.syncThrough(rig.log.length());
     rig.settle();
-    assertThat(rig.store.count(Layout.MESSAGES)).isEqualTo(2);
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    assertThat(rig.store.countMessages()).isEqualTo(2);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
     rig.log.syncs = true;
     send("third");
 
@@ -63,7 +65,7 @@ class MessagesAfterLossTest {
 
   @Test
   void questionsAreAnsweredAfterTheAskerWentBack() {
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_X, Layout.MESSAGES);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
     ask("lost");
 
     loseWritesSince(savepoint);
@@ -74,7 +76,7 @@ class MessagesAfterLossTest {
 
   @Test
   void questionsAreAnsweredAfterTheAnswererWentBack() {
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y, Layout.MESSAGES);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y);
     ask("kept");
 
     loseWritesSince(savepoint);
@@ -87,11 +89,11 @@ class MessagesAfterLossTest {
   @Test
   void onlyTheQuestionsThatTheAskerRemembersAreAnswered() {
     askWithoutSending("kept");
-    Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
+    Runnable savepoint = rig.store.savepoint(STATE_OF_X);
     askWithoutSending("lost");
     loseWritesSince(savepoint);
     askWithoutSending("kept too");
-    savepoint = rig.store.savepoint(ROWS_OF_X);
+    savepoint = rig.store.savepoint(STATE_OF_X);
     askWithoutSending("lost too");
 
     loseWritesSince(savepoint);
@@ -106,6 +108,8 @@ class MessagesAfterLossTest {
     rig.turn("x", thing -> thing.self.delete());
     rig.log.syncs = false;
     ask("from the second life");
+    rig.log.syncThrough(rig.log.length());
+    rig.settle();
     rig.log.syncThrough(rig.log.length());
 
     loseWritesSince(savepoint);
@@ -122,7 +126,7 @@ class MessagesAfterLossTest {
     send("bad", "behind");
     rig.passMillis(3000);
     Runnable savepoint =
-        rig.store.savepoint(ROWS_OF_Y, Layout.qualify(Y, Layout.WORK), Layout.ATTENTION);
+        rig.store.savepoint(ROWS_OF_Y);
     send("lost");
 
     loseWritesSince(savepoint);
@@ -134,6 +138,12 @@ class MessagesAfterLossTest {
     rig.passMillis(100);
     assertThat(rig.diary("y")).containsExactly("bad", "behind", "a", "b");
     assertThat(rig.parked()).isEmpty();
+  }
+
+  private static Key[] rowsOf(ObjectAddress object) {
+    return Stream.of(Layout.STATE, Layout.WORK, Layout.WAKE, Layout.ATTENTION)
+        .map(kind -> Layout.qualify(object, kind))
+        .toArray(Key[]::new);
   }
 
   private void loseWritesSince(Runnable savepoint) {

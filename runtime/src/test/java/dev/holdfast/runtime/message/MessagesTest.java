@@ -33,7 +33,7 @@ class MessagesTest {
     rig.log.syncs = true;
     rig.passMillis(20);
     assertThat(rig.diary("y")).containsExactly("hello");
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test
@@ -98,13 +98,13 @@ class MessagesTest {
     rig.settle();
     rig.log.syncThrough(2);
     rig.log.fence();
-    assertThat(rig.store.count(Layout.MESSAGES)).isEqualTo(1);
+    assertThat(rig.store.countMessages()).isEqualTo(1);
 
     rig.takeOver(rig.b);
     rig.passMillis(100);
 
     assertThat(rig.diary("y")).containsExactly("hello");
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test

@@ -41,6 +41,13 @@ public final class MemoryStore implements StoreReader, Changes.Visitor {
         .count();
   }
 
+  /** Returns the number of messages that their senders keep, whether ready or set aside. */
+  public long countMessages() {
+    return rows.subMap(Layout.WORK, Layout.WORK.end()).keySet().stream()
+        .filter(key -> Layout.unqualify(key).isIn(Layout.WORK.tag(0x51), Layout.WORK.tag(0x53)))
+        .count();
+  }
+
   /** Returns the number of rows that timers, calls and messages have. */
   public int countWork() {
     return count(Layout.WORK) + count(Layout.WAKE);

@@ -33,11 +33,11 @@ class CutTest {
     rig.log.syncs = true;
     rig.passMillis(100);
     assertThat(rig.diary("y")).containsExactly("hello");
-    assertThat(rig.store.count(Layout.MESSAGES)).isOne();
+    assertThat(rig.store.countMessages()).isOne();
 
     cut.resume();
     rig.passMillis(20);
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test

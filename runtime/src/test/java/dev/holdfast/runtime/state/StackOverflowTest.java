@@ -69,7 +69,7 @@ class StackOverflowTest {
   void noMessageIsSavedAndLeftUnsent() {
     inEachRound((it, _) -> it.notes.send("receiver", "note"));
 
-    assertThat(rig.store.count(Layout.MESSAGES)).isZero();
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test

@@ -105,6 +105,32 @@ class StoredFormatTest {
     assertThat(List.of(1, 3, 4, 6)).allMatch(kind -> rig.store.count(Index.START.tag(kind)) == 0);
   }
 
+  /** Two owners left them open, and y had handled the first, of which its sender never heard. */
+  @Test
+  void messagesOfFormatFiveArriveOnceAndAheadOfNewOnes() throws IOException {
+    var rig = new Rig();
+    rig.takeOver(rig.b);
+    load(rig, sample("messages-of-format-5.txt"));
+    assertThat(rig.store.count(Index.START.tag(5))).isEqualTo(8);
+
+    rig.beginTakeOver(rig.a);
+    ObjectRequest another =
+        rig.post("x", x -> {
+              x.notes.send("y", "new");
+              return "done";
+            });
+    rig.a.send(another.withKey("not in the sample", false));
+    rig.retry("parked");
+    rig.passMillis(1000);
+
+    assertThat(rig.diary("y")).containsExactly("unacknowledged", "first owner", "second owner", "new");
+    assertThat(rig.diary("x")).containsExactly("answered=8", "asked=5");
+    assertThat(rig.diary("w")).containsExactly("last words");
+    assertThat(rig.diary("parked")).containsExactly("bad", "behind", "open");
+    assertThat(rig.store.countWork()).isZero();
+    assertThat(rig.store.count(Index.START.tag(5))).isZero();
+  }
+
   private static void takeOverInAnOutage(Rig rig) {
     rig.service = call -> call.answer(503, "down");
     rig.takeOver(rig.b);

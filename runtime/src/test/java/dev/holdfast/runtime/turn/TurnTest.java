@@ -79,7 +79,8 @@ class TurnTest {
 
   @Test
   void idleObjectsAreChargedForTheMessagesThatTheyLastSent() {
-    rig = new Rig(Rig.limits(Limits.DEFAULTS.windowBytes(), 1 << 20), Rig.SERVICE);
+    // A sender whose message is in the outlet is charged there instead. This outlet holds one.
+    rig = new Rig(Rig.limits(16 << 10, 1 << 20), Rig.SERVICE);
     rig.tenant().messages().hold();
     for (int i = 0; i < 20; i++) {
       rig.turn("x" + i, thing -> thing.notes.send("y", "m".repeat(200_000)));

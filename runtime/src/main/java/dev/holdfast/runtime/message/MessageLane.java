@@ -1,0 +1,226 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.turn.Event;
+import java.util.HashMap;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.queue.Runner;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.turn.Turn;
+/**
+ * One object's messages that have not been accepted yet. It only makes sure that each arrives at
+ * least once: the receiver's {@link Inbox} sees to "at most once" and to the order. For the
+ * object's worker only.
+ *
+ * <p>A message joins its receiver's {@link Flight} if it can. Otherwise, or if it fails, it is set
+ * aside in the {@link ReceiverQueues}, so that it holds up none for other receivers.
+ *
+ * <p>E8: a flight begins with its receiver's oldest open message, and skips none. Each attempt
+ * names the one before it in the flight, and the receiver waits only for that. So a receiver that
+ * has lost messages to an accepted loss (D4) is not asked to wait for them again.
+ */
+final class MessageLane implements Runner {
+  private static final int FLIGHT_MESSAGES_MAX = 256;
+
+  /** A few hundred slow receivers could otherwise take all of the outlet's room. */
+  private static final int CROWDED_FLIGHT_MESSAGES_MAX = 16;
+
+  /** Messages that were set aside may hold this part of the outlet: half of an object's share. */
+  private static final int ASIDE_PART = 4;
+
+  private final ObjectQueues queues;
+  private final Turn turn;
+  private final Lane lane;
+  private final Outlet outlet;
+  private final MessageBacklog backlog;
+  private final Outbox<Outgoing> outbox;
+  private final ReceiverQueues aside;
+  private final LoopBrake brake;
+  private final Map<ObjectAddress, Flight> flights = new HashMap<>();
+
+  /** The weight of the messages that are set aside and handed over. */
+  private long asideBytes;
+
+  private long reportedItems = -1;
+  private boolean asideGoesNext;
+
+  MessageLane(ObjectQueues queues, Lane lane, Outlet outlet, ShardMessages shard) {
+    this.queues = queues;
+    this.lane = lane;
+    this.outlet = outlet;
+    turn = queues.turn();
+    backlog = shard.backlog();
+    outbox = new Outbox<>(queues, lane, outlet, shard.carrier().open(queues, this::finish));
+    aside = new ReceiverQueues(turn, lane, outbox);
+    brake = new LoopBrake(queues, shard);
+  }
+
+  /** Adds a message from the object whose turn it is, and returns its number. */
+  static ItemNumber send(Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
+    turn.state().beginChange();
+    var queues = ObjectQueues.of(turn);
+    var lane = (MessageLane) queues.runnerOf(queues.books().lane(Lane.Kind.MESSAGES, ""));
+    ItemNumber number = queues.nextNumber();
+    var message = new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
+    lane.outbox.add(new Outgoing(message, ItemNumber.NONE, false), Outgoing.encode(message));
+    lane.brake.onSent(message);
+    turn.state().endChange();
+    return number;
+  }
+
+  /** Returns whether the object whose turn it is must take no message for now. */
+  static boolean isResting(Turn turn) {
+    List<MessageLane> lanes = ObjectQueues.of(turn).runners(MessageLane.class);
+    return !lanes.isEmpty() && lanes.getFirst().brake.isResting();
+  }
+
+  @Override
+  public @Nullable Event next(long dueByMillis) {
+    boolean hasAside =
+        outbox.hasDueRetry(turn.wallMillis()) && asideBytes < outlet.bytesMax() / ASIDE_PART;
+    if (!(hasAside || outbox.hasReady()) || !outbox.hasRoomForPage()) {
+      return null;
+    }
+    boolean sendsAside = hasAside && (asideGoesNext || !outbox.hasReady());
+    asideGoesNext = !sendsAside;
+    return sendsAside ? (Chore) _ -> sendAside() : (Chore) _ -> outbox.sendReady(this::route);
+  }
+
+  @Override
+  public long dueMillis(long nowMillis) {
+    return outbox.dueMillis(nowMillis);
+  }
+
+  /** Setting messages aside is left to a turn of its own, since this one may be nearly full. */
+  @Override
+  public void beforeCommit() {
+    outbox.sendAddedWhile(
+        added -> mayJoinFlight(added.envelope()), added -> handOver(added.envelope(), false));
+    if (lane.items() != reportedItems && !queues.isClosed()) {
+      backlog.onChanged(turn.address(), lane.items());
+      reportedItems = lane.items();
+    }
+  }
+
+  private void route(ItemNumber number, byte[] row) {
+    Envelope message = Outgoing.decode(turn.address(), number, row);
+    if (mayJoinFlight(message)) {
+      handOver(message, false);
+    } else {
+      Flight flight = flightTo(message.receiver());
+      aside.add(message, !flight.isEmpty());
+      setFlight(message.receiver(), flight.closed());
+    }
+  }
+
+  /** E8, for the oldest ready message: it may pass none that is set aside. */
+  private boolean mayJoinFlight(Envelope message) {
+    Flight flight = flightTo(message.receiver());
+    return flight.isEmpty() ? !aside.has(message.receiver()) : flight.takesMore(flightMax());
+  }
+
+  private void sendAside() {
+    long dueByMillis = outbox.backoff().dueBy(turn.wallMillis());
+    outbox.schedule().readDue(dueByMillis, Outbox.PAGE_ROWS, it -> hasRoomAside() && serve(it));
+  }
+
+  /** Begins a flight from a queue, or ends an empty queue. Returns false if it can do neither. */
+  private boolean serve(Schedule.Entry queue) {
+    ReceiverQueues.Page page = aside.read(queue, queue.failures() == 0 ? flightMax() : 1);
+    List<Envelope> messages = page.messages();
+    if (messages.isEmpty()) {
+      outbox.schedule().remove(queue);
+      return true;
+    }
+    int sent = 0;
+    // E8: what an earlier activation had in flight is ready again, and may be older than these.
+    while (sent < messages.size()
+        && hasRoomAside()
+        && !outbox.mayHaveReadyBefore(messages.get(sent).number())) {
+      handOver(messages.get(sent++), true);
+    }
+    if (sent == 0) {
+      return false;
+    }
+    outbox.schedule().take(queue);
+    if (sent < messages.size() || page.hasMore()) {
+      ObjectAddress receiver = ReceiverQueues.receiverOf(queue);
+      setFlight(receiver, flightTo(receiver).closed());
+    }
+    return true;
+  }
+
+  private void handOver(Envelope message, boolean isAside) {
+    Flight flight = flightTo(message.receiver());
+    var attempt = new Outgoing(message, flight.last(), isAside);
+    setFlight(message.receiver(), flight.with(attempt));
+    outbox.handOver(attempt);
+    if (isAside) {
+      addAsideBytes(attempt.weightBytes());
+    }
+  }
+
+  private void finish(Outgoing attempt, boolean isAccepted) {
+    Envelope message = attempt.envelope();
+    ObjectAddress receiver = message.receiver();
+    if (isAccepted) {
+      outbox.remove(attempt, attempt.isAside() ? Index.START.address(receiver) : Index.START);
+      brake.onAccepted(message);
+    } else if (attempt.isAside()) {
+      outbox.takeBack(attempt.number());
+    } else {
+      aside.add(message, true);
+    }
+    if (attempt.isAside()) {
+      addAsideBytes(-attempt.weightBytes());
+    }
+    Flight before = flightTo(receiver);
+    Flight flight = isAccepted ? before.afterAccepting(attempt) : before.afterFailing(attempt);
+    setFlight(receiver, flight);
+    if (flight.isEmpty()) {
+      aside.onLanded(receiver, flight);
+    }
+  }
+
+  private int flightMax() {
+    return outlet.isCrowded() ? CROWDED_FLIGHT_MESSAGES_MAX : FLIGHT_MESSAGES_MAX;
+  }
+
+  private boolean hasRoomAside() {
+    return asideBytes < outlet.bytesMax() / ASIDE_PART && outbox.hasRoom();
+  }
+
+  private void addAsideBytes(long change) {
+    long before = asideBytes;
+    queues.books().onUndo(() -> asideBytes = before);
+    asideBytes += change;
+  }
+
+  private Flight flightTo(ObjectAddress receiver) {
+    return flights.getOrDefault(receiver, Flight.NONE);
+  }
+
+  private void setFlight(ObjectAddress receiver, Flight flight) {
+    Flight before = flightTo(receiver);
+    queues.books().onUndo(() -> putFlight(receiver, before));
+    putFlight(receiver, flight);
+  }
+
+  private void putFlight(ObjectAddress receiver, Flight flight) {
+    if (flight.isEmpty()) {
+      flights.remove(receiver);
+    } else {
+      flights.put(receiver, flight);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.port.Limits;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.queue.Runner;
+import dev.holdfast.runtime.queue.ShardQueues;
+import dev.holdfast.runtime.port.StoppedObject;
+import java.util.stream.Stream;
+/**
+ * What the messages of one shard's objects share, for one tenure: their way out, and their backlog.
+ * For the loop, but where a method says otherwise.
+ */
+public final class ShardMessages implements Runner.Factory {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMessages.class);
+
+  private final ObjectHost host;
+  private final Outlet outlet;
+  private final Carrier carrier;
+  private final MessageBacklog backlog;
+
+  /** Makes the messages of a shard, which leave by the node's {@link #newOutlet}. */
+  public ShardMessages(ObjectHost host, ShardQueues queues, Forwarder forwarder, Outlet outlet) {
+    this.host = host;
+    this.outlet = outlet;
+    carrier = new Carrier(host, forwarder, outlet);
+    backlog =
+        new MessageBacklog(host.limits().messageBacklog(), queues.tallyOf(outlet.destination()));
+  }
+
+  /** Makes the room for all the messages that a node has in flight. */
+  public static Outlet newOutlet(Limits limits) {
+    return Outlet.of("#messages", Math.min(limits.windowBytes(), limits.nodeWindowBytes() / 4));
+  }
+
+  @Override
+  public Outlet outletOf(ObjectAddress object, Lane lane) {
+    return outlet;
+  }
+
+  @Override
+  public Runner open(ObjectQueues object, Lane lane, Outlet outlet) {
+    return new MessageLane(object, lane, outlet, this);
+  }
+
+  /** Does whatever has come due. */
+  public void tick(long nowNanos) {
+    carrier.tick(nowNanos);
+    backlog.tick(nowNanos);
+  }
+
+  /** Tells the senders of the outcomes that have come. */
+  public void flush() {
+    carrier.flush();
+  }
+
+  /** For a backup: neither sends a message nor takes a receipt until {@link #resume}. */
+  public void hold() {
+    carrier.hold();
+  }
+
+  /** Ends one {@link #hold}. */
+  public void resume() {
+    carrier.resume();
+  }
+
+  /** Returns the objects whose writes are refused because their messages fill the backlog. */
+  public Stream<StoppedObject> backlogged(long nowNanos) {
+    return backlog.refused(nowNanos);
+  }
+
+  void suspendRunaway(ObjectAddress object) {
+    LOG.error("{} sends itself messages far faster than it handles them", object);
+    host.soon(() -> host.quarantine().suspend(object));
+  }
+
+  Carrier carrier() {
+    return carrier;
+  }
+
+  MessageBacklog backlog() {
+    return backlog;
+  }
+
+  /** For any thread. */
+  long nanos() {
+    return host.ports().clock().nanos();
+  }
+}
