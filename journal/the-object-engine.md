@@ -106,10 +106,10 @@ An author's timer is an entry. **So is every retry:** an item that fails leaves 
 
 New items and retries take turns at an outlet's room. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a record in the shard's head, so the next owner carries it on.
 
-**Messages.** Each attempt names its predecessor: the last earlier open message to that receiver. A receiver's open messages are either all in flight or all set aside, followed by those that the cursor has not reached.
-All are set aside when one fails, or when that receiver holds room for which another waits. The receiver's side is as before: a mark for each sender.
+**Messages.** Each attempt names its predecessor: the one before it in its receiver's *flight*. A message that fails, or finds that flight full, is set aside, and so are later ones until the receiver has caught up.
+The receiver's side is as before: a mark for each sender. [Their own entry](messages-in-their-senders-queue.md) has the rest.
 
-- **E8.** One function hands over every message, and it first looks for the receiver's entry. That goes only in the turn that finds no row set aside. Otherwise a new message would pass an old one, which would then be dropped as a repeat. These entries have a table of their own, so that one scan usually knows all.
+- **E8.** A flight begins with its receiver's oldest open message, and skips none. So a ready message first looks for the receiver's entry, and one that was set aside waits until the cursor has passed its number. Otherwise a new message would pass an old one, which would then be dropped as a repeat.
 
 A backup's hold stops all sending and receipts at the shard, after the gate. An attempt's clock starts when it is sent.
 

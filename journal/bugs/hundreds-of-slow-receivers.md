@@ -1,5 +1,7 @@
 # Hundreds of slow receivers delayed their shard's other messages
 
+**Since ended by [a queue for each sender](../messages-in-their-senders-queue.md).** What follows is the earlier fix, whose code is gone.
+
 **Fixed for hundreds, and open for many thousands.** Up to 4,096 slow pairs of one shard now make way for its other messages. Beyond that, or when each has only a message or two in the window,
 later messages still wait behind them, oldest first. None is lost, repeated or reordered.
 
