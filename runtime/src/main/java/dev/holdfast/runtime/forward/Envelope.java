@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ItemNumber;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ItemNumber;
 import org.jspecify.annotations.Nullable;
 
 /** Something to take to an object's owner. It has its effect once, however often it is taken. */

@@ -148,7 +148,10 @@ final class Route {
       heardAtNanos = nowNanos;
     }
     Invocation oldest = oldest();
-    while (oldest != null && nowNanos - oldest.startedAtNanos >= deadlineNanos) {
+    // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
+    while (oldest != null
+        && (nowNanos - oldest.startedAtNanos >= deadlineNanos
+            || (oldest.cancelled && owner == null))) {
       giveUp(oldest);
       oldest = oldest();
     }

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.turn.Turn;

@@ -1,23 +1,24 @@
 package dev.holdfast.runtime.message;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.turn.ObjectHost;
-import dev.holdfast.runtime.queue.ObjectQueues;
-import java.util.Objects;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.queue.Outlet;
-import dev.holdfast.runtime.turn.Postbox;
 import dev.holdfast.runtime.port.RuntimeMetrics;
-import java.util.SequencedSet;
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outlet;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Postbox;
 import dev.holdfast.runtime.turn.Sink;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes one attempt at each message that a shard's objects hand over, and posts the outcomes to
  * them in bulk. For the loop only, but where a method says otherwise.
@@ -101,12 +102,14 @@ final class Carrier {
     /** Those that have their outcomes are null. */
     private final @Nullable Outgoing[] attempts;
 
+    private final List<Runnable> cancellers;
     private int unfinished;
     private long sentAtNanos;
 
     Shipment(Source source, List<Outgoing> attempts) {
       this.source = source;
       this.attempts = attempts.toArray(new Outgoing[0]);
+      cancellers = new ArrayList<>(attempts.size());
       unfinished = attempts.size();
     }
 
@@ -117,13 +120,15 @@ final class Carrier {
       for (int i = 0; i < attempts.length; i++) {
         int place = i;
         Outgoing attempt = Objects.requireNonNull(attempts[i]);
-        forwarder.carry(
-            new Errand.Delivery(attempt.envelope(), attempt.predecessor()),
-            outcome -> finish(place, outcome == Outcome.Receipt.ACCEPTED));
+        cancellers.add(
+            forwarder.carry(
+                new Errand.Delivery(attempt.envelope(), attempt.predecessor()),
+                outcome -> finish(place, outcome == Outcome.Receipt.ACCEPTED)));
       }
     }
 
     void giveUp() {
+      cancellers.forEach(Runnable::run);
       for (int i = 0; i < attempts.length; i++) {
         finish(i, false);
       }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.message;
 
 import dev.holdfast.runtime.queue.ItemNumber;
+
 /**
  * The messages that one sender has handed over for one receiver. A flight lasts until all of them
  * have their outcomes.

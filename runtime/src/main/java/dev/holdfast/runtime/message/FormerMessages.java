@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.runtime.migration.Conversion;
-import dev.holdfast.runtime.queue.ConvertedBooks;
-import dev.holdfast.runtime.migration.Converter;
 import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.migration.Conversion;
+import dev.holdfast.runtime.migration.Converter;
+import dev.holdfast.runtime.queue.ConvertedBooks;
 import dev.holdfast.runtime.queue.Index;
-import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.state.Key;
+
 /** Converts the messages that data formats 1 to 5 kept in their shard's outbox. */
 public final class FormerMessages implements Converter {
   /** Tenure, count: the envelope. */

@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.runtime.queue.Books;
 import dev.holdfast.runtime.forward.Envelope;
-import dev.holdfast.runtime.turn.Growth;
+import dev.holdfast.runtime.queue.Books;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.ObjectQueues;
-import java.util.concurrent.TimeUnit;
+import dev.holdfast.runtime.turn.Growth;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Bounds an object that makes several messages of each that it handles, which refusing requests
  * would never slow. For the object's worker only.
@@ -52,8 +53,8 @@ final class LoopBrake {
       restsUntilNanos = nowNanos + Math.max(0, restsUntilNanos - nowNanos) + REST_NANOS;
     }
     if (isToItself(message)) {
-firstCounted = openToItself == 0 ? message.number() : firstCounted;
-count(openToItself + 1, loopGrowth + (growth == Growth.OWN_LOOP ? 1 : 0));
+      firstCounted = openToItself == 0 ? message.number() : firstCounted;
+      count(openToItself + 1, loopGrowth + (growth == Growth.OWN_LOOP ? 1 : 0));
       if (loopGrowth >= shard.backlog().bound() / 2) {
         count(openToItself, 0); // An operator who resumes it is not overruled at once.
         turn.emit(() -> shard.suspendRunaway(message.sender()));

@@ -1,22 +1,23 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.forward.Envelope;
-import dev.holdfast.runtime.turn.Event;
-import java.util.HashMap;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Lane;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One object's messages that have not been accepted yet. It only makes sure that each arrives at
  * least once: the receiver's {@link Inbox} sees to "at most once" and to the order. For the
@@ -66,7 +67,8 @@ final class MessageLane implements Runner {
   }
 
   /** Adds a message from the object whose turn it is, and returns its number. */
-  static ItemNumber send(Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
+  static ItemNumber send(
+      Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
     turn.state().beginChange();
     var queues = ObjectQueues.of(turn);
     var lane = (MessageLane) queues.runnerOf(queues.books().lane(Lane.Kind.MESSAGES, ""));

@@ -3,10 +3,11 @@ package dev.holdfast.runtime.message;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.forward.Envelope;
-import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Outbox;
+
 /**
  * A message that has not been accepted yet, while it is in its sender's memory.
  *

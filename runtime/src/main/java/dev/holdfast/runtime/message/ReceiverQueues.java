@@ -1,18 +1,19 @@
 package dev.holdfast.runtime.message;
 
-import java.util.ArrayList;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
-import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.queue.Lane;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The messages that one sender has set aside, in a queue for each receiver that is failing or
  * behind. Each queue has an entry in the schedule, whose detail is a number that none of its

@@ -1,18 +1,19 @@
 package dev.holdfast.runtime.message;
 
 import dev.holdfast.runtime.forward.Forwarder;
-import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.port.Limits;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.ShardQueues;
-import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.runtime.turn.ObjectHost;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * What the messages of one shard's objects share, for one tenure: their way out, and their backlog.
  * For the loop, but where a method says otherwise.

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.queue;
 
-import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
 
 /**

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.queue;
 
-import java.util.function.Predicate;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Sink;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.message.FormerMessages;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.call.FormerCalls;
+import dev.holdfast.runtime.message.FormerMessages;
 import dev.holdfast.runtime.migration.Conversion;
 import dev.holdfast.runtime.migration.Converter;
 import dev.holdfast.runtime.parking.FormerNotices;
@@ -26,13 +26,13 @@ final class FormerWork {
   static List<Converter> converters() {
     return List.of(
         new FormerCalls(),
-new FormerMessages(),
+        new FormerMessages(),
         new AmongState(),
         new FormerNotices(),
         new Needless(Index.START.tag(TIMERS_BY_TIME)),
         new Needless(Layout.HEAD.tag(TIMERS_BY_TIME)),
         new Needless(Layout.HEAD.tag(CALLS)),
-new Needless(Layout.HEAD.tag(MESSAGES)));
+        new Needless(Layout.HEAD.tag(MESSAGES)));
   }
 
   /** Takes the parts of an object that {@link FormerObjects} has left. */

@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.queue.Outlet;
-import dev.holdfast.runtime.message.ShardMessages;
 import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.cluster.Peer;
@@ -15,6 +13,7 @@ import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Reception;
 import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.message.ShardMessages;
 import dev.holdfast.runtime.migration.Migration;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
@@ -24,6 +23,7 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TroubledCall;
+import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Activations;
 import java.util.ArrayList;

@@ -6,8 +6,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hash map withstands keys of one hash code only if they have an order. */
 class CollidingIdsTest {

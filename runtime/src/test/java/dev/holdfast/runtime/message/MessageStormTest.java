@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.message;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -9,6 +8,7 @@ import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An accepted loss (D4) takes one of two objects back in time, and leaves the other as it was. */
@@ -125,8 +125,7 @@ class MessagesAfterLossTest {
     rig.poison.add("bad");
     send("bad", "behind");
     rig.passMillis(3000);
-    Runnable savepoint =
-        rig.store.savepoint(ROWS_OF_Y);
+    Runnable savepoint = rig.store.savepoint(ROWS_OF_Y);
     send("lost");
 
     loseWritesSince(savepoint);

@@ -7,7 +7,6 @@ import dev.holdfast.api.Sender;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;

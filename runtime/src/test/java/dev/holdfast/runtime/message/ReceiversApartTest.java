@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.message;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
-import dev.holdfast.runtime.port.Limits;
-import java.util.List;
-import dev.holdfast.runtime.rig.Rig;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** One sender, some of whose receivers are blocked, behind or failing. */
 class ReceiversApartTest {

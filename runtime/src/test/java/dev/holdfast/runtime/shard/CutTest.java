@@ -3,7 +3,6 @@ package dev.holdfast.runtime.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.state.Layout;
 import org.junit.jupiter.api.Test;
 
 class CutTest {

@@ -115,7 +115,9 @@ class StoredFormatTest {
 
     rig.beginTakeOver(rig.a);
     ObjectRequest another =
-        rig.post("x", x -> {
+        rig.post(
+            "x",
+            x -> {
               x.notes.send("y", "new");
               return "done";
             });
@@ -123,7 +125,8 @@ class StoredFormatTest {
     rig.retry("parked");
     rig.passMillis(1000);
 
-    assertThat(rig.diary("y")).containsExactly("unacknowledged", "first owner", "second owner", "new");
+    assertThat(rig.diary("y"))
+        .containsExactly("unacknowledged", "first owner", "second owner", "new");
     assertThat(rig.diary("x")).containsExactly("answered=8", "asked=5");
     assertThat(rig.diary("w")).containsExactly("last words");
     assertThat(rig.diary("parked")).containsExactly("bad", "behind", "open");
