@@ -14,9 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
- * @param windowBytes what a shard keeps in memory of its calls to one destination; it keeps a
- *     quarter as much of its timers, and of its messages
- * @param nodeWindowBytes the size of all those windows, past which only small ones grow
+ * @param windowBytes what a node may have under way of one kind of call, and of its messages
+ * @param nodeWindowBytes the same for all its calls; messages may have a quarter of that
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
  *     rest
