@@ -9,11 +9,12 @@ package dev.holdfast.replication;
  * @param deferenceNanos how long a follower leaves a claim to an equally good, preferred one
  * @param foldNanos how often durable entries are folded into the store
  * @param repairGraceNanos how long a replica may be away before it is replaced
- * @param repairBytesPerSecond what a node may spend on snapshots while it has nothing else to do
+ * @param repairBytesPerSecond what a node may spend on replicas that catch up while it has nothing
+ *     else to do
  * @param batchBytes the size of an append, or of a part of a snapshot
  * @param windowBytes what may be on its way to one follower of one shard
  * @param unfoldedBytesMax what one shard may hold that the store does not have yet
- * @param retainedBytesMax what a node keeps of folded entries, for replicas that lag
+ * @param retainedBytesMax what a node keeps of folded entries, on disk, for replicas that lag
  * @param checkpointBytes how much write-ahead log is written between checkpoints
  */
 public record Settings(
@@ -50,7 +51,7 @@ public record Settings(
           256 << 10,
           4 << 20,
           64 << 20,
-          128 << 20,
+          1 << 30,
           64 << 20);
 
   /** How long a node that has stalled is given no more work, the first time. */
@@ -74,8 +75,8 @@ public record Settings(
         checkpointBytes);
   }
 
-  /** Both are for the whole node. A shard's own bound only ever comes down. */
-  public Settings withMemory(long unfoldedBytes, long retainedBytes) {
+  /** The bytes are for the whole node. A shard's own bound only ever comes down. */
+  public Settings withMemory(long unfoldedBytes) {
     return new Settings(
         heartbeatNanos,
         silenceNanos,
@@ -87,7 +88,7 @@ public record Settings(
         batchBytes,
         windowBytes,
         Math.min(unfoldedBytesMax, unfoldedBytes / FULL_SHARDS_MAX),
-        retainedBytes,
+        retainedBytesMax,
         checkpointBytes);
   }
 }

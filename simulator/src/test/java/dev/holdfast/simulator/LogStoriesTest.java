@@ -182,7 +182,8 @@ class LogStoriesTest extends Stories {
 
   private Withheld givenShutShardsWithShelvedEntries() {
     shards = 4;
-    settings = Tuning.with(settings.withMemory(32 << 10, 4 << 10), "checkpointBytes", 4096L);
+    settings =
+        Tuning.with(Tuning.withBounds(settings, 32 << 10, 4 << 10), "checkpointBytes", 4096L);
     givenNodes(3, 3, 0);
     int open = shardOf(show);
     List<BoxOffice> others =

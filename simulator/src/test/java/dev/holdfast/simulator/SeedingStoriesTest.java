@@ -33,7 +33,7 @@ class SeedingStoriesTest extends Stories {
 
   @BeforeEach
   void shrinkMemory() {
-    settings = Tuning.with(settings.withMemory(16 << 10, 4 << 10), "windowBytes", 2L << 10);
+    settings = Tuning.with(Tuning.withBounds(settings, 16 << 10, 4 << 10), "windowBytes", 2L << 10);
     settings = Tuning.with(settings, "batchBytes", 512);
   }
 
@@ -66,7 +66,7 @@ class SeedingStoriesTest extends Stories {
       pass(millis(20));
     }
 
-    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isGreaterThan(1);
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isOne();
     assertThat(status(c).trust()).isEqualTo(Trust.TRUSTED);
     c.drive().slowTables(0);
     itEndsWell();
@@ -106,8 +106,8 @@ class SeedingStoriesTest extends Stories {
   }
 
   @ParameterizedTest(name = "its install takes {0} s more")
-  @ValueSource(ints = {0, 24})
-  void andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites(int extraSeconds) {
+  @ValueSource(ints = {0, 24, 48})
+  void aSlowSpareIsFilledWhileTheShardGoesOnTakingSomeWrites(int extraSeconds) {
     BoxOffice busy = givenASlowSpareThatWritesWaitFor();
     d.drive().slowTables(seconds(extraSeconds));
     long version = busy.show().newest();
@@ -121,15 +121,8 @@ class SeedingStoriesTest extends Stories {
     itEndsWell();
   }
 
-  /** The first wait is in vain, and the respite after it outlasts the story's two minutes. */
   @Test
-  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
-  void andAsSoonIfItsInstallTakes48SecondsMore() {
-    andSoIsASlowSpareWhileTheShardGoesOnTakingSomeWrites(48);
-  }
-
-  @Test
-  void butThatSpareIsFilledLaterWhileWritesGoOn() {
+  void aSlowSpareWithALongInstallIsFilledUnderATrickleOfWrites() {
     BoxOffice busy = givenASlowSpareThatWritesWaitFor();
     d.drive().slowTables(seconds(48));
 
@@ -159,9 +152,22 @@ class SeedingStoriesTest extends Stories {
     }
   }
 
+  @ParameterizedTest(name = "it dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void writesThatYieldToASlowSpareSoonGoOnOnceItHangs(boolean dies) {
+    BoxOffice busy = givenASlowSpareThatWritesWaitFor();
+    d.drive().stall();
+    if (dies) {
+      d.kill();
+    }
+    versionsIn(busy, seconds(dies ? 1 : 4));
+
+    assertThat(versionsIn(busy, seconds(1))).isGreaterThan(150);
+  }
+
   @Test
   void neitherWritesNorTimersWaitForOneThatIsKilledDuringItsInstall() {
-    givenAnInstallThatWritesWaitFor();
+    givenALongInstall();
 
     d.kill();
 
@@ -174,14 +180,14 @@ class SeedingStoriesTest extends Stories {
 
   @Test
   void norDoTimersWaitForOneThatIsStillInstalling() {
-    givenAnInstallThatWritesWaitFor();
+    givenALongInstall();
 
     assertThatAHoldExpiresOnTime();
   }
 
   @Test
-  void writesThatHaveWaitedInVainDoNotWaitForTheNextInstallToo() {
-    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+  void writesGoOnInEverySecondOfASlowInstallAndItsCatchingUp() {
+    BoxOffice busy = givenASpareWhoseInstallsAreSlow();
 
     for (int second = 0; second < 15; second++) {
       long version = busy.show().newest();
@@ -190,12 +196,12 @@ class SeedingStoriesTest extends Stories {
       assertThat(busy.show().newest()).as("in second %d", second).isGreaterThan(version);
     }
 
-    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isGreaterThan(1);
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isOne();
   }
 
   @Test
-  void andThatSpareIsFilledThoughEachOfItsInstallsOutlastsTheWait() {
-    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+  void aSpareIsFilledThoughItsInstallsAreSlow() {
+    BoxOffice busy = givenASpareWhoseInstallsAreSlow();
 
     writeTo(busy, () -> record().voters().contains(d.replica()) || seats == 6000);
 
@@ -203,8 +209,8 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void writesYieldToItAgainAfterARespite() {
-    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+  void aSpareWhoseDiskGetsFasterDuringItsInstallIsFilled() {
+    BoxOffice busy = givenASpareWhoseInstallsAreSlow();
     d.drive().slowTables(seconds(2));
 
     writeTo(busy, () -> record().voters().contains(d.replica()));
@@ -213,10 +219,10 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void writesGoOnSlowlyThroughEachWaitForAnInstallHoweverLong() {
+  void writesGoOnInEverySecondUntilASpareWithSlowInstallsIsFilled() {
     showSeats = 100_000;
     settings = Tuning.with(settings, "retainedBytesMax", 128L << 10);
-    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+    BoxOffice busy = givenASpareWhoseInstallsAreSlow();
     d.drive().slowTables(seconds(10));
 
     for (int second = 0; second < 600 && !record().voters().contains(d.replica()); second++) {
@@ -226,13 +232,11 @@ class SeedingStoriesTest extends Stories {
     assertThat(record().voters()).contains(d.replica());
   }
 
-  /** All waits are a fortieth of their usual length here, so the longest is 12.8 s. */
   @Test
-  @KnownBug("a-hopeless-newcomer-stopped-its-shard")
-  void aSpareIsFilledThoughEachOfItsInstallsOutlastsTheLongestWait() {
+  void aSpareIsFilledThoughItsInstallsOutlastAThousandRetries() {
     showSeats = 100_000;
     settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 4);
-    BoxOffice busy = givenASpareThatWritesHaveWaitedForInVain();
+    BoxOffice busy = givenASpareWhoseInstallsAreSlow();
     d.drive().slowTables(seconds(20));
 
     versionsIn(busy, seconds(500), () -> record().voters().contains(d.replica()));
@@ -254,7 +258,7 @@ class SeedingStoriesTest extends Stories {
   @KnownBug("054-snapshot-starts-over")
   void butItDoesInTheEndWhileWritesGoOnAndThenTheyAreLeftAlone() {
     showSeats = 100_000;
-    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)));
 
     BooleanSupplier inSync = () -> status(a).inSync().contains(c.id());
     for (int step = 0; step < 80 && !inSync.getAsBoolean(); step++) {
@@ -272,7 +276,7 @@ class SeedingStoriesTest extends Stories {
   @Test
   void aSlowVoterStopsNoWriteReadOrTimer() {
     settings = Tuning.with(settings, "retainedBytesMax", 512L << 10);
-    givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)), 1);
+    givenAVoterThatIsBehind(() -> c.drive().slowSyncs(millis(257)));
     BoxOffice unpaid = world.addShow("unpaid", 12_000, 0, 20_000);
     answer(unpaid.create(() -> {}).persist());
     List<Errand> firstHolds = new ArrayList<>();
@@ -303,19 +307,17 @@ class SeedingStoriesTest extends Stories {
   @Test
   void writesNeverYieldToASlowVoterThatAlreadyCounts() {
     BoxOffice busy = givenASlowVoterThatIsBehind();
-    long version = busy.show().newest();
-    int end = seats + 1000;
 
-    writeTo(busy, () -> seats == end);
-
-    // Each hold and each payment is a version.
-    assertThat(busy.show().newest() - version).isGreaterThan(1500);
+    for (int step = 0; step < 10; step++) {
+      // Each hold and each payment is a version.
+      assertThat(versionsIn(busy, seconds(10))).as("in step %d", step).isGreaterThan(1500);
+    }
   }
 
   @Test
-  @KnownBug("054-snapshot-starts-over")
   void aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds() {
-    settings = Tuning.with(Settings.DEFAULTS.withMemory(1 << 20, 256), "foldNanos", millis(300));
+    settings =
+        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "foldNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -333,7 +335,8 @@ class SeedingStoriesTest extends Stories {
 
   @Test
   void aNewcomerIsFilledThoughEachFoldIsMoreThanItsPipelineHolds() {
-    settings = Tuning.with(Settings.DEFAULTS.withMemory(1 << 20, 256), "foldNanos", millis(300));
+    settings =
+        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "foldNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -351,7 +354,7 @@ class SeedingStoriesTest extends Stories {
 
   @Test
   void aFollowerCatchesUpWithAShardThatWritesAllThatItsFoldsMakeRoomFor() {
-    settings = Tuning.with(settings.withMemory(8 << 10, 1 << 20), "foldNanos", millis(200));
+    settings = Tuning.with(Tuning.withBounds(settings, 8 << 10, 1 << 20), "foldNanos", millis(200));
     settings = Tuning.with(settings, "windowBytes", 512L);
     givenReplicas(3);
     c.pause();
@@ -437,10 +440,10 @@ class SeedingStoriesTest extends Stories {
   }
 
   private BoxOffice givenASlowVoterThatIsBehind() {
-    return givenAVoterThatIsBehind(() -> c.drive().slowDown(600), 4);
+    return givenAVoterThatIsBehind(() -> c.drive().slowDown(600));
   }
 
-  private BoxOffice givenAVoterThatIsBehind(Runnable slowDown, int snapshots) {
+  private BoxOffice givenAVoterThatIsBehind(Runnable slowDown) {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
@@ -449,12 +452,12 @@ class SeedingStoriesTest extends Stories {
     writeTo(busy, () -> seats == 200);
     slowDown.run();
     c.resume();
-    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == snapshots);
+    writeTo(busy, () -> world.story.countOf(Moment.SNAPSHOT_STARTED) == 1);
     return busy;
   }
 
-  /** The longest wait is 3.2 s here, a tenth of the usual, and each install takes longer. */
-  private BoxOffice givenASpareThatWritesHaveWaitedForInVain() {
+  /** Each install takes as long as 250 retries. */
+  private BoxOffice givenASpareWhoseInstallsAreSlow() {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
     settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 10);
     givenReplicasAndSpares(3, 1);
@@ -471,7 +474,7 @@ class SeedingStoriesTest extends Stories {
   }
 
   /** The spare's install outlasts the story, and a hold of another show is due in a second. */
-  private void givenAnInstallThatWritesWaitFor() {
+  private void givenALongInstall() {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
     givenReplicasAndSpares(3, 1);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -489,7 +492,7 @@ class SeedingStoriesTest extends Stories {
     long version = busy.show().newest();
     writeTo(busy, () -> world.scheduler.now() > dueAt - seconds(1));
     assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isEqualTo(1);
-    assertThat(busy.show().newest()).as("writes are waiting").isEqualTo(version);
+    assertThat(busy.show().newest()).as("writes go on").isGreaterThan(version);
   }
 
   private void assertThatAHoldExpiresOnTime() {

@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import dev.holdfast.replication.Settings;
 import java.lang.reflect.RecordComponent;
 import java.util.stream.Stream;
 
@@ -25,5 +26,10 @@ final class Tuning {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(e);
     }
+  }
+
+  /** Sets what a node may hold of unfolded entries, and what it may retain of folded ones. */
+  static Settings withBounds(Settings settings, long unfoldedBytes, long retainedBytes) {
+    return with(settings.withMemory(unfoldedBytes), "retainedBytesMax", retainedBytes);
   }
 }

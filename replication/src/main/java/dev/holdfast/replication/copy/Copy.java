@@ -18,14 +18,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>base ≤ folded ≤ folding ≤ min(durable, synced);  synced ≤ written ≤ end</pre>
  */
 public final class Copy {
-  /** What {@link #pinAfter} is given when no entry need be pinned. */
-  public static final long NO_PIN = Long.MAX_VALUE;
 
   /** What {@link #limitWrites} is given when writes need yield to nobody. */
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   private final int shard;
   private final ShardLog log;
+  private final RetainedLog retained;
   private final Ledger ledger;
   private final Store store;
   private final int batchBytes;
@@ -38,10 +37,7 @@ public final class Copy {
   private long durable;
   private long folding;
   private long folded;
-  private long retainAfter;
-  private long pinAfter = NO_PIN;
   private long writableBytes = NO_LIMIT;
-  private long withinBoundsThrough;
   private long truncations;
   private long revision;
   private boolean installing;
@@ -52,6 +48,7 @@ public final class Copy {
       Recovery.Recovered recovered,
       Ledger ledger,
       Store store,
+      Archiver archiver,
       int batchBytes,
       Runnable onProgress) {
     this.shard = shard;
@@ -67,12 +64,16 @@ public final class Copy {
     folded = log.base().position();
     folding = folded;
     durable = folded;
-    retainAfter = folded;
+    retained = new RetainedLog(log, archiver, batchBytes);
   }
 
   /** For reading only: changes go through the copy, so that they reach the disk too. */
   public ShardLog log() {
     return log;
+  }
+
+  public RetainedLog retained() {
+    return retained;
   }
 
   public Trust trust() {
@@ -103,10 +104,6 @@ public final class Copy {
 
   public long folded() {
     return folded;
-  }
-
-  public long retainAfter() {
-    return retainAfter;
   }
 
   public long unfoldedBytes() {
@@ -140,19 +137,6 @@ public final class Copy {
   public void advanceDurable(long position) {
     Invariant.check(position <= log.end(), "durable beyond the log's end");
     durable = Math.max(durable, position);
-  }
-
-  /** Asks that folded entries after {@code position} stay in memory, for a replica that lags. */
-  public void retainAfter(long position) {
-    retainAfter = position;
-  }
-
-  /**
-   * Insists on the retained entries after {@code position}: if the node has no room for them, the
-   * shard's writes wait instead.
-   */
-  public void pinAfter(long position) {
-    pinAfter = position;
   }
 
   /** Has an owner's writes wait once they have added {@code bytes} to the log as it is now. */
@@ -216,6 +200,7 @@ public final class Copy {
 
   private void installed(LogPoint point, Runnable done) {
     revision++;
+    retained.clear();
     log.restartAt(point);
     written = point.position();
     synced = written;
@@ -272,36 +257,9 @@ public final class Copy {
     return writableBytes;
   }
 
-  /** Notes that the node has room for all that the log now holds. */
-  void markWithinBounds() {
-    withinBoundsThrough = log.end();
-  }
-
-  /** What has been written since pinned entries took the last of the room. */
-  long overdrawnBytes() {
-    return isPinning() ? log.weight(withinBoundsThrough, log.end()) : 0;
-  }
-
-  boolean isPinning() {
-    return pinAfter != NO_PIN;
-  }
-
-  long pinnedBytes() {
-    return log.weight(pinAfter, folded);
-  }
-
-  long retainedBytes() {
+  /** What the entries that are folded, but still in memory, weigh. */
+  long retainedInMemory() {
     return log.weight(0, folded);
-  }
-
-  /** Lets go of the folded entries that no replica needs. */
-  void trim() {
-    log.dropThrough(Math.min(folded, retainAfter));
-  }
-
-  /** Lets go of the older half of the folded entries, needed or not, unless they are pinned. */
-  void shed() {
-    log.dropThrough(Math.min(pinAfter, folded - (folded - log.base().position()) / 2));
   }
 
   /** Writes again all that the store will not have, so that no older record is needed. */
@@ -326,6 +284,7 @@ public final class Copy {
   void drop(Runnable done) {
     revision++;
     dropped = true;
+    retained.clear();
     ledger.append(new LogRecord.Dropped(shard));
     // In this order, a crash cannot leave a trusted copy with nothing in it.
     ledger.afterSync(() -> store.drop(shard, done));

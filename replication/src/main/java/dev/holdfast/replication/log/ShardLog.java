@@ -5,24 +5,31 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a shard's log that is in memory: the entries after its {@link #base}. Epochs never
- * fall along a log, and two logs that share a {@link LogPoint} are the same up to it.
+ * The part of a shard's log that a copy still has: the entries after its {@link #base}. Those up to
+ * {@link #evicted} have left memory, and only their epochs are known here. Epochs never fall along
+ * a log, and two logs that share a {@link LogPoint} are the same up to it.
  */
 public final class ShardLog {
   private static final int CAPACITY_MIN = 16;
   private static final int SHELVED_BATCH_BYTES = 256 << 10;
 
   private LogPoint base;
+  private long evicted;
   private long end;
+
+  /** The epochs of the evicted entries, each under the last position that has it. */
+  private final NavigableMap<Long, Long> evictedEpochs = new TreeMap<>();
 
   // Rings, indexed by position. A running total makes the weight of any span one subtraction.
   private @Nullable Entry[] entries = new Entry[CAPACITY_MIN];
   private long[] totals = new long[CAPACITY_MIN];
-  private long totalAtBase;
+  private long totalAtEvicted;
 
   /** Up to here the ring has only the entries' epochs, and their changes are on a shelf. */
   private long shelvedThrough;
@@ -31,11 +38,17 @@ public final class ShardLog {
 
   public ShardLog(LogPoint base) {
     this.base = base;
-    this.end = base.position();
+    evicted = base.position();
+    end = evicted;
   }
 
   public LogPoint base() {
     return base;
+  }
+
+  /** The entries after this position are in memory. It is never below the base. */
+  public long evicted() {
+    return evicted;
   }
 
   public long end() {
@@ -47,7 +60,7 @@ public final class ShardLog {
   }
 
   public LogPoint pointAt(long position) {
-    return position == base.position() ? base : new LogPoint(entry(position).epoch(), position);
+    return position == base.position() ? base : new LogPoint(epochAt(position), position);
   }
 
   public boolean contains(LogPoint point) {
@@ -57,9 +70,9 @@ public final class ShardLog {
   }
 
   public void append(Entry entry) {
-    long lastEpoch = end == base.position() ? base.epoch() : entry(end).epoch();
+    long lastEpoch = end == base.position() ? base.epoch() : epochAt(end);
     Invariant.check(entry.epoch() >= lastEpoch, "epoch falls along a log");
-    if (end - base.position() == entries.length) {
+    if (end - evicted == entries.length) {
       resize(entries.length * 2);
     }
     long total = totalAt(end) + entry.weight();
@@ -69,7 +82,7 @@ public final class ShardLog {
   }
 
   public void truncateAfter(long position) {
-    Invariant.check(position >= base.position(), "truncation below the log's base");
+    Invariant.check(position >= evicted, "truncation of an entry that has left memory");
     for (; end > position; end--) {
       entries[slot(end)] = null;
     }
@@ -100,25 +113,36 @@ public final class ShardLog {
 
   /** Lets go of the entries up to {@code position}, which becomes the base. */
   public void dropThrough(long position) {
-    long oldBase = base.position();
-    if (position <= oldBase) {
-      return;
+    if (position > base.position()) {
+      base = pointAt(position);
+      release(position);
+      evictedEpochs.headMap(position, true).clear();
     }
-    totalAtBase = totalAt(position);
-    base = pointAt(position);
-    for (long dropped = oldBase + 1; dropped <= position; dropped++) {
-      entries[slot(dropped)] = null;
+  }
+
+  /** Frees the memory of the entries up to {@code position}, but remembers their epochs. */
+  public void evictThrough(long position) {
+    for (long last = position; last > evicted; ) {
+      long epoch = epochAt(last);
+      evictedEpochs.put(last, epoch);
+      last = lastPositionUpTo(epoch - 1);
     }
-    if (entries.length > CAPACITY_MIN && (end - position) * 64 < entries.length) {
-      resize(entries.length / 2);
+    // An epoch that goes on past the last eviction needs only its later row.
+    if (position > evicted
+        && evicted > base.position()
+        && epochAt(evicted) == epochAt(evicted + 1)) {
+      evictedEpochs.remove(evicted);
     }
+    release(position);
   }
 
   /** Empties the log, which goes on from a snapshot that ends at {@code point}. */
   public void restartAt(LogPoint point) {
-    truncateAfter(base.position());
+    truncateAfter(evicted);
+    evictedEpochs.clear();
     base = point;
-    end = point.position();
+    evicted = point.position();
+    end = evicted;
   }
 
   /** The entries after {@code after}, up to {@code through} or until they weigh {@code bytes}. */
@@ -142,8 +166,13 @@ public final class ShardLog {
 
   /** The weight of those entries after {@code after}, up to {@code through}, that are in memory. */
   public long weight(long after, long through) {
-    long from = Math.max(after, base.position());
+    long from = Math.max(after, evicted);
     return through <= from ? 0 : totalAt(through) - totalAt(from);
+  }
+
+  /** A running total of the weight of all that has been appended and not cut off again. */
+  public long totalWeight() {
+    return totalAt(end);
   }
 
   /** The last point of each epoch from the base on, newest first. */
@@ -159,7 +188,7 @@ public final class ShardLog {
 
   /**
    * How far this log agrees with one that has the given {@link #history}. A result below the base
-   * means that the two part before anything in memory.
+   * means that the two part before anything that this log still has.
    */
   public long agreesThrough(List<LogPoint> history) {
     for (LogPoint theirs : history) {
@@ -187,13 +216,32 @@ public final class ShardLog {
     return low;
   }
 
+  private void release(long through) {
+    if (through <= evicted) {
+      return;
+    }
+    totalAtEvicted = totalAt(through);
+    while (evicted < through) {
+      entries[slot(++evicted)] = null;
+    }
+    if (entries.length > CAPACITY_MIN && (end - evicted) * 64 < entries.length) {
+      resize(entries.length / 2);
+    }
+  }
+
+  private long epochAt(long position) {
+    return position > base.position() && position <= evicted
+        ? evictedEpochs.ceilingEntry(position).getValue()
+        : entry(position).epoch();
+  }
+
   private Entry entry(long position) {
-    Invariant.check(position > base.position() && position <= end, "position is not in the log");
+    Invariant.check(position > evicted && position <= end, "position is not in memory");
     return Objects.requireNonNull(entries[slot(position)]);
   }
 
   private long totalAt(long position) {
-    return position == base.position() ? totalAtBase : totals[slot(position)];
+    return position == evicted ? totalAtEvicted : totals[slot(position)];
   }
 
   private int slot(long position) {
@@ -203,7 +251,7 @@ public final class ShardLog {
   private void resize(int capacity) {
     @Nullable Entry[] newEntries = new Entry[capacity];
     long[] newTotals = new long[capacity];
-    for (long position = base.position() + 1; position <= end; position++) {
+    for (long position = evicted + 1; position <= end; position++) {
       newEntries[(int) position & (capacity - 1)] = entries[slot(position)];
       newTotals[(int) position & (capacity - 1)] = totals[slot(position)];
     }

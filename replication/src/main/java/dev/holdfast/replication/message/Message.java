@@ -85,7 +85,7 @@ public sealed interface Message {
   record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}
 
   /**
-   * Answers a fetch. It has no entries if the sender has none in memory that follow that point.
+   * Answers a fetch. It has no entries if the sender has none that follow that point.
    *
    * @param base the entries up to here are only in the sender's store
    */
@@ -137,9 +137,10 @@ public sealed interface Message {
   record Gap(int shard, long epoch) implements AboutShard {}
 
   /**
-   * Changes to stage, in order.
+   * Rows to stage, in order.
    *
-   * @param chunkBytes how much of it costs repair credit: copied state, and never live entries
+   * @param isOnCredit whether it costs repair credit, as it does unless live writes have paid for
+   *     it
    * @param last on the final part, the point that the staged state has reached
    */
   record SnapshotPart(
@@ -148,8 +149,8 @@ public sealed interface Message {
       Addressee to,
       long transfer,
       long sequence,
-      List<byte[]> changes,
-      int chunkBytes,
+      byte[] rows,
+      boolean isOnCredit,
       @Nullable LogPoint last)
       implements AboutShard {}
 

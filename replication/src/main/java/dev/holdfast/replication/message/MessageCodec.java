@@ -121,9 +121,9 @@ public final class MessageCodec {
       case Gap m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
         writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
-        out.number(m.transfer()).number(m.sequence()).list(m.changes(), (c, o) -> o.bytes(c));
+        out.number(m.transfer()).number(m.sequence()).bytes(m.rows());
         LogPoint last = m.last();
-        out.number(m.chunkBytes()).flag(last != null);
+        out.flag(m.isOnCredit()).flag(last != null);
         if (last != null) {
           last.write(out);
         }
@@ -199,8 +199,8 @@ public final class MessageCodec {
               new Addressee(in.number(), in.number()),
               in.number(),
               in.number(),
-              in.list(Decoder::bytes),
-              in.count(),
+              in.bytes(),
+              in.flag(),
               in.flag() ? LogPoint.read(in) : null);
       case SNAPSHOT_RECEIPT ->
           new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());

@@ -2,4 +2,9 @@ package dev.holdfast.replication.port;
 
 /** The world, as one node sees it. */
 public record Ports(
-    Network network, WriteAheadLog log, MarkFile mark, Store store, Coordinator coordinator) {}
+    Network network,
+    WriteAheadLog log,
+    MarkFile mark,
+    Store store,
+    LogArchive archive,
+    Coordinator coordinator) {}

@@ -3,7 +3,6 @@ package dev.holdfast.replication.port;
 import dev.holdfast.replication.log.LogPoint;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Each shard's state, as of the last entry folded into it. Only durable entries get here, so
@@ -22,11 +21,25 @@ public interface Store extends StoreReader {
   record Checkpoint(long run, long offset) {}
 
   /**
-   * Some of a shard's keys, as puts.
+   * Some of a shard's rows, which follow those of the part before.
    *
-   * @param next the first key that did not fit, or null if there is none
+   * @param rows in a form that only {@link #stage} need understand
    */
-  record Chunk(byte[] changes, byte @Nullable [] next) {}
+  record Part(byte[] rows, boolean isLast) {}
+
+  /**
+   * One shard as of one fold, whatever is folded, installed or dropped afterwards. It holds on to
+   * disk but not to memory, so it may stay open for as long as a copy takes.
+   */
+  interface Export {
+    /** The last entry whose changes it shows. */
+    LogPoint through();
+
+    /** Reads the next rows: at least one if any is left, and then until about {@code bytesMax}. */
+    void read(int bytesMax, Consumer<Part> done);
+
+    void close();
+  }
 
   /** Once {@code done} runs, readers see the changes. */
   void fold(List<Fold> folds, Runnable done);
@@ -34,17 +47,18 @@ public interface Store extends StoreReader {
   /** Records {@code checkpoint}, and calls back once it and all before it have reached the disk. */
   void checkpoint(Checkpoint checkpoint, Runnable done);
 
-  /** Reads keys from {@code from} on: at least one, and then until about {@code bytesMax}. */
-  void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done);
+  /** Opens an export that shows every fold asked for so far, and perhaps later ones. */
+  void export(int shard, Consumer<Export> done);
 
   /** Empties the shard's staging area: a second copy, which no reader sees and no restart keeps. */
   void clearStaging(int shard);
 
-  void stage(int shard, List<byte[]> changes, Runnable done);
+  /** Adds the rows of an export's next {@link Part} to the staging area. It waits for the disk. */
+  void stage(int shard, byte[] rows, boolean isLast, Runnable done);
 
   /**
    * Makes the staging area the shard's state in one step, as folded through {@code through}, and
-   * calls back once that has reached the disk.
+   * calls back once that has reached the disk. Staging the last part must have called back.
    */
   void install(int shard, LogPoint through, Runnable done);
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a claimant to get nearer to a better log (T3), from the {@link Lender} that has
- * it: the entries that follow the claimant's own, or a snapshot if those are no longer in memory.
+ * it: the entries that follow the claimant's own, or a snapshot if the lender no longer has those.
  * Neither needs the coordinator, which may have died since the claim.
  */
 final class Borrower {

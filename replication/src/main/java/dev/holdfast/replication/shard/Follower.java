@@ -107,7 +107,7 @@ final class Follower implements Role {
     replica.onOwnerProven();
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));
-    copy.retainAfter(append.retainAfter());
+    copy.retained().retainAfter(append.retainAfter());
     lender.stop(); // The claimant has become the owner.
     owner = from;
     round = Math.max(round, append.round());

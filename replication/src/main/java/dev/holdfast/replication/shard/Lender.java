@@ -6,6 +6,7 @@ import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ final class Lender {
   private final Copy copy;
 
   private @Nullable SnapshotSender snapshot;
+  private boolean isReading;
 
   Lender(Replica replica) {
     this.replica = replica;
@@ -29,13 +31,22 @@ final class Lender {
   void onFetch(NodeId claimant, Message.Fetch fetch) {
     stop(); // Each attempt begins with this, and has no use for the last one's snapshot.
     ShardLog log = copy.log();
-    List<Entry> entries =
-        copy.isInstalling() || !log.contains(fetch.end())
-            ? List.of()
-            : log.slice(fetch.end().position(), log.end(), host.settings.windowBytes());
-    long base = log.base().position();
-    host.send(
-        claimant, new Message.Tail(replica.shard(), replica.epoch(), fetch.end(), base, entries));
+    long epoch = replica.epoch();
+    long after = fetch.end().position();
+    Consumer<List<Entry>> answer =
+        entries ->
+            host.send(
+                claimant,
+                new Message.Tail(
+                    replica.shard(), epoch, fetch.end(), log.base().position(), entries));
+    if (copy.isInstalling() || !log.contains(fetch.end())) {
+      answer.accept(List.of());
+    } else if (after >= log.evicted()) {
+      answer.accept(log.slice(after, log.end(), host.settings.windowBytes()));
+    } else if (!isReading) {
+      isReading = true;
+      copy.retained().read(after, answer.andThen(_ -> isReading = false));
+    }
   }
 
   /** The store holds only what is durable, so a voter's snapshot is as good as an owner's. */
@@ -43,8 +54,10 @@ final class Lender {
     if (snapshot != null) {
       snapshot.repeatOverdue();
     } else if (!copy.isInstalling()) {
-      snapshot = new SnapshotSender(replica, claimant, fetch.to(), () -> false, this::stop);
-      copy.retainAfter(snapshot.position());
+      snapshot =
+          new SnapshotSender(
+              replica, claimant, fetch.to(), new RepairPace(replica, () -> true), this::stop);
+      copy.retained().retainAfter(snapshot.position());
       snapshot.start();
     }
   }

@@ -3,10 +3,10 @@ package dev.holdfast.replication.shard;
 import java.util.ArrayDeque;
 
 /**
- * How fast this node may read or write snapshots. Live writes use the credit up first, down to a
- * floor, so that repair yields to them and still always ends. Sender and receiver each spend their
- * own, and the receiver holds back its receipt until it has, so the busier of the two sets the
- * pace.
+ * How fast this node may send or take snapshots and archived entries. Live writes use the credit up
+ * first, down to a floor, so that repair yields to them and still always ends. A snapshot's sender
+ * and receiver each spend their own, and the receiver holds back its receipt until it has, so the
+ * busier of the two sets the pace.
  */
 final class RepairCredit {
   /** Live writes can take all but one part in this many. */

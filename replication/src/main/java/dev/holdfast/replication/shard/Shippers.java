@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ final class Shippers {
     List<NodeId> members = record.members();
     for (NodeId node : List.copyOf(byNode.keySet())) {
       if (!members.contains(node)) {
-        Objects.requireNonNull(byNode.remove(node)).stopSnapshot();
+        Objects.requireNonNull(byNode.remove(node)).stopRepair();
       }
     }
     for (NodeId member : members) {
@@ -64,8 +65,8 @@ final class Shippers {
   }
 
   void stop() {
-    byNode.values().forEach(Shipper::stopSnapshot);
-    replica.copy.pinAfter(Copy.NO_PIN);
+    byNode.values().forEach(Shipper::stopRepair);
+    replica.copy.retained().pinAfter(RetainedLog.NO_PIN);
     replica.copy.limitWrites(Copy.NO_LIMIT);
   }
 
@@ -78,11 +79,11 @@ final class Shippers {
   void tick() {
     Copy copy = replica.copy;
     long retainAfter = copy.durable();
-    long pinAfter = Copy.NO_PIN;
+    long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = Copy.NO_LIMIT;
     for (Shipper shipper : byNode.values()) {
       shipper.tick();
-      writableBytes = Math.min(writableBytes, shipper.pace());
+      writableBytes = Math.min(writableBytes, shipper.writableBytes());
       // Once part of what a follower needs is gone, the rest is of no use to it.
       if (shipper.needsAfter() >= copy.log().base().position()) {
         retainAfter = Math.min(retainAfter, shipper.needsAfter());
@@ -91,8 +92,8 @@ final class Shippers {
         }
       }
     }
-    copy.retainAfter(retainAfter);
-    copy.pinAfter(pinAfter);
+    copy.retained().retainAfter(retainAfter);
+    copy.retained().pinAfter(pinAfter);
     copy.limitWrites(writableBytes);
   }
 

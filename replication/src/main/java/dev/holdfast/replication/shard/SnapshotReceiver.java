@@ -44,8 +44,8 @@ final class SnapshotReceiver {
     if (part.transfer() != transfer || inHand.contains(part.sequence())) {
       return;
     }
-    SnapshotRoom room = replica.host.snapshotRoom;
-    long bytes = SnapshotSender.bytesOf(part.changes());
+    RepairRoom room = replica.host.repairRoom;
+    long bytes = part.rows().length;
     if (part.sequence() < expected) {
       confirm(sender, receiptOf(part));
     } else if (part.sequence() == expected && room.tryStage(bytes)) {
@@ -53,7 +53,8 @@ final class SnapshotReceiver {
       inHand.add(part.sequence());
       store.stage(
           replica.shard(),
-          part.changes(),
+          part.rows(),
+          part.last() != null,
           () -> {
             room.onStaged(bytes);
             onStaged(sender, part);
@@ -80,10 +81,10 @@ final class SnapshotReceiver {
     }
     LogPoint last = part.last();
     Message.SnapshotReceipt receipt = receiptOf(part); // The part must not be held meanwhile.
-    if (last == null && part.chunkBytes() == 0) {
+    if (last == null && !part.isOnCredit()) {
       confirm(sender, receipt);
     } else if (last == null) {
-      replica.host.repairCredit.spend(part.chunkBytes(), () -> confirm(sender, receipt));
+      replica.host.repairCredit.spend(part.rows().length, () -> confirm(sender, receipt));
     } else if (replica.copy.lacks(last)) {
       staging = false;
       replica.copy.install(

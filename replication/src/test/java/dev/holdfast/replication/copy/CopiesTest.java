@@ -8,6 +8,7 @@ import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ListShelf;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
+import dev.holdfast.replication.port.LogArchive;
 import dev.holdfast.replication.port.MarkFile;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.WriteAheadLog;
@@ -19,6 +20,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,7 @@ class CopiesTest {
       new Copies(
           new Ledger(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0),
           stuck(Store.class),
+          stuck(LogArchive.class),
           Settings.DEFAULTS,
           () -> 0);
 
@@ -53,45 +56,48 @@ class CopiesTest {
   }
 
   @Test
-  void pinnedEntriesOutlastTheBoundOnRetentionAndTakeTheRoomForWritesInstead() {
-    Copy copy = open(0);
-    copy.pinAfter(0);
+  void pinnedEntriesOutlastTheBoundOnRetentionButLeaveMemoryAndStopNoWrite() {
+    var archive =
+        new LogArchive() {
+          @Override
+          public void write(long block, List<Entry> entries, Consumer<Boolean> done) {
+            done.accept(true);
+          }
+
+          @Override
+          public void read(long block, Consumer<List<Entry>> done) {}
+
+          @Override
+          public void delete(long block) {}
+        };
+    var ledger = new Ledger(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0);
+    var node = new Copies(ledger, stuck(Store.class), archive, Settings.DEFAULTS, () -> 0);
+    Copy copy = node.open(0, recovered(0), () -> {});
+    copy.retained().pinAfter(0);
     long bytesMax = Settings.DEFAULTS.retainedBytesMax();
-    while (copies.hasRoomForNewWrites(copy) && copy.retainedBytes() < 2 * bytesMax) {
+
+    while (copy.log().totalWeight() < 3 * bytesMax / 2) {
+      assertThat(node.hasRoomForNewWrites(copy)).isTrue();
+      assertThat(copy.retainedInMemory()).isLessThanOrEqualTo(SHARD_BYTES_MAX);
       copy.append(ENTRY);
       copy.endFold(copy.log().end());
-      copies.tick();
+      node.tick();
     }
     assertThat(copy.log().base()).isEqualTo(LogPoint.ORIGIN);
-    assertThat(copy.retainedBytes()).isBetween(bytesMax, bytesMax + ENTRY.weight());
 
-    copy.pinAfter(Copy.NO_PIN);
-    copies.tick();
-    assertThat(copy.retainedBytes()).isLessThan(bytesMax);
-    assertThat(copies.hasRoomForNewWrites(copy)).isTrue();
+    copy.retained().pinAfter(RetainedLog.NO_PIN);
+    node.tick();
+    assertThat(copy.retained().weight(0, copy.log().end())).isLessThan(bytesMax);
   }
 
   @Test
-  void whatIsOwedMayOverdrawThatRoomByAReserve() {
-    Copy copy = open(0);
-    copy.pinAfter(0);
-    writeWhile(copy, copies::hasRoomForNewWrites);
-
-    long owedBytes = writeWhile(copy, copies::hasRoom);
-
-    assertThat(owedBytes).isCloseTo(SHARD_BYTES_MAX / 4, within(2L * ENTRY.weight()));
-    assertThat(copy.log().base()).isEqualTo(LogPoint.ORIGIN);
-  }
-
-  @Test
-  void andAllOfANodesShardsTogetherByOnlyAFewReserves() {
+  void whatWaitsInMemoryForAStuckArchiveIsBoundedForTheWholeNode() {
     List<Copy> owned = IntStream.range(0, 48).mapToObj(this::open).toList();
-    owned.forEach(copy -> copy.pinAfter(0));
-    owned.forEach(copy -> writeWhile(copy, copies::hasRoomForNewWrites));
+    owned.forEach(copy -> copy.retained().pinAfter(0));
 
-    long owedBytes = owned.stream().mapToLong(copy -> writeWhile(copy, copies::hasRoom)).sum();
+    long writtenBytes = owned.stream().mapToLong(copy -> writeWhile(copy, copies::hasRoom)).sum();
 
-    assertThat(owedBytes).isBetween(SHARD_BYTES_MAX / 2, SHARD_BYTES_MAX);
+    assertThat(writtenBytes).isBetween(4 * SHARD_BYTES_MAX, 6 * SHARD_BYTES_MAX);
   }
 
   @Test
@@ -108,7 +114,7 @@ class CopiesTest {
   @Test
   void butThereIsNoReserveForWhatTheStoreHasYetToTake() {
     Copy copy = open(0);
-    copy.pinAfter(0);
+
     while (copies.hasRoomForNewWrites(copy)) {
       copy.append(ENTRY);
       copies.tick();
@@ -124,7 +130,11 @@ class CopiesTest {
     var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> now[0]);
     var node =
         new Copies(
-            ledger, stuck(Store.class), Settings.DEFAULTS.withMemory(1 << 20, 0), () -> now[0]);
+            ledger,
+            stuck(Store.class),
+            stuck(LogArchive.class),
+            Settings.DEFAULTS.withMemory(1 << 20),
+            () -> now[0]);
 
     for (int shard = 0; shard < 160; shard++) {
       Copy copy = node.open(shard, recovered(0), () -> {});
@@ -143,7 +153,8 @@ class CopiesTest {
   void aStartCopiesItsUndecidedEntriesForwardAWindowAtATime() {
     var log = new SlowLog();
     var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
-    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS, () -> 0);
+    var node =
+        new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     IntStream.range(0, 3).forEach(shard -> node.open(shard, recovered(200), () -> {}));
 
     node.start(() -> {});
@@ -161,7 +172,8 @@ class CopiesTest {
   void andWritesAShardsVerdictOnlyAfterThem() {
     var log = new SlowLog();
     var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
-    var node = new Copies(ledger, stuck(Store.class), Settings.DEFAULTS, () -> 0);
+    var node =
+        new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     node.open(0, recovered(10), () -> {});
 
     node.start(() -> {});
@@ -229,7 +241,13 @@ class CopiesTest {
           (Store)
               Proxy.newProxyInstance(
                   Store.class.getClassLoader(), new Class<?>[] {Store.class}, notingCheckpoints);
-      copies = new Copies(ledger, store, Settings.DEFAULTS.withMemory(4 << 20, 0), () -> 0);
+      copies =
+          new Copies(
+              ledger,
+              store,
+              stuck(LogArchive.class),
+              Settings.DEFAULTS.withMemory(4 << 20),
+              () -> 0);
       Recovery.Recovered recovered = recovered(entries);
       recovered.log().shelve(new ListShelf(0));
       shut = copies.open(0, recovered, () -> {});

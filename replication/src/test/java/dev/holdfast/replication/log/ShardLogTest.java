@@ -41,7 +41,7 @@ class ShardLogTest {
   }
 
   @Test
-  void aLogThatPartsBeforeTheBaseAgreesOnNothingInMemory() {
+  void aLogThatPartsBeforeTheBaseAgreesOnNothingThatIsLeft() {
     ShardLog owner = log(1, 1, 2, 2, 4);
     owner.dropThrough(4);
 
@@ -73,6 +73,28 @@ class ShardLogTest {
               .isEqualTo(tail.stream().mapToLong(Entry::weight).sum());
         }
       }
+    }
+  }
+
+  @Test
+  void evictionChangesNothingThatALogSaysOfItsPoints() {
+    var random = new Random(1);
+    var whole = new ShardLog(LogPoint.ORIGIN);
+    var log = new ShardLog(LogPoint.ORIGIN);
+    for (int step = 0, epoch = 1; step < 20_000; step++) {
+      long somewhere = random.nextLong(log.base().position(), log.end() + 1);
+      switch (random.nextInt(40)) {
+        case 0 -> List.of(whole, log).forEach(each -> each.dropThrough(somewhere));
+        case 1, 2, 3, 4 -> log.evictThrough(somewhere);
+        case 5, 6, 7 -> epoch++;
+        default -> {
+          whole.append(new Entry(epoch, new byte[0]));
+          log.append(new Entry(epoch, new byte[0]));
+          assertThat(log.pointAt(somewhere)).isEqualTo(whole.pointAt(somewhere));
+        }
+      }
+      assertThat(log.history()).isEqualTo(whole.history());
+      assertThat(log.weight(0, log.end())).isEqualTo(whole.weight(log.evicted(), whole.end()));
     }
   }
 

@@ -53,7 +53,7 @@ class DecodersTest {
           new Message.FetchSnapshot(5, 2, new Message.Addressee(7, 1)),
           new Message.Gap(5, 2),
           new Message.Lagging(5, 2),
-          new Message.SnapshotPart(5, 2, TO, 11, 4, List.of(CHANGES), 12, POINT),
+          new Message.SnapshotPart(5, 2, TO, 11, 4, CHANGES, true, POINT),
           new Message.SnapshotReceipt(5, 2, 11, 4));
 
   private static final List<LogRecord> RECORDS =

@@ -1,6 +1,5 @@
 package dev.holdfast.server.backup;
 
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.shard.Cut;
@@ -8,6 +7,7 @@ import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.store.PinnedStore;
+import dev.holdfast.server.store.PinnedStore.Chunk;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

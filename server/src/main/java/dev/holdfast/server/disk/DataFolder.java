@@ -39,6 +39,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final String STORE = "store";
   private static final String WAL = "wal";
+  private static final String ARCHIVE = "archive";
   private static final String SETTINGS = "settings";
   private static final String PROMISE = "promise";
   private static final String RUN_NOTE = "last-run";
@@ -57,7 +58,9 @@ public final class DataFolder implements AutoCloseable {
   private final SegmentPool segments;
   private final FileShelf shelf;
   private final RocksStore store;
+  private final FileArchive archive;
   private volatile int format;
+
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
 
@@ -125,6 +128,8 @@ public final class DataFolder implements AutoCloseable {
       segments = new SegmentPool(wal, files, reader.segments(), stopNode);
     }
     store = new RocksStore(catalog, salt, loop, stopNode);
+    var headroom = new Headroom(Headroom.freeBytesOf(folder), store);
+    archive = new FileArchive(folder.resolve(ARCHIVE), headroom::spareBytes, loop, stopNode);
   }
 
   /** Random, and drawn anew whenever the node has to start without its data. */
@@ -203,6 +208,10 @@ public final class DataFolder implements AutoCloseable {
     return store;
   }
 
+  public FileArchive archive() {
+    return archive;
+  }
+
   /** Begins this run's log. It blocks for one sync. */
   public SegmentedLog startLog(long run) throws IOException {
     Invariant.check(log == null, "a run has one log");
@@ -216,7 +225,8 @@ public final class DataFolder implements AutoCloseable {
     try (lock;
         segments;
         shelf;
-        store) {
+        store;
+        archive) {
       if (log != null) {
         log.close();
       }

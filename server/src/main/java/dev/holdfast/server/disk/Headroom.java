@@ -1,6 +1,8 @@
 package dev.holdfast.server.disk;
 
 import dev.holdfast.server.store.RocksStore;
+import java.io.File;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -80,6 +82,17 @@ public final class Headroom {
         return;
       }
     }
+  }
+
+  /** What is free beyond the room that the log and the store may need. Any thread may ask. */
+  long spareBytes() {
+    return freeBytes.getAsLong() - wantedBytes();
+  }
+
+  /** A file system that does not tell its size also says that nothing is free. */
+  public static LongSupplier freeBytesOf(Path folder) {
+    File file = folder.toFile();
+    return () -> file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
   }
 
   private long wantedBytes() {

@@ -167,7 +167,7 @@ final class Assembly {
                     new Node(
                         registration,
                         found,
-                        new Ports(network, wal, mark, folder.store(), membership),
+                        new Ports(network, wal, mark, folder.store(), folder.archive(), membership),
                         config.replication(),
                         blueprint.withCheckedState(isStateChecked),
                         runtime,

@@ -25,8 +25,9 @@ public record HeapBudget(long heapBytes) {
 
   /** What the heap is for, in parts of it. */
   public enum Share {
-    /** Folded entries for a replica that is away: of 2 GB, about 17 s of a hot show. */
-    RETAINED_ENTRIES(5),
+    /** Folded entries on their way to the archive and back, and parts of snapshots. */
+    REPAIR(2),
+
     /** Entries that the store does not have yet. */
     UNFOLDED_ENTRIES(2),
     /** Folded changes that the store has yet to write out: a generation filling, one draining. */
@@ -82,7 +83,7 @@ public record HeapBudget(long heapBytes) {
   }
 
   public Settings fit(Settings settings) {
-    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES), bytes(Share.RETAINED_ENTRIES));
+    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES));
   }
 
   public Limits fit(Limits limits) {

@@ -1,8 +1,8 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.Changes;
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.StoreReader.Cursor;
+import dev.holdfast.server.store.PinnedStore.Chunk;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a scan of one shard as puts: at least one key, and then until it is full. */

@@ -1,7 +1,8 @@
 package dev.holdfast.server.store;
 
-import dev.holdfast.replication.port.Store.Chunk;
+import dev.holdfast.replication.log.LogPoint;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
 /**
@@ -12,6 +13,13 @@ public final class PinnedStore implements AutoCloseable {
   private final Database database;
   private final Snapshot pin;
   private final Catalog catalog;
+
+  /**
+   * Some of a shard's keys, as puts.
+   *
+   * @param next the first key that did not fit, or null if there is none
+   */
+  public record Chunk(byte[] changes, byte @Nullable [] next) {}
 
   PinnedStore(Database database) {
     this.database = database;
@@ -33,6 +41,15 @@ public final class PinnedStore implements AutoCloseable {
         pin,
         (key, value) -> chunk.visit(Space.unqualify(key), value));
     return chunk.build();
+  }
+
+  /** Returns the last entry that had been folded into a shard. */
+  LogPoint folded(int shard) {
+    return catalog.folded().getOrDefault(shard, LogPoint.ORIGIN);
+  }
+
+  SpaceReader reader(int shard) {
+    return new SpaceReader(database, pin, catalog.spaces().getOrDefault(shard, Space.UNUSED));
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.Precedence;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
  * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
- * all who are waiting share one. A fourth scans for {@link StoredPrefixes}, and is then idle unless
- * the disk is short of room.
+ * all who are waiting share one. A fourth reads and stages snapshots. A fifth scans for {@link
+ * StoredPrefixes}, and is then idle unless the disk is short of room.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /**
@@ -46,6 +45,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final BlockingQueue<Runnable> operations = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> awaitingFlush = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final BlockingQueue<Runnable> chores = new ArrayBlockingQueue<>(1);
+  private final BlockingQueue<Runnable> repairs = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final List<Thread> threads;
   private volatile boolean closed;
   private boolean hasScanned;
@@ -63,11 +63,13 @@ public final class RocksStore implements Store, AutoCloseable {
     database.onFailure(stopNode);
     writeBack = new WriteBack(database);
     spaces = new Spaces(catalog, writeBack);
+    repairs.add(Precedence::workInBulk);
     threads =
         List.of(
             repeat("store", this::operate, stopNode),
             repeat("store-drain", this::drain, stopNode),
             repeat("store-flush", this::flush, stopNode),
+            repeat("store-repair", () -> repairs.take().run(), stopNode),
             repeat("store-chores", this::doChore, stopNode));
   }
 
@@ -95,21 +97,39 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
-    submit(() -> {
-      Chunk chunk = spaces.readChunk(shard, from, bytesMax);
-      loop.execute(() -> done.accept(chunk));
-    });
+  public void export(int shard, Consumer<Export> done) {
+    // A pin of the database alone keeps none of the write-back's memory alive.
+    Runnable open =
+        () -> {
+          var export = new PinnedShard(new PinnedStore(database), shard);
+          loop.execute(() -> done.accept(export));
+        };
+    submit(() -> writeBack.filling().whenDrained(() -> submitRepair(open)));
   }
 
   @Override
   public void clearStaging(int shard) {
-    submit(() -> spaces.clearStaging(shard));
+    submit(() -> {
+      Staging staging = spaces.takeStaging(shard);
+      if (staging != null) {
+        // Behind the parts that are still being added, or their rows would outlast the deletion.
+        submitRepair(() -> {
+          staging.closeTable();
+          submit(() -> spaces.retire(staging.space()));
+        });
+      }
+    });
   }
 
   @Override
-  public void stage(int shard, List<byte[]> changes, Runnable done) {
-    submit(() -> spaces.stage(shard, changes), done);
+  public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
+    submit(() -> {
+      Staging staging = spaces.staging(shard);
+      submitRepair(() -> {
+        staging.add(rows, isLast);
+        loop.execute(done);
+      });
+    });
   }
 
   @Override
@@ -170,6 +190,7 @@ public final class RocksStore implements Store, AutoCloseable {
       for (Thread thread : threads) {
         thread.join();
       }
+      spaces.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -184,6 +205,10 @@ public final class RocksStore implements Store, AutoCloseable {
       operation.run();
       loop.execute(done);
     });
+  }
+
+  private void submitRepair(Runnable operation) {
+    Invariant.check(repairs.offer(operation), "the store has stopped repairing");
   }
 
   private void afterFlush(Runnable done) {
@@ -241,5 +266,35 @@ public final class RocksStore implements Store, AutoCloseable {
           }
         };
     return Thread.ofPlatform().name(name).daemon().start(body);
+  }
+
+  private final class PinnedShard implements Export {
+    private final PinnedStore pinned;
+    private final LogPoint through;
+    private final SpaceReader reader;
+
+    PinnedShard(PinnedStore pinned, int shard) {
+      this.pinned = pinned;
+      through = pinned.folded(shard);
+      reader = pinned.reader(shard);
+    }
+
+    @Override
+    public LogPoint through() {
+      return through;
+    }
+
+    @Override
+    public void read(int bytesMax, Consumer<Part> done) {
+      submitRepair(() -> {
+        Part part = reader.read(bytesMax);
+        loop.execute(() -> done.accept(part));
+      });
+    }
+
+    @Override
+    public void close() {
+      submitRepair(pinned::close);
+    }
   }
 }

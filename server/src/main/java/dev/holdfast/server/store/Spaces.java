@@ -1,7 +1,6 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.replication.port.Store.Chunk;
 import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
@@ -27,7 +26,7 @@ final class Spaces implements StoreReader {
   private final WriteBack writeBack;
   private final ChangeSorter sorter = new ChangeSorter();
   private final Map<Integer, Space> live;
-  private final Map<Integer, Space> staged = new HashMap<>();
+  private final Map<Integer, Staging> staged = new HashMap<>();
   private final LongAdder folds = new LongAdder();
   private final LongAdder changes = new LongAdder();
   private final LongAdder foldNanos = new LongAdder();
@@ -54,7 +53,13 @@ final class Spaces implements StoreReader {
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
-    visit(shard, from, to, cursor);
+    boolean isDone = Arrays.compareUnsigned(from, to) >= 0;
+    while (!isDone) {
+      Space space = live.get(shard);
+      isDone =
+          space == null
+              || writeBack.tryScan(space, from, to, () -> live.get(shard) == space, cursor);
+    }
   }
 
   void fold(List<Fold> shardFolds) {
@@ -70,25 +75,19 @@ final class Spaces implements StoreReader {
     foldNanos.add(System.nanoTime() - began);
   }
 
-  Chunk readChunk(int shard, byte[] from, int bytesMax) {
-    var chunk = new ChunkBuilder(bytesMax);
-    var pastAllKeys = new byte[StoreReader.PREFIX_BYTES];
-    Arrays.fill(pastAllKeys, (byte) 0xFF);
-    visit(shard, from, pastAllKeys, chunk);
-    return chunk.build();
+  /** Returns the shard's staging area, which is begun if there is none. */
+  Staging staging(int shard) {
+    return staged.computeIfAbsent(shard, _ -> new Staging(database, newSpace()));
   }
 
-  void clearStaging(int shard) {
-    retire(staged.remove(shard));
-  }
-
-  void stage(int shard, List<byte[]> stagedChanges) {
-    Space space = staged.computeIfAbsent(shard, _ -> newSpace());
-    writeBack.filling().write(space, stagedChanges, sorter);
+  /** Forgets the shard's staging area. The caller must {@link #retire} its space. */
+  @Nullable Staging takeStaging(int shard) {
+    return staged.remove(shard);
   }
 
   void install(int shard, LogPoint through) {
-    Space space = staged.containsKey(shard) ? staged.remove(shard) : newSpace();
+    Staging staging = staged.remove(shard);
+    Space space = staging == null ? newSpace() : staging.space();
     writeBack.filling().catalog().putShard(shard, space, through);
     retire(live.put(shard, space));
   }
@@ -96,7 +95,18 @@ final class Spaces implements StoreReader {
   void drop(int shard) {
     writeBack.filling().catalog().deleteShard(shard);
     retire(live.remove(shard));
-    clearStaging(shard);
+  }
+
+  /** Deletes all of a space that nothing points to, and that nothing writes to any more. */
+  void retire(@Nullable Space space) {
+    if (space != null) {
+      writeBack.filling().empty(space);
+    }
+  }
+
+  /** Lets go of the tables that are being staged. All of the store's threads must have ended. */
+  void close() {
+    staged.values().forEach(Staging::closeTable);
   }
 
   StoreCounters counters() {
@@ -109,25 +119,8 @@ final class Spaces implements StoreReader {
         database.memoryBytes() + writeBack.memoryBytes());
   }
 
-  private void visit(int shard, byte[] from, byte[] to, Cursor cursor) {
-    while (true) {
-      Space space = live.get(shard);
-      if (space == null
-          || Arrays.compareUnsigned(from, to) >= 0
-          || writeBack.tryScan(space, from, to, () -> live.get(shard) == space, cursor)) {
-        return;
-      }
-    }
-  }
-
   private Space newSpace() {
     newest = newest.next();
     return newest;
-  }
-
-  private void retire(@Nullable Space space) {
-    if (space != null) {
-      writeBack.filling().empty(space);
-    }
   }
 }

@@ -17,7 +17,7 @@ class HeapBudgetTest {
     Limits limits = heap.fit(Limits.DEFAULTS);
 
     long bounds =
-        settings.retainedBytesMax()
+        heap.bytes(HeapBudget.Share.REPAIR)
             + Settings.FULL_SHARDS_MAX * settings.unfoldedBytesMax()
             + limits.nodeCacheBytes()
             + 2 * limits.nodeWaitingBytes()

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Chunk;
+import dev.holdfast.replication.port.Store.Export;
 import dev.holdfast.replication.port.Store.Fold;
+import dev.holdfast.replication.port.Store.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -81,7 +82,10 @@ class RocksStoreTest {
         assertThat(value == null ? null : HEX.formatHex(value))
             .isEqualTo(expected.get(HEX.formatHex(key)));
         assertThat(scan(other)).isEqualTo(expected);
-        assertThat(readInChunks(other, random.nextInt(100))).isEqualTo(expected);
+        // An export drains the write-back, and the reads above must also meet one that is full.
+        if (position % 20 == 0) {
+          assertThat(readInParts(export(other), random.nextInt(100))).isEqualTo(expected);
+        }
       }
     }
   }
@@ -396,6 +400,86 @@ class RocksStoreTest {
   }
 
   @Test
+  void anExportShowsOneFoldWhateverFollows() {
+    fold(0, put(1), 1);
+    Export export = export(0);
+    fold(0, new Changes().put(KEY, value(2)).put(value(2), value(2)).toBytes(), 2);
+    await(done -> store.drop(0, done));
+    checkpoint();
+
+    assertThat(export.through()).isEqualTo(POINT);
+    assertThat(readInParts(export, 100)).isEqualTo(Map.of("01", HEX.formatHex(value(1))));
+    assertThat(readInParts(export(0), 100)).isEmpty();
+  }
+
+  @Test
+  void aLargeCopyIsStagedAsTablesAndSurvivesARestart() throws IOException {
+    var random = new Random(1);
+    var changes = new Changes();
+    for (int row = 0; row < 20_000; row++) {
+      byte[] value = new byte[row % 1_000 == 0 ? 250_000 : random.nextInt(20)];
+      random.nextBytes(value);
+      changes.put(Arrays.copyOf(value(row), row % 999 == 0 ? 5_000 : 4 + row % 3), value);
+    }
+    fold(0, changes.toBytes(), 1);
+    Export export = export(0);
+    long keysWritten = store.counters().keysWritten();
+
+    copy(export, 16 << 10, 1);
+    await(done -> store.install(1, POINT, done));
+
+    assertThat(store.counters().keysWritten())
+        .as("rows that went through the write-back")
+        .isEqualTo(keysWritten);
+    assertThat(unfinishedTables()).isEmpty();
+    assertThat(store.get(1, Arrays.copyOf(value(999), 5_000))).isNotNull();
+    restart();
+    assertThat(scan(1)).hasSize(20_000).isEqualTo(scan(0));
+  }
+
+  @Test
+  void aCopyThatIsCutShortLeavesNoFileAndNoRowForTheNextOne() throws IOException {
+    byte[] first = pack(new Changes().put(value(1), new byte[TABLE_BYTES]).toBytes());
+    await(done -> store.stage(0, first, false, done));
+    assertThat(unfinishedTables()).hasSize(1);
+    store.clearStaging(0);
+    await(done -> store.stage(0, first, false, done));
+    stage(0, put(2));
+    assertThat(unfinishedTables()).isEmpty();
+    checkpoint();
+    Files.createFile(folder.resolve(9 + Database.NEW_TABLE_SUFFIX));
+    restart();
+    assertThat(unfinishedTables()).isEmpty();
+
+    // The new run uses the same spaces again, while their deletion is only in the memtable.
+    for (int shard = 0; shard < 2; shard++) {
+      int staged = shard;
+      await(done ->
+          store.stage(
+              staged,
+              pack(new Changes().put(value(3), new byte[TABLE_BYTES]).toBytes()),
+              false,
+              done));
+      stage(staged, put(4));
+      await(done -> store.install(staged, POINT, done));
+    }
+    restart();
+
+    assertThat(scan(0)).containsOnlyKeys("00000003", "01").isEqualTo(scan(1));
+  }
+
+  @Test
+  void anObjectThatCameInASnapshotIsFound() {
+    byte[] key = Changes.qualify(label(7), KEY);
+    Awaitility.await().until(() -> !catalog.database().prefixes().mayHave(key, key));
+
+    stage(0, new Changes().put(key, value(1)).toBytes());
+    await(done -> store.install(0, POINT, done));
+
+    assertThat(store.get(0, key)).isEqualTo(value(1));
+  }
+
+  @Test
   void whatWasStagedBeforeARestartTurnsUpNowhere() throws IOException {
     stage(0, put(9));
     stage(1, put(9));
@@ -435,7 +519,7 @@ class RocksStoreTest {
         });
 
     for (int round = 1; round <= 3_000; round++) {
-      store.stage(0, List.of(put(round)), () -> {});
+      stage(0, put(round));
       store.install(0, new LogPoint(1, round), () -> {});
     }
     checkpoint();
@@ -469,7 +553,36 @@ class RocksStoreTest {
   }
 
   private void stage(int shard, byte[] changes) {
-    await(done -> store.stage(shard, List.of(changes), done));
+    await(done -> store.stage(shard, pack(changes), true, done));
+  }
+
+  private static byte[] pack(byte[] changes) {
+    var model = new Model();
+    Changes.read(changes, model);
+    var rows = new PackedRows(0);
+    model.contents.forEach((key, value) ->
+        rows.add(HEX.parseHex(key), 0, key.length() / 2, HEX.parseHex(value), value.length() / 2));
+    return rows.pack();
+  }
+
+  private Export export(int shard) {
+    return answer(done -> store.export(shard, done));
+  }
+
+  /** Stages all of an export as another shard. */
+  private void copy(Export export, int bytesMax, int shard) {
+    for (boolean more = true; more; ) {
+      Part part = answer(done -> export.read(bytesMax, done));
+      await(done -> store.stage(shard, part.rows(), part.isLast(), done));
+      more = !part.isLast();
+    }
+    export.close();
+  }
+
+  private List<Path> unfinishedTables() throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(Database.NEW_TABLE_SUFFIX)).toList();
+    }
   }
 
   private void checkpoint() {
@@ -489,18 +602,22 @@ class RocksStoreTest {
     return seen.contents;
   }
 
-  private Map<String, String> readInChunks(int shard, int bytesMax) {
+  private static Map<String, String> readInParts(Export export, int bytesMax) {
     var seen = new Model();
-    byte[] from = new byte[0];
-    while (from != null) {
-      var read = new CompletableFuture<Chunk>();
-      store.readChunk(shard, from, bytesMax, read::complete);
-      Chunk chunk = read.orTimeout(60, SECONDS).join();
-      assertThat(chunk.changes().length).isLessThan(bytesMax + 20);
-      Changes.read(chunk.changes(), seen);
-      from = chunk.next();
+    for (boolean more = true; more; ) {
+      Part part = answer(done -> export.read(bytesMax, done));
+      assertThat(part.rows().length).isLessThan(bytesMax + 20);
+      PackedRows.unpack(part.rows(), row -> seen.put(row.key(), row.value()));
+      more = !part.isLast();
     }
+    export.close();
     return seen.contents;
+  }
+
+  private static <T> T answer(Consumer<Consumer<T>> operation) {
+    var answer = new CompletableFuture<T>();
+    operation.accept(answer::complete);
+    return answer.orTimeout(60, SECONDS).join();
   }
 
   private static void await(Consumer<Runnable> operation) {

@@ -35,6 +35,7 @@ public final class FakeStore implements Store {
   private final StoreContents visible;
   private final Map<Integer, ShardState> staging = new HashMap<>();
   private boolean checkpointed;
+  private int openExports;
 
   public FakeStore(
       NodeId node,
@@ -53,6 +54,10 @@ public final class FakeStore implements Store {
     flusher = drive.new Worker(loop, true);
     callbacks = loop.newSource();
     visible = folder.readStore();
+  }
+
+  public int openExports() {
+    return openExports;
   }
 
   @Override
@@ -97,13 +102,13 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void readChunk(int shard, byte[] from, int bytesMax, Consumer<Chunk> done) {
+  public void export(int shard, Consumer<Export> done) {
     worker.submit(
         1,
         () -> {
-          Chunk chunk = chunk(shard, from, bytesMax);
-          story.reach(Moment.SNAPSHOT_READ, node, () -> "a part of shard " + shard);
-          callbacks.post(() -> done.accept(chunk));
+          ShardState state = visible.shard(shard);
+          var export = new FakeExport(shard, state == null ? new ShardState() : state.copy());
+          callbacks.post(() -> done.accept(export));
         });
   }
 
@@ -113,11 +118,11 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void stage(int shard, List<byte[]> changes, Runnable done) {
+  public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
     worker.submit(
         1,
         () -> {
-          changes.forEach(staging.computeIfAbsent(shard, _ -> new ShardState())::apply);
+          staging.computeIfAbsent(shard, _ -> new ShardState()).apply(rows);
           story.reach(Moment.SNAPSHOT_STAGED, node, () -> "a part of shard " + shard);
           callbacks.post(done);
         });
@@ -179,19 +184,51 @@ public final class FakeStore implements Store {
     }
   }
 
-  private Chunk chunk(int shard, byte[] from, int bytesMax) {
-    var changes = new Changes();
-    for (var entry : values(shard).tailMap(from, true).entrySet()) {
-      if (changes.sizeBytes() >= Math.max(1, bytesMax)) {
-        return new Chunk(changes.toBytes(), entry.getKey().clone());
-      }
-      changes.put(entry.getKey(), entry.getValue());
-    }
-    return new Chunk(changes.toBytes(), null);
-  }
-
   private NavigableMap<byte[], byte[]> values(int shard) {
     ShardState state = visible.shard(shard);
     return (state == null ? new ShardState() : state).values();
+  }
+
+  /** Its parts are encoded {@link Changes}. */
+  private final class FakeExport implements Export {
+    private final int shard;
+    private final ShardState unread;
+    private boolean closed;
+
+    FakeExport(int shard, ShardState state) {
+      this.shard = shard;
+      unread = state;
+      openExports++;
+    }
+
+    @Override
+    public LogPoint through() {
+      return unread.through();
+    }
+
+    @Override
+    public void read(int bytesMax, Consumer<Part> done) {
+      NODES_STAY_SOUND.check(!closed, () -> node + " read an export that it had closed");
+      worker.submit(
+          1,
+          () -> {
+            var puts = new Changes();
+            NavigableMap<byte[], byte[]> rows = unread.values();
+            while (!rows.isEmpty() && puts.sizeBytes() < Math.max(1, bytesMax)) {
+              var row = rows.pollFirstEntry();
+              puts.put(row.getKey(), row.getValue());
+            }
+            var part = new Part(puts.toBytes(), rows.isEmpty());
+            story.reach(Moment.SNAPSHOT_READ, node, () -> "a part of shard " + shard);
+            callbacks.post(() -> done.accept(part));
+          });
+    }
+
+    @Override
+    public void close() {
+      NODES_STAY_SOUND.check(!closed, () -> node + " closed an export twice");
+      closed = true;
+      openExports--;
+    }
   }
 }

@@ -13,6 +13,7 @@ public enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   DAMAGED_DISK,
+  LOST_ARCHIVE,
   SLOW_DISK,
   STALLED_DISK,
 

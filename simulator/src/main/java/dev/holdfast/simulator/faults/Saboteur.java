@@ -61,6 +61,10 @@ final class Saboteur {
       case EMPTY_DISK -> loseDisk(victim, Machine::wipeDisk);
       case OLD_DISK -> loseDisk(victim, this::rollBack);
       case DAMAGED_DISK -> loseDisk(victim, this::damage);
+      case LOST_ARCHIVE -> {
+        victim.node().ifPresent(node -> node.archive().damage());
+        yield () -> {};
+      }
       case SLOW_DISK ->
           each(
               List.of(victim),

@@ -34,6 +34,7 @@ public final class Storm {
           Moment.RESTART,
           Moment.TRUST_REGAINED,
           Moment.CHECKPOINT,
+          Moment.ARCHIVE_READ,
           Moment.SNAPSHOT_READ,
           Moment.SNAPSHOT_STAGED,
           Moment.SNAPSHOT_INSTALLED,

@@ -21,6 +21,7 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Time;
+import dev.holdfast.simulator.disk.FakeArchive;
 import dev.holdfast.simulator.disk.FakeLog;
 import dev.holdfast.simulator.disk.FakeStore;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
@@ -48,6 +49,8 @@ public final class NodeProcess {
   private final Workers workers;
   private final Executor toLoop;
   private final FakeCalls calls;
+  private final FakeStore store;
+  private final FakeArchive archive;
   private final Node node;
   private final Reporter reporter;
   private final Loop.Source ticks;
@@ -77,11 +80,14 @@ public final class NodeProcess {
     ticks = loop.newSource();
     toLoop = loop.newSource()::post;
     calls = new FakeCalls(cluster, machine, loop, toLoop);
+    Ports ports = ports(registration.self());
+    store = (FakeStore) ports.store();
+    archive = (FakeArchive) ports.archive();
     node =
         new Node(
             registration,
             found,
-            ports(registration.self()),
+            ports,
             cluster.layout.settings(),
             cluster.application,
             runtimePorts(),
@@ -153,6 +159,14 @@ public final class NodeProcess {
     return replicator().status().stream().filter(s -> s.record().shard() == shard).findFirst();
   }
 
+  public FakeStore store() {
+    return store;
+  }
+
+  public FakeArchive archive() {
+    return archive;
+  }
+
   void died() {
     reporter.died();
   }
@@ -171,6 +185,7 @@ public final class NodeProcess {
             cluster.story,
             cluster.witness,
             workers::onRead),
+        new FakeArchive(self.node(), machine.drive(), loop, cluster.story),
         cluster.coordinator().connect(self, loop, new Inbound()));
   }
 

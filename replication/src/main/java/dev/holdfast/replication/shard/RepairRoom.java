@@ -9,15 +9,18 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the parts of snapshots that a node holds, however many shards it sends or takes at once.
+ * Bounds the parts of snapshots, and the blocks read from the archive, that a node holds, however
+ * many shards it sends or takes at once.
  *
  * <p>One receiver gets at most half of the room, so that one which has stalled stops no other.
  * Parts that wait for {@link RepairCredit} get half of that, so that they hold up no urgent one.
  * The oldest transfer goes first, since one that has ended needs no entries kept for it.
  */
-final class SnapshotRoom {
+final class RepairRoom {
   /** A part's size is known only once it has been read, so each read may overdraw the room. */
   private static final int READS_MAX = 2;
+
+  private static final int BATCHES_MAX = 128;
 
   private record Request(NodeId to, BooleanSupplier isUrgent, Runnable read) {}
 
@@ -29,10 +32,8 @@ final class SnapshotRoom {
   private int reads;
   private boolean admitting;
 
-  SnapshotRoom(Settings settings) {
-    // With less than a whole pipeline, a busy shard would outrun its copy.
-    bytesMax =
-        Math.max(settings.retainedBytesMax() / 4, 4 * SnapshotSender.pipelineBytes(settings));
+  RepairRoom(Settings settings) {
+    bytesMax = (long) BATCHES_MAX * settings.batchBytes();
   }
 
   /** Runs {@code read} once there is room for a part. It must lead to one {@link #onRead}. */

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SnapshotRoomTest {
-  private static final long PART_BYTES = Settings.DEFAULTS.retainedBytesMax() / 32;
+class RepairRoomTest {
+  private static final long PART_BYTES = 4 << 20;
   private static final NodeId STALLED = new NodeId("stalled");
 
-  private final SnapshotRoom room = new SnapshotRoom(Settings.DEFAULTS);
+  private final RepairRoom room = new RepairRoom(Settings.DEFAULTS);
   private final List<Integer> read = new ArrayList<>();
 
   @Test

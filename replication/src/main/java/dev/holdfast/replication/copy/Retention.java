@@ -1,0 +1,66 @@
+package dev.holdfast.replication.copy;
+
+import dev.holdfast.replication.Settings;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Bounds the folded entries that a node's copies keep for replicas that lag. The newest stay in
+ * memory, for a follower that hiccups. The rest go to the archive, so that a replica which is away
+ * costs disk and little heap. Whoever needs more than the archive may hold gets a snapshot.
+ */
+final class Retention {
+
+  private final List<Copy> copies;
+  private final Archiver archiver;
+  private final long memoryBytesMax;
+  private final long bytesMax;
+  private boolean isArchiveBehind;
+
+  /** {@code copies} is a live view of the node's copies. */
+  Retention(List<Copy> copies, Archiver archiver, Settings settings) {
+    this.copies = copies;
+    this.archiver = archiver;
+    memoryBytesMax = settings.unfoldedBytesMax();
+    bytesMax = settings.retainedBytesMax();
+  }
+
+  /** Whether entries stay in memory because the archive has yet to write the ones before them. */
+  boolean isArchiveBehind() {
+    return isArchiveBehind;
+  }
+
+  void tick() {
+    long unpinnedBytes = 0;
+    for (Copy copy : copies) {
+      copy.retained().trim(copy.folded());
+      unpinnedBytes += unpinnedBytes(copy);
+    }
+    if (unpinnedBytes > bytesMax) {
+      Copy largest = Collections.max(copies, Comparator.comparingLong(Retention::unpinnedBytes));
+      largest.retained().shed(largest.folded());
+    }
+    long memoryBytes = 0;
+    for (Copy copy : copies) {
+      memoryBytes += copy.retainedInMemory();
+    }
+    isArchiveBehind = memoryBytes > memoryBytesMax && archiver.isWriting();
+    if (memoryBytes > memoryBytesMax && !isArchiveBehind) {
+      evictLargest(memoryBytes - memoryBytesMax / 2);
+    }
+  }
+
+  /** The copies that hold least keep theirs, since they would make many small blocks. */
+  private void evictLargest(long bytes) {
+    for (long left = bytes; left > 0; ) {
+      Copy largest = Collections.max(copies, Comparator.comparingLong(Copy::retainedInMemory));
+      left -= largest.retainedInMemory();
+      largest.retained().evict(largest.folded());
+    }
+  }
+
+  private static long unpinnedBytes(Copy copy) {
+    return copy.retained().unpinnedBytes(copy.folded());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.log.ShardLog;
+
+/**
+ * One member's way from the start of its snapshot until it has caught up. The entries after the
+ * snapshot wait for it on disk, beyond the node's usual bound, so one snapshot is enough however
+ * long it takes and however hot the shard is.
+ *
+ * <p>A member that takes rows and entries more slowly than the shard writes can never catch up. If
+ * that is a newcomer, the shard's writes are throttled to a third of its pace. A voter is left
+ * behind instead, or one bad disk could slow a sound majority.
+ */
+final class Seeding {
+  /** A member whose link is open may make no progress for this many grace periods. */
+  private static final int LINKED_GRACES = 20;
+
+  /** Writes wait no longer than this many silences for a newcomer that takes nothing. */
+  private static final int THROTTLE_SILENCES = 5;
+
+  /** Writes keep to a slow newcomer's pace for no more than this many silences of its install. */
+  private static final int INSTALL_SILENCES = 100;
+
+  private static final int TAKEN_PER_WRITTEN = 3;
+
+  private final Host host;
+  private final Settings settings;
+  private final ShardLog log;
+  private final NodeId node;
+  private long progressAt;
+
+  // Weights of entries, as of the last tick.
+  private long written;
+  private long backlog;
+
+  /** The size of the snapshot's rows that have been confirmed since the last tick. */
+  private long confirmedBytes;
+
+  // The member's pace: how much it has taken, in how many ticks.
+  private long takenBytes;
+  private long takingTicks = 1;
+
+  /** How much more the shard has lately written than the member has taken. */
+  private long leadBytes;
+
+  private Phase phase = Phase.WAITING;
+  private boolean isThrottling;
+  private long allowanceBytes;
+
+  /** What the member is doing. */
+  enum Phase {
+    /** It has been sent nothing to take, so this time says nothing of its pace. */
+    WAITING,
+    TAKING,
+    INSTALLING
+  }
+
+  Seeding(Replica replica, NodeId node) {
+    this.host = replica.host;
+    this.settings = host.settings;
+    this.log = replica.copy.log();
+    this.node = node;
+    progressAt = host.now();
+    written = log.totalWeight();
+    backlog = log.weight(replica.copy.folding(), log.end());
+  }
+
+  /** The member has confirmed some entries, or so many bytes of rows. */
+  void onProgress(long rowBytes) {
+    progressAt = host.now();
+    confirmedBytes += rowBytes;
+  }
+
+  /** From now on the member takes entries, and how fast it took rows says little about that. */
+  void onInstalled() {
+    leadBytes = 0;
+  }
+
+  /** {@code newBacklog} is the weight of the entries that the member has yet to take. */
+  void tick(Phase newPhase, long newBacklog, boolean mayThrottle) {
+    long newlyWritten = log.totalWeight() - written;
+    long newlyTaken = confirmedBytes + newlyWritten + backlog - newBacklog;
+    phase = newPhase;
+    written += newlyWritten;
+    backlog = newBacklog;
+    confirmedBytes = 0;
+
+    switch (phase) {
+      case WAITING -> progressAt = host.now();
+      case TAKING -> {
+        takenBytes += newlyTaken;
+        takingTicks++;
+        leadBytes = Math.max(0, leadBytes + newlyWritten - newlyTaken);
+      }
+      case INSTALLING -> newlyTaken = Math.ceilDiv(takenBytes, takingTicks);
+    }
+    long earned = Math.ceilDiv(newlyTaken, TAKEN_PER_WRITTEN) - newlyWritten;
+    allowanceBytes = setsPace() ? Math.min(allowanceBytes + earned, settings.windowBytes()) : 0;
+    // A member that has hung loses ground too, but nothing would be gained by waiting for it.
+    isThrottling =
+        mayThrottle
+            && (isThrottling || (newlyTaken > 0 && isLosingGround() && phase == Phase.TAKING));
+  }
+
+  /** Whether the member has been stuck for so long that nothing should be kept for it. */
+  boolean isStuck() {
+    int graces = host.liveness.isLinked(node) ? LINKED_GRACES : 1;
+    return host.hasPassed(graces * settings.repairGraceNanos(), progressAt);
+  }
+
+  /** Whether most of the member's backlog is ground that it has lost. */
+  boolean isLeftBehind() {
+    return isLosingGround() && leadBytes > backlog / 2;
+  }
+
+  /** Whether the shard's writes are throttled for this member. */
+  boolean setsPace() {
+    int silences = phase == Phase.INSTALLING ? INSTALL_SILENCES : THROTTLE_SILENCES;
+    return isThrottling
+        && phase != Phase.WAITING
+        && host.liveness.isLinked(node)
+        && !host.hasPassed(silences * settings.silenceNanos(), progressAt);
+  }
+
+  /** Whether the member is too slow to spare any time for the pace of repair. */
+  boolean isUrgent() {
+    return isThrottling;
+  }
+
+  /** How much more the shard may write for now. */
+  long writableBytes() {
+    return setsPace() ? allowanceBytes : Copy.NO_LIMIT;
+  }
+
+  private boolean isLosingGround() {
+    return leadBytes > settings.retainedBytesMax() + Shipper.catchUpWindowBytes(settings);
+  }
+}

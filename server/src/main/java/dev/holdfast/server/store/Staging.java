@@ -1,0 +1,68 @@
+package dev.holdfast.server.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills a space that no shard points to yet with a snapshot's rows. They come sorted, so they go
+ * straight into table files, which the database ingests whole. One thread uses it.
+ */
+final class Staging {
+  private static final long TABLE_BYTES_MAX = 64 << 20;
+
+  /** A shard smaller than this is not worth a table, which costs syncs and a compaction. */
+  private static final long BATCHED_BYTES_MAX = 2 << 20;
+
+  private final Database database;
+  private final Space space;
+  private @Nullable Table table;
+  private long stagedBytes;
+
+  Staging(Database database, Space space) {
+    this.database = database;
+    this.space = space;
+  }
+
+  /** Any thread may ask. */
+  Space space() {
+    return space;
+  }
+
+  /** Once the last part has been added, the database has all the rows. */
+  void add(byte[] rows, boolean isLast) {
+    stagedBytes += rows.length;
+    boolean isSmall = isLast || stagedBytes <= BATCHED_BYTES_MAX;
+    // Only the memtable slows down for compactions that lag.
+    if (table == null && (isSmall || !database.hasRoomForTable())) {
+      var batch = new Batch();
+      write(rows, batch);
+      database.write(batch);
+      return;
+    }
+    Table filling =
+        table == null ? database.newTable(space.number() + Database.NEW_TABLE_SUFFIX) : table;
+    table = filling;
+    write(rows, filling);
+    if (isLast || filling.fileBytes() >= TABLE_BYTES_MAX) {
+      filling.finish();
+      database.ingest(filling);
+      closeTable();
+    }
+  }
+
+  /** Deletes the table that is being written, if any. What the database has taken stays. */
+  void closeTable() {
+    if (table != null) {
+      database.discard(table);
+      table = null;
+    }
+  }
+
+  private void write(byte[] rows, AtomicWrite target) {
+    PackedRows.unpack(
+        rows,
+        row -> {
+          database.prefixes().add(row);
+          target.write(space, row);
+        });
+  }
+}

@@ -1,0 +1,216 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.disk.FakeArchive;
+import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas that have been away, or have lost their disks, catch up while the show sells. */
+class CatchUpStoriesTest extends Stories {
+  private final List<String> holds = new ArrayList<>();
+
+  /** A few holds now fill the memory for retained entries, and one or two fill a block. */
+  @BeforeEach
+  void makeMemorySmall() {
+    settings = Tuning.with(Tuning.with(settings, "windowBytes", 4096L), "batchBytes", 512);
+    settings = Tuning.with(settings, "unfoldedBytesMax", 32L << 10);
+  }
+
+  @Test
+  void aReplicaThatWasAwayCatchesUpFromTheArchiveWhichIsThenEmptied() {
+    cMissesManyHolds();
+    assertThat(archive(a).blockCount()).isPositive();
+
+    c.start();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.ARCHIVE_READ)).isPositive();
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isZero();
+    sell(1);
+    pass(seconds(2));
+    assertThat(machines()).allSatisfy(each -> assertThat(archive(each).blockCount()).isZero());
+    cHasEveryHold();
+  }
+
+  @Test
+  void aNewOwnerHasArchivedThemToo() {
+    cMissesManyHolds();
+    a.node().orElseThrow().post(node -> node.replicator().handOver(0, b.id()));
+    awaitOwnerOtherThan(a);
+    sell(20);
+
+    c.start();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isZero();
+    cHasEveryHold();
+  }
+
+  @Test
+  void aLostBlockCostsASnapshotAndNothingElse() {
+    cMissesManyHolds();
+    archive(a).damage();
+
+    c.start();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.SNAPSHOT_INSTALLED)).isOne();
+    cHasEveryHold();
+  }
+
+  @Test
+  void aDiskWithNoRoomForTheArchiveCostsASnapshotAndStopsNoWrite() {
+    cMissesManyHolds();
+    archive(a).setFull(true);
+    sell(100);
+    pass(millis(100));
+    assertThat(archive(a).blockCount()).isZero();
+
+    archive(a).setFull(false);
+    c.start();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.SNAPSHOT_INSTALLED)).isOne();
+    cHasEveryHold();
+  }
+
+  @Test
+  void aClaimantFetchesArchivedEntriesFromAVoter() {
+    cMissesManyHolds();
+    withhold(to(c).and(entries()));
+    restart(c);
+    var run = c.node().orElseThrow().replicator().self();
+    world.cluster.coordinator().overrule(record().claimedBy(run));
+
+    await(() -> status(c).serving());
+
+    assertThat(count(Moment.ARCHIVE_READ)).isPositive();
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isZero();
+    assertThat(holders(c)).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  @Test
+  void oneSnapshotIsEnoughThoughTheShowWritesFarMoreThanIsRetainedAndRepairHasNoCredit() {
+    settings = Tuning.with(settings, "retainedBytesMax", 1024L);
+    settings = settings.withRepair(settings.repairGraceNanos(), 2_000);
+    cMissesManyHolds();
+    c.wipeDisk();
+
+    c.start();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isOne();
+    cHasEveryHold();
+  }
+
+  @Test
+  void aReplicaThatPausesInTheMiddleOfItsSnapshotGoesOnWithIt() {
+    cIsInTheMiddleOfASnapshot();
+    c.pause();
+    sell(20);
+    pass(seconds(10));
+
+    c.resume();
+    sellUntilInSync(c);
+
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isOne();
+    cHasEveryHold();
+  }
+
+  /** The simulator closes no link when the power goes, and an open link is given longer. */
+  @ParameterizedTest(name = "its link closes: {0}")
+  @ValueSource(booleans = {true, false})
+  void aSnapshotForAReplicaThatNeverReturnsIsLetGo(boolean linkCloses) {
+    settings = settings.withRepair(seconds(2), settings.repairBytesPerSecond());
+    cIsInTheMiddleOfASnapshot();
+    assertThat(a.node().orElseThrow().store().openExports()).isOne();
+
+    if (linkCloses) {
+      c.kill();
+    } else {
+      c.cutPower();
+    }
+    pass((linkCloses ? 1 : 20) * settings.repairGraceNanos() + seconds(1));
+
+    assertThat(a.node().orElseThrow().store().openExports()).isZero();
+    itEndsWell();
+  }
+
+  @Test
+  void aReplicaThatTakesNoPartsCannotFillTheOwnersDisk() {
+    settings = Tuning.with(settings, "retainedBytesMax", 40_000L);
+    settings = settings.withRepair(millis(250), settings.repairBytesPerSecond());
+    cIsInTheMiddleOfASnapshot();
+    withhold(any(Message.SnapshotPart.class));
+
+    int blocksMax = 0;
+    for (int step = 0; step < 600; step++) {
+      sell(1);
+      pass(millis(100));
+      blocksMax = Math.max(blocksMax, archive(a).blockCount());
+    }
+
+    assertThat(blocksMax).isLessThan((int) count(Moment.ENTRIES_ARCHIVED) / 8);
+    itEndsWell();
+  }
+
+  private void cMissesManyHolds() {
+    givenReplicas(3);
+    c.kill();
+    sell(100);
+    pass(millis(100));
+  }
+
+  private void cIsInTheMiddleOfASnapshot() {
+    cMissesManyHolds();
+    archive(a).damage();
+    c.start();
+    awaitNext(Moment.SNAPSHOT_STAGED);
+  }
+
+  private void sell(int seats) {
+    for (int i = 0; i < seats; i++) {
+      holds.add(hold(a, holds.size()));
+    }
+  }
+
+  private void sellUntilInSync(Machine machine) {
+    while (!status(owner()).inSync().contains(machine.id())) {
+      assertThat(holds).as("holds, with the replica still behind").hasSizeLessThan(900);
+      sell(1);
+      pass(millis(5));
+    }
+  }
+
+  private void cHasEveryHold() {
+    Machine owner = owner();
+    owner.node().orElseThrow().post(node -> node.replicator().handOver(0, c.id()));
+    assertThat(awaitOwnerOtherThan(owner)).isSameAs(c);
+    assertThat(holders(c)).isEqualTo(holds);
+    itEndsWell();
+  }
+
+  private List<String> holders(Machine node) {
+    return IntStream.range(0, holds.size()).mapToObj(seat -> holder(node, seat)).toList();
+  }
+
+  private long count(Moment moment) {
+    return world.story.countOf(moment);
+  }
+
+  private static FakeArchive archive(Machine machine) {
+    return machine.node().orElseThrow().archive();
+  }
+}
