@@ -14,7 +14,8 @@ import java.util.function.IntPredicate;
  *     TLS
  * @param timeout how long the service has to answer an attempt: a year at most. An attempt may
  *     first wait as long for a connection.
- * @param concurrency how many attempts a node may have under way
+ * @param concurrency how many attempts a node may have under way. Each kind of call leaves an
+ *     eighth of them to others.
  * @param ratePerSecond how many attempts a node may start in a second
  * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare
  *     calls to this service refuse all requests but {@code GET} with 429. No call is ever dropped.

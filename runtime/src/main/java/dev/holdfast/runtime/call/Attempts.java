@@ -112,6 +112,10 @@ final class Attempts {
     calls.forEach(call -> slots.add(call, nowNanos));
   }
 
+  void addAhead(PendingCall call) {
+    slots.addAhead(call, clock.nanos());
+  }
+
   void addFirst(PendingCall call) {
     slots.addFirst(call);
   }

@@ -41,6 +41,7 @@ final class CallLane implements Runner, Guarded {
   private final Schedule schedule;
   private final Doubts doubts;
   private final Watermark watermark;
+  private final UrgentCalls urgent = new UrgentCalls();
   private boolean retriesGoNext;
 
   /**
@@ -73,6 +74,8 @@ final class CallLane implements Runner, Guarded {
       return (Chore) _ -> noteRetirement();
     } else if (!lane.isEmpty() && doubts.needsRecount()) {
       return (Chore) _ -> doubts.recount();
+    } else if (urgent.dueMillis() <= nowMillis) {
+      return (Chore) _ -> urgent.sendDue(turn.wallMillis(), this::sendAhead);
     }
     boolean hasRetry = outbox.hasDueRetry(nowMillis);
     if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForPage()) {
@@ -85,7 +88,12 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public long dueMillis(long nowMillis) {
-    return dispatcher == null ? lane.dueMillisWithout(outlet) : outbox.dueMillis(nowMillis);
+    if (dispatcher == null) {
+      return lane.dueMillisWithout(outlet);
+    }
+    long millis = outbox.dueMillis(nowMillis);
+    boolean awaitsOutcome = millis <= nowMillis && outbox.hasHandedOver();
+    return Math.min(awaitsOutcome ? Lane.NEVER : millis, urgent.dueMillis());
   }
 
   @Override
@@ -107,7 +115,17 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public long firstDoubtMillis() {
-    return isRetired() ? Lane.NEVER : doubts.firstMillis(turn.life().number());
+    return isRetired() ? Lane.NEVER : doubts.firstOf(turn.life().number()).madeAtMillis();
+  }
+
+  @Override
+  public void hasten(ItemNumber call) {
+    urgent.add(call, outbox.backoff(), turn.wallMillis());
+  }
+
+  @Override
+  public void hastenFirstDoubt() {
+    hasten(doubts.firstOf(turn.life().number()).number());
   }
 
   @Override
@@ -182,6 +200,7 @@ final class CallLane implements Runner, Guarded {
     }
     outbox.remove(call, Index.START);
     if (doubts.onEnded(call)) {
+      urgent.remove(call.number());
       queues.runners(Guarded.Listener.class).forEach(it -> it.onDoubtEnded(call.number()));
     }
   }
@@ -200,6 +219,7 @@ final class CallLane implements Runner, Guarded {
           trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
       long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
       setAside(attempt, entryFor(attempt, dueMillis, failures, trouble));
+      urgent.onFailed(attempt.number(), outbox.backoff(), turn.wallMillis());
     }
   }
 
@@ -232,9 +252,7 @@ final class CallLane implements Runner, Guarded {
     if (dispatcher == null) {
       return false;
     }
-    if (!awaits(call)) {
-      handOver(call);
-    }
+    handOverOnce(call);
     turn.emit(() -> dispatcher().addFirst(call));
     return true;
   }
@@ -257,6 +275,22 @@ final class CallLane implements Runner, Guarded {
   private void adopt(ItemNumber number, StoredCall stored) {
     outbox.add(new PendingCall(caller, number, stored, null, true), stored.encode());
     doubts.onInherited();
+  }
+
+  private boolean sendAhead(ItemNumber number) {
+    PendingCall call = findUnanswered(number);
+    if (call == null || !(awaits(call) || outbox.hasRoomInReserve())) {
+      return false;
+    }
+    handOverOnce(call);
+    turn.emit(() -> dispatcher().addAhead(call));
+    return true;
+  }
+
+  private void handOverOnce(PendingCall call) {
+    if (!awaits(call)) {
+      handOver(call);
+    }
   }
 
   private void sendReady() {

@@ -46,8 +46,9 @@ final class CallQueue {
     return call;
   }
 
-  /** Forgets the calls of activations that have ended, and that no outlet counts any more. */
+  /** Forgets the calls that are no longer wanted, since no outlet counts their memory. */
   void purge() {
-    callers.keySet().removeIf(Caller::isGone);
+    callers.values().forEach(calls -> calls.removeIf(call -> !call.isWanted()));
+    callers.values().removeIf(ArrayDeque::isEmpty);
   }
 }

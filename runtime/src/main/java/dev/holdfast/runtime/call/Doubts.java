@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * their numbers. Any other has a row, which only the call's end deletes. For the object's worker.
  */
 final class Doubts {
-  private static final long UNKNOWN = Long.MIN_VALUE;
 
   private final Books books;
   private final Lane lane;
@@ -24,8 +23,15 @@ final class Doubts {
   /** No open call below this is of the present life. */
   private Key lifeFrom = Index.START;
 
-  private long firstMillis = UNKNOWN;
-  private long firstMillisLife;
+  /** Null while it is not known. */
+  private @Nullable First first;
+
+  private long lifeOfFirst;
+
+  /** The earliest call in doubt. */
+  record First(long madeAtMillis, ItemNumber number) {
+    static final First NONE = new First(Lane.NEVER, ItemNumber.NONE);
+  }
 
   Doubts(Books books, Lane lane, ItemNumber inheritedThrough) {
     this.books = books;
@@ -96,39 +102,43 @@ final class Doubts {
     return true;
   }
 
-  /** Returns when a life made its first call that is in doubt. Earlier lives get no answers. */
-  long firstMillis(long life) {
+  /** Returns the first call in doubt that a life made. Earlier lives get no answers. */
+  First firstOf(long life) {
     if (isEmpty()) {
-      return Lane.NEVER;
+      return First.NONE;
     }
-    if (firstMillis == UNKNOWN || firstMillisLife != life) {
-      firstMillis = Math.min(firstInheritedMillis(life), firstOwnMillis(life));
-      firstMillisLife = life;
+    if (first == null || lifeOfFirst != life) {
+      First inherited = firstInherited(life);
+      first = inherited.equals(First.NONE) ? firstWithRow(life) : inherited;
+      lifeOfFirst = life;
     }
-    return firstMillis;
+    return first;
   }
 
-  private long firstOwnMillis(long life) {
-    Index.Row first = rows.firstFrom(Index.START);
-    if (first == null) {
-      return Lane.NEVER;
+  private First firstWithRow(long life) {
+    Index.Row row = rows.firstFrom(Index.START);
+    if (row == null) {
+      return First.NONE;
     }
-    var in = new Decoder(first.key().bytes());
-    return Key.readNumber(in) == -life ? Key.readNumber(in) : Lane.NEVER;
+    var in = new Decoder(row.key().bytes());
+    return Key.readNumber(in) == -life
+        ? new First(Key.readNumber(in), ItemNumber.read(in))
+        : First.NONE;
   }
 
   /** A lane's calls are made in the order of their numbers, so only its first one counts. */
-  private long firstInheritedMillis(long life) {
+  private First firstInherited(long life) {
     for (Index.Row row = firstOpen(); row != null; row = firstOpen()) {
       StoredCall call = StoredCall.decode(row.value());
-      if (!isInherited(ItemNumber.read(new Decoder(row.key().bytes())))) {
+      ItemNumber number = ItemNumber.read(new Decoder(row.key().bytes()));
+      if (!isInherited(number)) {
         break;
       } else if (call.life() == life) {
-        return call.madeAtMillis();
+        return new First(call.madeAtMillis(), number);
       }
       lifeFrom = row.key().successor();
     }
-    return Lane.NEVER;
+    return First.NONE;
   }
 
   private Index.@Nullable Row firstOpen() {
@@ -138,8 +148,8 @@ final class Doubts {
   }
 
   private void forgetFirst() {
-    books.onUndo(() -> firstMillis = UNKNOWN);
-    firstMillis = UNKNOWN;
+    books.onUndo(() -> first = null);
+    first = null;
   }
 
   private boolean hasRow(PendingCall call) {

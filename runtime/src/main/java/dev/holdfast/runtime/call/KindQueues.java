@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ final class KindQueues {
 
   final CallQueue newCalls = new CallQueue();
   final CallQueue repeats = new CallQueue();
+
+  /** The repeats that block a timer, which go before the others. */
+  final CallQueue urgent = new CallQueue();
+
   private final Permits permitsWhileDown;
   private boolean repeatsGoNext;
   private long failuresInARow;
@@ -41,8 +46,9 @@ final class KindQueues {
     if (isDown() && permitsWhileDown.isEmpty()) {
       return null;
     }
+    CallQueue firstRepeats = urgent.isEmpty() ? repeats : urgent;
     for (int i = 0; i < 2; i++) {
-      CallQueue queue = repeatsGoNext ? repeats : newCalls;
+      CallQueue queue = repeatsGoNext ? firstRepeats : newCalls;
       repeatsGoNext = !repeatsGoNext;
       if (!queue.isEmpty() && hasSlot.test(queue)) {
         return queue;
@@ -78,6 +84,14 @@ final class KindQueues {
   }
 
   int inFlight() {
-    return newCalls.inFlight() + repeats.inFlight();
+    return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight();
+  }
+
+  boolean isEmpty() {
+    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty();
+  }
+
+  void purge() {
+    List.of(newCalls, repeats, urgent).forEach(CallQueue::purge);
   }
 }

@@ -38,13 +38,17 @@ final class Slots {
     (call.isRepeat() ? kind.repeats : kind.newCalls).add(call);
   }
 
+  void addAhead(PendingCall call, long nowNanos) {
+    kindOf(call, nowNanos).urgent.add(call);
+  }
+
   void addFirst(PendingCall call) {
     ordered.add(call);
   }
 
   boolean hasWaiting() {
     for (KindQueues kind : kinds.values()) {
-      if (!kind.newCalls.isEmpty() || !kind.repeats.isEmpty()) {
+      if (!kind.isEmpty()) {
         return true;
       }
     }
@@ -76,10 +80,7 @@ final class Slots {
   }
 
   void purge() {
-    for (KindQueues kind : kinds.values()) {
-      kind.newCalls.purge();
-      kind.repeats.purge();
-    }
+    kinds.values().forEach(KindQueues::purge);
   }
 
   private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
@@ -95,8 +96,10 @@ final class Slots {
 
   private boolean hasSlot(KindQueues kind, CallQueue queue) {
     int slots = slotsOf(kind);
-    return kind.inFlight() < slots
-        && (queue == kind.newCalls || queue.inFlight() < slots - slots / RESERVED_PART);
+    // Urgent repeats may take half of what the others must leave to new calls.
+    int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
+    int repeats = kind.inFlight() - kind.newCalls.inFlight();
+    return kind.inFlight() < slots && (queue == kind.newCalls || repeats < slots - reserve);
   }
 
   /**

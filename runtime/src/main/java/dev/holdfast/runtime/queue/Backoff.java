@@ -27,10 +27,17 @@ public final class Backoff {
     }
   }
 
-  /** Returns the time to store for a retry. Half is left to chance, so that a crowd spreads out. */
-  public long dueAfter(int failures, long nowMillis) {
+  /**
+   * Doubles with each failure. Half is left to chance, so that what failed together spreads out.
+   */
+  public long pauseMillis(int failures) {
     long ceiling = Math.min(LONGEST_MILLIS, FIRST_MILLIS << Math.clamp(failures - 1, 0, 16));
-    long dueMillis = dueBy(nowMillis) + random.nextLong(ceiling / 2, ceiling);
+    return random.nextLong(ceiling / 2, ceiling);
+  }
+
+  /** Returns the time to store for a retry. */
+  public long dueAfter(int failures, long nowMillis) {
+    long dueMillis = dueBy(nowMillis) + pauseMillis(failures);
     long latestMillis = Math.max(dueMillis, lane.get(Lane.Figure.LATEST_RETRY_MILLIS));
     lane.set(Lane.Figure.LATEST_RETRY_MILLIS, latestMillis);
     return dueMillis;

@@ -23,6 +23,12 @@ public interface Guarded {
   /** Returns when this life made the first of its calls in doubt, or {@link Lane#NEVER}. */
   long firstDoubtMillis();
 
+  /** Has a call that blocks a timer sent sooner. */
+  void hasten(ItemNumber call);
+
+  /** As {@link #hasten}, for the call of {@link #firstDoubtMillis}. */
+  void hastenFirstDoubt();
+
   /** Returns a time after which no open call was made, though the clock may have been set back. */
   long lastMadeMillis();
 }

@@ -142,6 +142,11 @@ public final class Outbox<T extends Outbox.Item> {
     return link.hasRoom(0);
   }
 
+  /** Returns whether the outlet has any room, within the object's share or not. */
+  public boolean hasRoomInReserve() {
+    return link.outlet.status() == Outlet.Status.OPEN && link.outlet.hasRoomAfter(0);
+  }
+
   /** Returns whether the outlet has so much room that it is worth reading rows. */
   public boolean hasRoomForPage() {
     return link.hasRoom(Math.min(link.share.heldBytes() / SLACK_PART, SLACK_BYTES_MAX));

@@ -49,12 +49,12 @@ final class BlockedTimers {
   boolean addIfInDoubt(Schedule.Entry timer) {
     Optional<Schedule.Entry> filed =
         switch (Guards.of(timer)) {
-          case Guards.MadeBy(long millis) when firstDoubtMillis() <= millis ->
+          case Guards.MadeBy(long millis) when awaitsCallsMadeBy(millis) ->
               Optional.of(timer.in(Lane.Table.BLOCKED_BY_TIME, Index.START.number(millis)));
           case Guards.MadeBy _ -> Optional.empty();
           case Guards.Named(List<ItemNumber> calls) ->
               calls.stream()
-                  .filter(this::isInDoubt)
+                  .filter(this::awaits)
                   .findFirst()
                   .map(call -> timer.in(Lane.Table.BLOCKED_BY_CALL, call.toKey()));
         };
@@ -101,8 +101,10 @@ final class BlockedTimers {
 
   private @Nullable Key bringBackByTime() {
     Index.Row first = byTime.firstFrom(Index.START);
-    Key end = Index.START.number(firstDoubtMillis());
-    return first == null ? null : bringBack(byTime, first.key(), end, 1);
+    if (first == null || awaitsCallsMadeBy(Key.readNumber(new Decoder(first.key().bytes())))) {
+      return null;
+    }
+    return bringBack(byTime, first.key(), Index.START.number(firstDoubtMillis()), 1);
   }
 
   /** Returns where to go on, or null if no timer is left in the range. */
@@ -131,8 +133,27 @@ final class BlockedTimers {
     }
   }
 
-  private boolean isInDoubt(ItemNumber call) {
-    return queues.runners(Guarded.class).stream().anyMatch(lane -> lane.isInDoubt(call));
+  /** Returns whether a timer must wait for this call, and hastens the call if so. */
+  private boolean awaits(ItemNumber call) {
+    for (Guarded lane : queues.runners(Guarded.class)) {
+      if (lane.isInDoubt(call)) {
+        lane.hasten(call);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** As {@link #awaits}, for any call that was made by then. */
+  private boolean awaitsCallsMadeBy(long millis) {
+    boolean awaits = false;
+    for (Guarded lane : queues.runners(Guarded.class)) {
+      if (lane.firstDoubtMillis() <= millis) {
+        lane.hastenFirstDoubt();
+        awaits = true;
+      }
+    }
+    return awaits;
   }
 
   private long firstDoubtMillis() {

@@ -26,8 +26,6 @@ class FailingKindTest {
   /** More than repeats may leave hanging, and fewer than there are slots. */
   private static final int NEARLY_ALL_SLOTS = 145;
 
-  private static final int LONGEST_BACKOFF_MILLIS = 4020;
-
   private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(CONCURRENCY));
   private final List<String> lines = new ArrayList<>();
   private final List<Rig.Call> charges = new ArrayList<>();
@@ -107,7 +105,7 @@ class FailingKindTest {
     if (!missed) {
       takeOver();
     }
-    for (int millis = 0; millis < 2990 + LONGEST_BACKOFF_MILLIS; millis += 10) {
+    for (int millis = 0; millis < 5000; millis += 10) {
       int status = millis < 2990 ? 503 : 200;
       charges.forEach(call -> call.answer(status, "approved"));
       charges.clear();
@@ -125,7 +123,7 @@ class FailingKindTest {
     refunds("x", chargeIsNewest ? 1 : 1000);
     onRefund = call -> call.answer(503, "down");
     takeOver();
-    for (int millis = 0; millis < 4990 + LONGEST_BACKOFF_MILLIS; millis += 10) {
+    for (int millis = 0; millis < 7000; millis += 10) {
       int status = millis < 4990 ? 503 : 200;
       charges.forEach(call -> call.answer(status, "approved"));
       charges.clear();

@@ -69,6 +69,17 @@ class InheritedCallsTest {
   }
 
   @Test
+  void theCallsOfAnObjectWhoseTimerIsDueGoFirst() {
+    start(Limits.DEFAULTS);
+    backlog("other", 3000);
+    charge(Duration.ofSeconds(1));
+    takeOverAfterAnOutage();
+    rig.passMillis(100);
+
+    assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
   void anObjectWithNoInheritedCallDoesNotWaitForThoseOnDisk() {
     start(Rig.TINY_WINDOWS);
     backlog("other", 3000);
@@ -110,7 +121,7 @@ class InheritedCallsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8, 9, 20, 21, 22, 23})
-  void aTimerWaitsOutTheLongestBackOffOfItsCall(int outageSeconds) {
+  void aCallThatIsBackingOffIsSentOnceMoreWhenItsTimerComesDue(int outageSeconds) {
     start(Limits.DEFAULTS);
     charge(Duration.ofSeconds(outageSeconds));
     rig.service = call -> call.answer(503, "down");
@@ -118,7 +129,7 @@ class InheritedCallsTest {
     rig.passMillis(outageSeconds * 1000L - 100);
     rig.service = rig.calls::add;
     rig.calls.clear();
-    rig.passMillis(4000);
+    rig.passMillis(500);
     rig.calls.forEach(call -> call.answer(200, "approved"));
     rig.passMillis(20);
 
