@@ -1,0 +1,110 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The release archive, used with nothing else of the checkout. */
+@Timeout(900)
+class ReleaseIT {
+  private static final Pattern LINK = Pattern.compile("(?:\\]\\(|src=\")(?!https?:|#)([^)\"#]+)");
+
+  @TempDir static Path folder;
+  private static Path release;
+
+  @BeforeAll
+  static void unpack() throws Exception {
+    release = Files.createDirectory(folder.resolve("release"));
+    shell(Documents.ROOT.toAbsolutePath().resolve("holdfast") + " release ..", Map.of());
+    shell("tar -xzf ../holdfast-*.tar.gz --strip-components=1", Map.of());
+  }
+
+  @Test
+  void theQuickstartsCommandsMakeAProjectWhoseTestPasses() throws Exception {
+    List<String> commands =
+        Files.readAllLines(release.resolve("docs/quickstart.md")).stream()
+            .filter(line -> line.matches(" {4}(\\./holdfast (install|new)|mvn ).*"))
+            .toList();
+    Path repository = repositoryWithoutHoldfast();
+
+    String output =
+        shell(
+            String.join(" && ", commands),
+            Map.of("MAVEN_OPTS", "-Dmaven.repo.local=" + repository));
+
+    assertThat(output).contains("Tests run: 1, Failures: 0, Errors: 0, Skipped: 0");
+    assertThat(folder.resolve("auctions/target/auctions.jar")).isRegularFile();
+    for (String module : List.of("api", "testkit", "client")) {
+      assertThat(repository.resolve("dev/holdfast/holdfast-" + module))
+          .isDirectoryRecursivelyContaining("glob:**-sources.jar")
+          .isDirectoryRecursivelyContaining("glob:**-javadoc.jar");
+    }
+  }
+
+  @Test
+  void theNpmPackageInstallsAndLoads() throws Exception {
+    String script =
+        """
+        mkdir ../page && cd ../page && npm install --offline --prefix . ../release/npm/*.tgz &&
+        node --input-type=module -e 'console.log(Object.keys(await import("holdfast-client")))'
+        """;
+
+    assertThat(shell(script, Map.of())).contains("'Holdfast'");
+  }
+
+  @Test
+  void noLinkOfTheManualIsDead() throws IOException {
+    var targets = new ArrayList<Path>();
+    try (Stream<Path> pages =
+        Stream.concat(Files.list(release), Files.list(release.resolve("docs")))) {
+      for (Path page : pages.filter(it -> it.toString().endsWith(".md")).toList()) {
+        LINK.matcher(Files.readString(page))
+            .results()
+            .forEach(it -> targets.add(page.resolveSibling(it.group(1))));
+      }
+    }
+
+    assertThat(targets).hasSizeGreaterThan(50).filteredOn(Files::notExists).isEmpty();
+  }
+
+  /**
+   * It shares the usual local repository's plugins and libraries, so that they are not fetched
+   * again.
+   */
+  private static Path repositoryWithoutHoldfast() throws IOException {
+    Path repository = Files.createDirectory(folder.resolve("repository"));
+    Path usual = Path.of(System.getProperty("user.home"), ".m2", "repository");
+    if (Files.isDirectory(usual)) {
+      try (var groups = Files.newDirectoryStream(usual, it -> !it.endsWith("dev"))) {
+        for (Path group : groups) {
+          Files.createSymbolicLink(repository.resolve(group.getFileName()), group);
+        }
+      }
+    }
+    return repository;
+  }
+
+  private static String shell(String script, Map<String, String> environment) throws Exception {
+    var builder =
+        new ProcessBuilder("bash", "-c", script)
+            .directory(release.toFile())
+            .redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String output = process.inputReader(UTF_8).readAllAsString();
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,24 @@
+# One archive, and changes without a restart
+
+**Decision.** `./holdfast release` makes one archive with the server, the sources, a Maven repository and the npm package. Secrets rotate by reloading the application.
+
+## The archive
+
+The earlier one had no testkit and no client, so its quickstart could not be followed, and 133 of its 218 links were dead. They pointed into the journal and the code.
+
+| option | why not |
+|---|---|
+| Rewrite those links to a public repository | There is none. |
+| Ship only the files that are linked | Those link on, and the rule would need a parser. |
+| **Ship all the sources** | Chosen. They are 7 MB before compression, beside RocksDB's far larger jar. |
+
+Sources and Javadoc are packed with the JDK's own tools. Maven's plugins would have rebuilt the jars, under tests that are running from them.
+A new project gets Holdfast from `holdfast install`, and not from a `file:` repository in its pom, which would tie the project to one machine's path.
+
+## Secrets
+
+An application reads a secret in `define`, and builds its authenticator from it. A new `Supplier` in the API would have helped only programs that were rewritten for it.
+The node could already [load an application afresh](reloading-after-a-stop.md) while it serves, so a changed file now causes that, and existing programs gain it.
+A value counts only once it has been read twice and is not empty, since `echo > file` passes through an empty key that anybody could sign with.
+
+The admin token's file is read at each request, which is rare enough. Polling would leave a moment in which a command with the new token fails.
