@@ -13,13 +13,13 @@
     <dependency>
       <groupId>dev.holdfast</groupId>
       <artifactId>holdfast-api</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.1.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.holdfast</groupId>
       <artifactId>holdfast-testkit</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.1.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
