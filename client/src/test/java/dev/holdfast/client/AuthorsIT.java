@@ -199,7 +199,7 @@ class AuthorsIT {
     return jar;
   }
 
-  private static void run(String tool, String... arguments) {
+  static void run(String tool, String... arguments) {
     assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
         .isZero();
   }

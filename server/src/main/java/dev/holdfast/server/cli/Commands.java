@@ -45,6 +45,7 @@ import picocli.CommandLine.TypeConversionException;
     usageHelpWidth = 100,
     subcommands = {
       NewCommand.class,
+      DevCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       CoordinatorCommand.class,

@@ -55,7 +55,7 @@ final class NewCommand implements Callable<Integer> {
         Made %1$s. Next:
           holdfast install    # once, so that Maven finds Holdfast
           mvn -f %1$s package
-          holdfast cluster --app %1$s/target/%2$s.jar
+          holdfast dev %1$s/target/%2$s.jar
         """,
         folder, name);
     return 0;

@@ -192,7 +192,7 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
   }
 
-  private NodeConfig config() throws IOException {
+  NodeConfig config() throws IOException {
     String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
     Applicant.checkName(nodeName);
     Applicant.checkName(zone);
