@@ -22,3 +22,8 @@ The node could already [load an application afresh](reloading-after-a-stop.md) w
 A value counts only once it has been read twice and is not empty, since `echo > file` passes through an empty key that anybody could sign with.
 
 The admin token's file is read at each request, which is rare enough. Polling would leave a moment in which a command with the new token fails.
+
+## `holdfast dev`
+
+It runs three real nodes and a real coordinator in one JVM, so the console, every command and the check of each new jar work as in production. The warm-up's throw-away nodes would start sooner, but have no admin port and keep no data.
+On ten cores, three starts answered their first request after 4.2, 3.9 and 2.9 s, against a target of 3. A rebuilt jar was served after 0.8 to 0.9 s. The nodes stop together and skip the handover, for which they would have nobody.

@@ -67,9 +67,10 @@ class ReleaseIT {
   @Test
   void noLinkOfTheManualIsDead() throws IOException {
     var targets = new ArrayList<Path>();
-    try (Stream<Path> pages =
-        Stream.concat(Files.list(release), Files.list(release.resolve("docs")))) {
-      for (Path page : pages.filter(it -> it.toString().endsWith(".md")).toList()) {
+    try (Stream<Path> top = Files.list(release);
+        Stream<Path> docs = Files.list(release.resolve("docs"))) {
+      for (Path page :
+          Stream.concat(top, docs).filter(it -> it.toString().endsWith(".md")).toList()) {
         LINK.matcher(Files.readString(page))
             .results()
             .forEach(it -> targets.add(page.resolveSibling(it.group(1))));
