@@ -11,127 +11,122 @@ import dev.holdfast.runtime.port.Limits;
  * until an interval passes with no refusal. So an arrival is refused only while the worker has
  * plenty to do.
  *
- * <p>A queue is measured by the work in it, and not by how long it has waited. A slow host or disk
- * makes a few requests wait long, and refusing those would help nobody. Arrivals at the gate count
- * towards a standing queue, because a crowd goes round in waves, between which the mailbox is
- * empty.
+ * <p>An arrival is in the queue until the loop has taken back its turn, since with quick turns it
+ * is the loop that falls behind. A crowd then goes round in waves, between which the queue is
+ * empty, so this goes by its mean length in each quarter of an interval and not by its least. The
+ * wait at the gate does not count: turning requests away would not make a disk any faster.
  *
  * <p>A new owner is given a request's deadline to catch up. It may be cold, and most of what it
  * inherits may be waiting for a connection, where it cannot see that queue drain.
  */
 public final class CoDel {
-  /**
-   * However quick their turns, this many arrivals are some milliseconds' work for the loop, which
-   * all of the node's objects wait for.
-   */
-  static final int TARGET_LENGTH_MAX = 1024;
+  /** A few arrivals that wait a little are a slow host's doing, and so many are a crowd. */
+  static final int CROWD = 256;
 
-  /** A queue that has not lost this part of its length in half an interval is not draining. */
-  private static final int LEAST_FALL = 20;
+  /** A crowd keeps other objects from the loop, so it may wait only this part of the usual time. */
+  private static final int CROWD_DELAY_PART = 5;
+
+  private static final int SPANS_PER_INTERVAL = 4;
+
+  /** A queue is draining if it has fallen to this part of its length within two spans. */
+  private static final double DRAINED = 0.95;
 
   private final Limits limits;
   private final long ownedSinceNanos;
-
-  private int queued;
-  private int unanswered;
+  private int length;
+  private double target = CROWD;
 
   // The time of all turns, and the arrivals among them. Both are halved after an interval's work.
   private long busyNanos;
   private double served;
 
-  private boolean aboveTarget;
-  private long aboveSinceNanos;
-  private long sampledAtNanos;
-  private int sampledLength;
+  private long spanBeganNanos;
+  private long spanSamples;
+  private long spanLengths;
+  private long spanServed;
+  private double lastMean;
+  private double meanBeforeLast;
 
-  private boolean standing;
+  /** How many spans in a row were above the target. One stall is never enough. */
+  private int lateSpans;
+
   private boolean dropping;
   private long droppedAtNanos;
 
   CoDel(Limits limits, long ownedSinceNanos) {
     this.limits = limits;
     this.ownedSinceNanos = ownedSinceNanos;
+    spanBeganNanos = ownedSinceNanos;
   }
 
   /** An arrival has joined the queue. */
   public void onQueued() {
-    queued++;
-    unanswered++;
+    length++;
   }
 
   /** An arrival has left the queue without a turn. */
   public void onDropped() {
-    queued--;
-    unanswered--;
+    length--;
   }
 
-  /** A batch has reached the loop, whose turns took so long and were for so many arrivals. */
-  public void onBatch(long nanos, int arrivals, long nowNanos) {
-    queued -= arrivals;
-    busyNanos += nanos;
-    served += arrivals;
+  /**
+   * The object has spent so long on turns, or waiting to begin one, and served so many arrivals.
+   */
+  public void onWork(long nanos, int arrivals) {
+    length -= arrivals;
+    spanServed += arrivals;
     if (busyNanos > limits.burstNanos()) {
       busyNanos /= 2;
       served /= 2;
     }
-    if (!isAboveTarget(unanswered)) {
-      aboveTarget = false;
-    } else if (!aboveTarget) {
-      aboveTarget = true;
-      aboveSinceNanos = nowNanos;
-      standing = false;
-      sample(nowNanos);
-    } else if (nowNanos - sampledAtNanos >= limits.burstNanos() / 2) {
-      boolean draining = unanswered < sampledLength - sampledLength / LEAST_FALL;
-      sample(nowNanos);
-      standing = isLate(nowNanos) && !draining;
-    }
-  }
-
-  /** A turn had to wait so long before it began, as each that is behind it may have to. */
-  public void onTurnDelayed(long nanos) {
+    served += arrivals;
     busyNanos += nanos;
   }
 
-  /** The turns of so many arrivals have passed the gate. */
-  public void onAnswered(int arrivals) {
-    unanswered -= arrivals;
-  }
-
+  /** Judges an arrival. */
   boolean refuses(long nowNanos) {
-    dropping &= nowNanos - droppedAtNanos < limits.burstNanos();
-    // A burst that ended in one large batch must not count against the next, however much later.
-    aboveTarget &= unanswered > 0 || nowNanos - sampledAtNanos < limits.burstNanos();
-    if (aboveTarget && standing && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
-      dropping = true;
-      droppedAtNanos = nowNanos;
+    if (nowNanos - spanBeganNanos >= limits.burstNanos() / SPANS_PER_INTERVAL) {
+      endSpan(nowNanos);
     }
+    spanSamples++;
+    spanLengths += length;
+    dropping &= nowNanos - droppedAtNanos < limits.burstNanos();
     // Past the deadline, the choice is only between a 429 now and a 503 then.
     boolean refuses =
-        dropping
-            ? isAboveTarget(queued)
-            : isLate(nowNanos) && takesLonger(queued, limits.deadlineNanos());
+        dropping ? length >= target : isLate() && length >= servedIn(limits.deadlineNanos());
     if (refuses) {
       droppedAtNanos = nowNanos;
     }
     return refuses;
   }
 
-  private boolean isAboveTarget(int length) {
-    return length >= TARGET_LENGTH_MAX || takesLonger(length, limits.queueDelayNanos());
+  private void endSpan(long nowNanos) {
+    long spanNanos = nowNanos - spanBeganNanos;
+    // After a lull, the samples are of a queue that may be long gone.
+    boolean lull = spanSamples == 0 || spanNanos > limits.burstNanos() / 2;
+    double mean = lull ? length : (double) spanLengths / spanSamples;
+    double crowd = (double) spanServed * limits.queueDelayNanos() / CROWD_DELAY_PART / spanNanos;
+    target = Math.min(servedIn(limits.queueDelayNanos()), Math.max(CROWD, crowd));
+    spanBeganNanos = nowNanos;
+    lateSpans = mean < target ? 0 : lateSpans + 1;
+    boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
+    if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
+      dropping = true;
+      droppedAtNanos = nowNanos;
+    }
+    meanBeforeLast = lastMean;
+    lastMean = mean;
+    spanSamples = 0;
+    spanLengths = 0;
+    spanServed = 0;
   }
 
-  /** The first arrival is having its turn, and is no queue however long that takes. */
-  private boolean takesLonger(int length, long nanos) {
-    return (length - 1) * busyNanos > nanos * Math.max(0.5, served);
+  /** The first arrival is having its turn, so a second may wait however long that takes. */
+  private double servedIn(long nanos) {
+    return Math.max(2, Math.floor(Math.max(1, served) * nanos / Math.max(1, busyNanos)));
   }
 
-  private boolean isLate(long nowNanos) {
-    return aboveTarget && nowNanos - aboveSinceNanos >= limits.burstNanos();
-  }
-
-  private void sample(long nowNanos) {
-    sampledLength = unanswered;
-    sampledAtNanos = nowNanos;
+  private boolean isLate() {
+    return lateSpans >= SPANS_PER_INTERVAL;
   }
 }

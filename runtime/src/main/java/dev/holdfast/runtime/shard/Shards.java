@@ -115,7 +115,7 @@ public final class Shards implements Tenant.Factory, Reception {
   public boolean isWaiting() {
     return forwarder.pendingCount() > 0
         || dispatchers.areBusy()
-        || activations.haveWork()
+        || activations.supervision().hasWork()
         || served.values().stream().anyMatch(tenant -> tenant.queues().isWaking());
   }
 
@@ -140,7 +140,7 @@ public final class Shards implements Tenant.Factory, Reception {
     forwarder.tick(now);
     dispatchers.tick();
     served.values().forEach(tenant -> tenant.tick(now));
-    activations.inspect(now);
+    activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
     activations.evict(now);
     activations.evictIfShort(ports.heapShortages().getAsInt());
     activations.loadWaiting(now);
@@ -165,7 +165,7 @@ public final class Shards implements Tenant.Factory, Reception {
             served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
             served.values().stream().flatMap(it -> it.messages().backlogged(now)),
             served.values().stream().flatMap(it -> it.objects().waitingObjects().list(now)),
-            activations.stuckFor(activations.limits().burstNanos()),
+            activations.supervision().stuckFor(activations.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())
         .toList();

@@ -1,19 +1,18 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.admission.Admission;
+import dev.holdfast.runtime.containment.Supervised;
+import dev.holdfast.runtime.containment.Supervisor;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
-import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.turn.Letter.Source;
 import dev.holdfast.runtime.turn.Mailbox.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * its gate. Its {@link TurnRunner} is the worker's side. Other threads call only the methods that
  * say so.
  */
-final class Activation implements Postbox {
+final class Activation implements Postbox, Supervised {
   /** The runtime's parts of an object, and ten or so declarations, as a heap histogram shows. */
   static final int EMPTY_BYTES = 4096;
 
@@ -33,19 +32,17 @@ final class Activation implements Postbox {
   private final Mailbox mailbox = new Mailbox();
   private final Batcher batcher;
   private final TurnRunner runner;
-  private final Screen screen;
   private final Supervisor supervisor;
 
   /** The output gate: the batches that the loop has taken, and has yet to release. */
   private final ArrayDeque<Batch> gate = new ArrayDeque<>(1);
-
-  private final AtomicBoolean supervised = new AtomicBoolean();
 
   private long loggedSections;
   private volatile long appliedSections;
   private long objectBytes;
   private long usedAtNanos;
   private long turns;
+  private long arrivals;
   private boolean loaded;
   private boolean pinned;
 
@@ -67,9 +64,8 @@ final class Activation implements Postbox {
     ports = host.ports();
     Turn turn = host.newTurn(address, this::isOver);
     batcher = new Batcher(turn, admission);
-    screen = new Screen(host.quarantine().restrictionOf(address), host.crashLoop());
-    runner = new TurnRunner(this, node, mailbox, batcher, screen, turn);
-    supervisor = new Supervisor(this, mailbox, node.trials());
+    supervisor = new Supervisor(this, host.quarantine(), node.supervision());
+    runner = new TurnRunner(this, node, mailbox, batcher, turn);
     resize(EMPTY_BYTES);
   }
 
@@ -165,7 +161,6 @@ final class Activation implements Postbox {
       Batch batch = gate.remove();
       admission.addArrivalBytes(-batch.arrivalBytes);
       admission.addResultBytes(-batch.resultBytes);
-      admission.queue().onAnswered(batch.queuedArrivals);
       batch.outputs.release();
       for (int i = 0; batch.awaited && i < batch.letters.size(); i++) {
         ports.metrics().gateWait(nowNanos - batch.letters.get(i).endedAtNanos);
@@ -182,22 +177,12 @@ final class Activation implements Postbox {
     releaseMemoryIfIdle();
   }
 
-  /** Looks at the worker's progress, and returns whether to do so again at the next tick. */
-  boolean inspect(long nowNanos) {
-    if (isOver()) {
-      return false;
-    }
+  @Override
+  public void tick(long nowNanos) {
     if (batcher.sealIfOverdue(nowNanos)) {
       host.collectAtFlush(this);
     }
     resumeIfRoom();
-    supervisor.inspect(nowNanos);
-    if (screen.isStopped() && stuckFor(node.limits().burstNanos()).isPresent()) {
-      giveUpTurn();
-    }
-    // In this order, or a post from another thread could go unsupervised.
-    supervised.set(false);
-    return mailbox.isAttended() && supervised.compareAndSet(false, true);
   }
 
   /** The worker has stopped, and must be sent back once a turn has room. */
@@ -211,8 +196,8 @@ final class Activation implements Postbox {
     refuseOlderThan(ports.clock().nanos() + 1, reason);
   }
 
-  /** Refuses the arrivals that have waited in the mailbox since before then. */
-  void refuseOlderThan(long thenNanos, Refusal reason) {
+  @Override
+  public void refuseOlderThan(long thenNanos, Refusal reason) {
     mailbox.takeArrivalsPostedBefore(thenNanos).forEach(letter -> refuse(letter, reason));
   }
 
@@ -251,32 +236,11 @@ final class Activation implements Postbox {
     unanswered.forEach(Activation::abandon);
   }
 
-  void restrict(@Nullable Restriction restriction) {
-    screen.restrict(restriction);
-  }
-
-  void onGreedy(Runnable proceed) {
-    if (isOver()) {
-      proceed.run();
-    } else {
-      supervisor.onGreedy(proceed, ports.clock().nanos());
-    }
-  }
-
-  /** The worker has left a letter that must be accused before it runs. */
-  void hold(Letter letter, boolean alone) {
-    if (!isOver()) {
-      supervisor.hold(letter, alone, ports.clock().nanos());
-    }
-  }
-
-  /** Sends a worker back to the mailbox, which the last one left attended. */
-  void resume() {
-    ports.workers().execute(runner);
-  }
-
-  Optional<StoppedObject> stuckFor(long nanos) {
-    return isOver() ? Optional.empty() : supervisor.stuckFor(nanos);
+  @Override
+  public void resumeAfter(long waitedNanos) {
+    // Every turn in the queue may have to wait as long.
+    admission.queue().onWork(waitedNanos, 0);
+    sendWorker();
   }
 
   /** Returns whether it has work, and has begun no turn for longer than a burst may last. */
@@ -286,17 +250,26 @@ final class Activation implements Postbox {
     return nowNanos - usedAtNanos > nanosMax / 2 && mailbox.stalledNanos(nowNanos) > nanosMax;
   }
 
-  /** Returns the weight of the arrival whose turn is running, or 0 if there is none. */
-  long runningBytes() {
-    Letter current = mailbox.current();
-    return current == null ? 0 : current.weightBytes;
+  @Override
+  public boolean isAttended() {
+    return mailbox.isAttended();
+  }
+
+  @Override
+  public @Nullable Work currentWork() {
+    return mailbox.current();
+  }
+
+  Supervisor supervisor() {
+    return supervisor;
   }
 
   ObjectHost host() {
     return host;
   }
 
-  ObjectAddress address() {
+  @Override
+  public ObjectAddress address() {
     return address;
   }
 
@@ -308,23 +281,30 @@ final class Activation implements Postbox {
     return turns;
   }
 
+  long arrivals() {
+    return arrivals;
+  }
+
+  long objectBytes() {
+    return objectBytes;
+  }
+
   long usedAtNanos() {
     return usedAtNanos;
   }
 
   private void sendWorker() {
-    if (supervised.compareAndSet(false, true)) {
-      node.supervise(this);
-    }
-    resume();
+    supervisor.onAttended();
+    ports.workers().execute(runner);
   }
 
   private void takeNoteOf(Batch batch, long nowNanos) {
     usedAtNanos = nowNanos;
     turns += batch.letters.size();
+    arrivals += batch.queuedArrivals;
     pinned = batch.pinned;
     resize(batch.objectBytes);
-    admission.queue().onBatch(batch.busyNanos, batch.queuedArrivals, nowNanos);
+    admission.queue().onWork(batch.busyNanos, batch.queuedArrivals);
     RuntimeMetrics metrics = ports.metrics();
     metrics.count(Count.WRITE_TURNS, batch.writingTurns);
     metrics.count(Count.READ_TURNS, batch.letters.size() - batch.writingTurns);
@@ -349,7 +329,7 @@ final class Activation implements Postbox {
       // Arrivals do not wait for room: the worker refuses them.
       if (hasRoom || mailbox.hasArrivals()) {
         awaitsRoom = false;
-        resume();
+        sendWorker();
       }
     }
   }
@@ -373,11 +353,13 @@ final class Activation implements Postbox {
    * A thread cannot be killed, so it is left with this activation, and the events go to a new one.
    * That reads the store, so all earlier turns must have reached it.
    */
-  private void giveUpTurn() {
+  @Override
+  public void giveUpTurn() {
     if (!isSaved() || !batcher.closeIfEmpty()) {
       return;
     }
-    givenUpBytes = objectBytes + runningBytes();
+    Letter stuck = mailbox.current();
+    givenUpBytes = objectBytes + (stuck == null ? 0 : stuck.weightBytes);
     supervisor.acquit();
     leaveMemory();
     host.companions().givenUp(address);

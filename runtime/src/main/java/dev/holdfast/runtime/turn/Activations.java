@@ -1,17 +1,15 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.admission.NodeRoom;
+import dev.holdfast.runtime.containment.Bulkhead;
+import dev.holdfast.runtime.containment.Supervision;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.StoppedObject;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +25,11 @@ public final class Activations {
   private final Limits limits;
   private final SequencedMap<ObjectAddress, Activation> leastUsedFirst =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final Newcomers newcomers = new Newcomers();
   private final LoadQueue loads;
   private final NodeRoom room;
   private final Bulkhead bulkhead;
-  private final Trials trials = new Trials();
-  private final OverdueTurns overdue;
-
-  /** The objects that had a worker, or were waiting for one, at some time since the last tick. */
-  private final Queue<Activation> supervised = new ConcurrentLinkedQueue<>();
+  private final Supervision supervision;
 
   /** The objects that have had no turn since the heap last ran short, and are yet to be evicted. */
   private final Map<Activation, Long> turnsAtShortage = new LinkedHashMap<>();
@@ -48,30 +43,19 @@ public final class Activations {
     this.limits = limits;
     loads = new LoadQueue(limits);
     bulkhead = new Bulkhead(limits);
-    overdue = new OverdueTurns(limits);
+    supervision = new Supervision(limits);
     room = new NodeRoom(limits);
     objectCacheBytesMax = limits.objectCacheBytes();
   }
 
-  /** Looks for turns that are slow or stuck. Call it at every tick. */
-  public void inspect(long nowNanos) {
-    supervised.removeIf(activation -> !activation.inspect(nowNanos));
-    trials.advance(nowNanos);
-    overdue.review(supervised, nowNanos);
-  }
-
-  /** Returns whether there is anything to {@link #inspect}. */
-  public boolean haveWork() {
-    return !supervised.isEmpty();
-  }
-
-  /** Returns the objects whose present turn has lasted for longer than {@code nanos}. */
-  public Stream<StoppedObject> stuckFor(long nanos) {
-    return supervised.stream().flatMap(it -> it.stuckFor(nanos).stream());
+  /** Returns what watches the turns that are running. */
+  public Supervision supervision() {
+    return supervision;
   }
 
   /** Evicts objects that have been idle for long, and more if memory is short. */
   public void evict(long nowNanos) {
+    newcomers.evictSurplus();
     for (int left = Math.min(count(), EVICTION_VISITS_MAX); left > 0; left--) {
       Activation activation = leastUsedFirst.sequencedValues().getFirst();
       if (!isOverBudget() && nowNanos - activation.usedAtNanos() < limits.idleNanos()) {
@@ -154,6 +138,7 @@ public final class Activations {
 
   void add(Activation activation) {
     leastUsedFirst.put(activation.address(), activation);
+    newcomers.onLoaded(activation);
   }
 
   List<Activation> of(ObjectHost host) {
@@ -162,19 +147,11 @@ public final class Activations {
 
   void remove(Activation activation) {
     leastUsedFirst.remove(activation.address());
-  }
-
-  /** Any thread may call it. */
-  void supervise(Activation activation) {
-    supervised.add(activation);
+    newcomers.onRemoved(activation);
   }
 
   Bulkhead bulkhead() {
     return bulkhead;
-  }
-
-  Trials trials() {
-    return trials;
   }
 
   void addCachedBytes(long change) {

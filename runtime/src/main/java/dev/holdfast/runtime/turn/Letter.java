@@ -1,7 +1,9 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.containment.Supervised;
+
 /** An event on its way through an activation, from the mailbox to the gate. */
-final class Letter {
+final class Letter implements Supervised.Work {
   /** Where an event came from, which decides what becomes of it if its activation ends first. */
   enum Source {
     /** It is addressed to the object, so another activation can take it over. */
@@ -38,5 +40,20 @@ final class Letter {
     beganAtNanos = postedAtNanos;
     weightBytes = event instanceof Arrival arrival ? arrival.weightBytes() : 0;
     queues = event instanceof Arrival arrival && !arrival.isUrgent();
+  }
+
+  @Override
+  public Label label() {
+    return event.label();
+  }
+
+  @Override
+  public int weightBytes() {
+    return weightBytes;
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return ended;
   }
 }

@@ -76,9 +76,14 @@ class CoDelTest {
   }
 
   @Test
+  void wavesThatDoNotWaitLongAreAdmittedWhole() {
+    assertThat(waves(5000, WAVE, 9)).isEqualTo(WAVE);
+  }
+
+  @Test
   void wavesOfQuickTurnsThatNeverLetUpAreACrowdToo() {
     assertThat(waves(30, WAVE, 25)).isEqualTo(WAVE);
-    assertThat(waves(30, WAVE, 25)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
+    assertThat(waves(60, WAVE, 25)).isEqualTo(CoDel.CROWD);
   }
 
   @Test
@@ -91,8 +96,8 @@ class CoDelTest {
   @Test
   void aQueueThatGoesAwayNowAndThenIsNotStanding() {
     for (int round = 0; round < 10; round++) {
-      assertThat(waves(35, WAVE, 25)).isEqualTo(WAVE);
-      waves(1, 300, 5);
+      assertThat(waves(20, WAVE, 25)).isEqualTo(WAVE);
+      assertThat(waves(100, WAVE, 5)).isEqualTo(WAVE);
     }
   }
 
@@ -105,8 +110,8 @@ class CoDelTest {
 
   @Test
   void aCrowdIsHeldBackForAsLongAsItStays() {
-    assertThat(waves(15, WAVE, 100)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
-    assertThat(waves(1000, WAVE, 8)).isEqualTo(CoDel.TARGET_LENGTH_MAX);
+    assertThat(waves(15, WAVE, 100)).as("what it serves in 10 ms").isEqualTo(WAVE / 10);
+    assertThat(waves(1000, WAVE, 12)).isEqualTo(CoDel.CROWD);
     now += 1000 * MILLI;
     assertThat(waves(1, WAVE, 5)).isEqualTo(WAVE);
   }
@@ -132,8 +137,7 @@ class CoDelTest {
       int turns = Math.min(queued, capacity);
       idleMillis += turns < capacity ? 1 : 0;
       queued -= turns;
-      queue.onBatch(turns * MILLI / capacity, turns, now);
-      queue.onAnswered(turns);
+      queue.onWork(turns * MILLI / capacity, turns);
     }
   }
 
@@ -147,8 +151,7 @@ class CoDelTest {
         queue.onQueued();
       }
       now += millis * MILLI;
-      queue.onBatch(admitted * 1000L, admitted, now);
-      queue.onAnswered(admitted);
+      queue.onWork(admitted * 1000L, admitted);
     }
     return admitted;
   }

@@ -3,11 +3,11 @@ package dev.holdfast.runtime.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Calls;
+import dev.holdfast.runtime.containment.Quarantine;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
-import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

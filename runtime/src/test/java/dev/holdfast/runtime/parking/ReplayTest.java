@@ -3,10 +3,10 @@ package dev.holdfast.runtime.parking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.containment.Quarantine;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.turn.Quarantine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

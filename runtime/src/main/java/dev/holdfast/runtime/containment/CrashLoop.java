@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.cluster.Generation;

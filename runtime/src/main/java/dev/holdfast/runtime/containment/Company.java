@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 /** What else an accused turn runs beside, and so what it proves if the heap runs out meanwhile. */
 enum Company {

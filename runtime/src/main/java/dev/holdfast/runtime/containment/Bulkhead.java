@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.port.Limits;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * running fewer than are still free. So one handler gets at most half of the places, the next a
  * quarter, and so on, and room is always left for those that return.
  */
-final class Bulkhead {
+public final class Bulkhead {
   /** With no more workers than this at work, none is asked which handler it runs. */
   private static final int UNCOUNTED_MAX = 16;
 
@@ -40,7 +40,7 @@ final class Bulkhead {
   private record Handler(Budget bodies, AtomicInteger ofUsedObjects, AtomicInteger ofNewObjects) {}
 
   /** One running turn's thread and body. */
-  final class Place {
+  public final class Place {
     private final AtomicInteger turns;
     private final Budget body;
 
@@ -50,12 +50,12 @@ final class Bulkhead {
     }
 
     /** Stops counting the body. It may be repeated. */
-    void releaseBody() {
+    public void releaseBody() {
       body.set(0);
     }
 
     /** Call it once, when the turn has ended. */
-    void leave() {
+    public void leave() {
       releaseBody();
       synchronized (Bulkhead.this) {
         turns.decrementAndGet();
@@ -64,26 +64,28 @@ final class Bulkhead {
     }
   }
 
-  Bulkhead(Limits limits) {
+  /** Makes the bulkhead of a node that runs nothing yet. */
+  public Bulkhead(Limits limits) {
     roomBytes = limits.nodeWaitingBytes();
   }
 
   /** A worker starts on an object. Returns whether each of its turns must {@link #enter}. */
-  boolean workerArrived() {
+  public boolean workerArrived() {
     return workers.incrementAndGet() > UNCOUNTED_MAX;
   }
 
-  void workerLeft() {
+  /** A worker has finished its batch. */
+  public void workerLeft() {
     workers.decrementAndGet();
   }
 
   /** Returns whether a turn with such a body must {@link #enter}, however few workers there are. */
-  boolean isLarge(int bodyBytes) {
+  public boolean isLarge(int bodyBytes) {
     return bodyBytes > roomBytes / LARGE_PART;
   }
 
   /** Returns a place for a turn of this handler, or null if the handler has its whole share. */
-  synchronized @Nullable Place enter(
+  public synchronized @Nullable Place enter(
       String name, boolean objectIsInUse, int bodyBytes, boolean workersSpin) {
     Handler handler =
         handlers.computeIfAbsent(

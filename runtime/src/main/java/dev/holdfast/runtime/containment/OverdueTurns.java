@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.Refusal;
@@ -20,32 +20,31 @@ final class OverdueTurns {
   private final Limits limits;
   private long reviewedAtNanos;
 
-  private record Overdue(Activation activation, long forNanos) {}
+  private record Overdue(Supervisor supervisor, long forNanos) {}
 
   OverdueTurns(Limits limits) {
     this.limits = limits;
   }
 
-  void review(Collection<Activation> busy, long nowNanos) {
+  void review(Collection<Supervisor> busy, boolean workersSpin, long nowNanos) {
     if (Math.abs(nowNanos - reviewedAtNanos) < limits.burstNanos()) {
       return;
     }
     reviewedAtNanos = nowNanos;
     long keptBytes = 0;
     int keptTurns = 0;
-    for (Activation activation : oldestFirst(busy)) {
-      activation.refuseOlderThan(nowNanos - limits.deadlineNanos(), Refusal.OVERLOADED);
-      long bytes = activation.runningBytes();
+    for (Supervisor supervisor : oldestFirst(busy)) {
+      supervisor.object.refuseOlderThan(nowNanos - limits.deadlineNanos(), Refusal.OVERLOADED);
+      Supervised.Work turn = supervisor.object.currentWork();
+      long bytes = turn == null ? 0 : turn.weightBytes();
       if (bytes == 0) {
         continue;
       }
-      boolean shutsRoute =
-          keptTurns + 1 >= Bulkhead.TURNS_WHILE_SPINNING_MAX
-              && activation.host().ports().workersSpin().getAsBoolean();
+      boolean shutsRoute = keptTurns + 1 >= Bulkhead.TURNS_WHILE_SPINNING_MAX && workersSpin;
       boolean fillsRoom =
           keptTurns > 0 && keptBytes + bytes > limits.nodeWaitingBytes() / PARTS_OF_ROOM;
       if (shutsRoute || fillsRoom) {
-        activation.host().quarantine().suspendBriefly(activation.address());
+        supervisor.quarantine.suspendBriefly(supervisor.object.address());
       } else {
         keptBytes += bytes;
         keptTurns++;
@@ -53,12 +52,12 @@ final class OverdueTurns {
     }
   }
 
-  private List<Activation> oldestFirst(Collection<Activation> busy) {
+  private List<Supervisor> oldestFirst(Collection<Supervisor> busy) {
     return busy.stream()
         .flatMap(it ->
             it.stuckFor(limits.deadlineNanos()).map(as -> new Overdue(it, as.nanos())).stream())
         .sorted(Comparator.comparingLong(Overdue::forNanos).reversed())
-        .map(Overdue::activation)
+        .map(Overdue::supervisor)
         .toList();
   }
 }

@@ -1,17 +1,23 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
+import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.containment.Restriction.State;
+import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.turn.Restriction.State;
+import dev.holdfast.runtime.turn.Label;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,22 +52,41 @@ public final class Quarantine {
   /** An event that has not come again in this time was a request that nobody repeats. */
   private static final long SUSPICION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private final ObjectHost host;
+  final Tenure tenure;
+  final CrashLoop crashLoop;
+  private final Clock clock;
+  private final Function<ObjectAddress, @Nullable Supervisor> supervisors;
+  private final List<Supervisor> awaitingDurable = new ArrayList<>();
   private final Consumer<ObjectAddress> retryParked;
   private final Map<ObjectAddress, InForce> restricted = new LinkedHashMap<>();
   private final SavedRestrictions saved;
 
   private record InForce(Restriction restriction, long sinceNanos) {}
 
-  Quarantine(ObjectHost host, Head head, Consumer<ObjectAddress> retryParked) {
-    this.host = host;
+  /**
+   * Makes the quarantine of a tenure that begins now.
+   *
+   * @param supervisors gives that of an object which is in memory, or else null
+   * @param retryParked has the parked events of an object tried again
+   */
+  public Quarantine(
+      Tenure tenure,
+      Clock clock,
+      Head head,
+      Function<ObjectAddress, @Nullable Supervisor> supervisors,
+      Consumer<ObjectAddress> retryParked) {
+    long now = clock.nanos();
+    this.tenure = tenure;
+    this.clock = clock;
+    this.supervisors = supervisors;
+    crashLoop = new CrashLoop(tenure, head, now);
     this.retryParked = retryParked;
-    saved = new SavedRestrictions(host.tenure());
+    saved = new SavedRestrictions(tenure);
     head.restrictions()
         .forEach((object, stored) -> {
           Restriction found = Restriction.decode(stored);
-          restricted.put(object, new InForce(found, host.beganAtNanos()));
-          saved.add(object, found, 0, host.beganAtNanos());
+          restricted.put(object, new InForce(found, now));
+          saved.add(object, found, 0, now);
           if (found.state() == State.QUARANTINED) {
             logQuarantine(object, found);
           }
@@ -90,9 +115,10 @@ public final class Quarantine {
     Restriction before = restrictionOf(object);
     if (before != null) {
       LOG.info("{} is resumed", object);
-      if (before.stopsObject()) {
+      Supervisor loaded = supervisors.apply(object);
+      if (before.stopsObject() && loaded != null) {
         // A3: they were let in because the timers were parked, and would now run before those.
-        host.shedArrivals(object);
+        loaded.object.refuseOlderThan(clock.nanos() + 1, Refusal.STOPPED);
       }
       apply(object, before.deaths() == 0 ? null : before.in(State.SUSPECT));
     }
@@ -114,16 +140,31 @@ public final class Quarantine {
   }
 
   /** Lifts the restrictions that have lasted long enough. */
-  void tick(long nowNanos) {
+  public void tick(long nowNanos) {
+    crashLoop.tick(nowNanos);
     saved.advance();
     if (restricted.isEmpty()) {
       return;
     }
     for (ObjectAddress object : List.copyOf(restricted.keySet())) {
       InForce inForce = review(object);
-      if (inForce != null && host.tenure().hasRoom()) {
+      if (inForce != null && tenure.hasRoom()) {
         expire(object, inForce.restriction, nowNanos - inForce.sinceNanos);
       }
+    }
+  }
+
+  /** Lets the turns begin whose accusations have become durable. */
+  public void advanced(long nowNanos) {
+    if (!awaitingDurable.isEmpty()) {
+      awaitingDurable.removeIf(held -> held.release(tenure.durable(), nowNanos));
+    }
+  }
+
+  /** Has a supervisor released once the log is durable far enough. */
+  void awaitDurable(Supervisor held, long nowNanos) {
+    if (!held.release(tenure.durable(), nowNanos)) {
+      awaitingDurable.add(held);
     }
   }
 
@@ -165,13 +206,13 @@ public final class Quarantine {
   long accuse(ObjectAddress object, Label event, Company company) {
     Restriction before = restrictionOf(object);
     if (before != null && before.stopsObject()) {
-      return host.tenure().durable();
+      return tenure.durable();
     }
     Restriction history =
         before != null && (company != Company.ANY || before.suspects(event))
             ? before
             : new Restriction(State.SUSPECT, event);
-    return log(object, history.ifLostDuring(event, host.tenure().owner(), company));
+    return log(object, history.ifLostDuring(event, tenure.owner(), company));
   }
 
   /** Records that an accused event has ended without harm. */
@@ -195,7 +236,7 @@ public final class Quarantine {
     if (before == null || !before.restriction.awaitsFates()) {
       return before;
     }
-    Restriction after = before.restriction.given(host.tenure()::fateOf);
+    Restriction after = before.restriction.given(tenure::fateOf);
     if (after.deaths() > before.restriction.deaths() && after.deaths() >= DEATHS_TO_QUARANTINE) {
       logQuarantine(object, after);
       apply(object, after.in(State.QUARANTINED));
@@ -233,14 +274,17 @@ public final class Quarantine {
   }
 
   private void apply(ObjectAddress object, @Nullable Restriction restriction) {
-    long now = host.ports().clock().nanos();
+    long now = clock.nanos();
     if (restriction == null) {
       restricted.remove(object);
     } else {
       restricted.put(object, new InForce(restriction, now));
     }
     saved.add(object, restriction, log(object, restriction), now);
-    host.restrict(object, restriction);
+    Supervisor loaded = supervisors.apply(object);
+    if (loaded != null) {
+      loaded.screen().restrict(restriction);
+    }
   }
 
   private long log(ObjectAddress object, @Nullable Restriction restriction) {
@@ -251,6 +295,6 @@ public final class Quarantine {
     } else {
       entry.put(key.bytes(), restriction.encode());
     }
-    return host.tenure().append(entry.toBytes());
+    return tenure.append(entry.toBytes());
   }
 }

@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import dev.holdfast.runtime.port.TurnTask;
 import java.util.ArrayDeque;
@@ -108,6 +108,6 @@ final class Trials {
     Company company = running.isEmpty() && greedy.isEmpty() ? Company.ALONE : Company.OTHER_TRIALS;
     running.add(object);
     lastStartNanos = nowNanos;
-    object.accuse(company);
+    object.accuse(company, nowNanos);
   }
 }

@@ -1,9 +1,10 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.turn.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

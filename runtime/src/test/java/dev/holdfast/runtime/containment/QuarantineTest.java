@@ -1,4 +1,4 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -15,6 +15,9 @@ import dev.holdfast.runtime.port.TurnTask;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Output;
+import dev.holdfast.runtime.turn.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,14 +1,16 @@
-package dev.holdfast.runtime.turn;
+package dev.holdfast.runtime.containment;
 
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Label;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a worker whether its object may simply run an event. For nearly all objects that is one
  * read of a field. For the worker, unless a method says otherwise.
  */
-final class Screen {
+public final class Screen {
   /** What must be done before an event runs. */
-  enum Precaution {
+  public enum Precaution {
     NONE,
     /** The log must say that it is running. */
     ACCUSE,
@@ -41,7 +43,7 @@ final class Screen {
   }
 
   /** Returns why an event must be parked, or null if it need not be. */
-  @Nullable String whyParked(Event event) {
+  public @Nullable String whyParked(Event event) {
     Restriction now = restriction;
     return now != null && now.parks(event.label()) ? now.reason() : null;
   }
@@ -51,7 +53,7 @@ final class Screen {
    *
    * @param constructed whether the object has had an instance since it was loaded
    */
-  Precaution precautionFor(Event event, boolean constructed) {
+  public Precaution precautionFor(Event event, boolean constructed) {
     Restriction now = restriction;
     boolean careful = carefulTurns > 0 && event.mayHaveRun() && !crashLoop.isOver();
     if (now == null && !careful) {

@@ -1,0 +1,47 @@
+package dev.holdfast.runtime.turn;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Evicts small objects that were used only once, as soon as a thousand others have been loaded
+ * after them. Left to fill the cache, each would cost the collector more than loading it again
+ * does. One that soon comes back stays like any other, as in S3-FIFO (Yang and others). For the
+ * loop only.
+ */
+final class Newcomers {
+  static final int COUNT_MAX = 1024;
+
+  /** A larger object may be slow to load, and is worth keeping on the chance of a second use. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  private final SequencedSet<Activation> oldestFirst = new LinkedHashSet<>();
+
+  /** The hash codes of some that were lately evicted. A collision costs only memory or a load. */
+  private final int[] evicted = new int[4 * COUNT_MAX];
+
+  void onLoaded(Activation activation) {
+    int hash = activation.address().hashCode();
+    if (evicted[slotOf(hash)] != hash) {
+      oldestFirst.add(activation);
+    }
+  }
+
+  void onRemoved(Activation activation) {
+    oldestFirst.remove(activation);
+  }
+
+  void evictSurplus() {
+    while (oldestFirst.size() > COUNT_MAX) {
+      Activation oldest = oldestFirst.removeFirst();
+      if (oldest.arrivals() <= 1 && oldest.objectBytes() <= SMALL_BYTES && oldest.tryEvict()) {
+        int hash = oldest.address().hashCode();
+        evicted[slotOf(hash)] = hash;
+      }
+    }
+  }
+
+  private int slotOf(int hash) {
+    return Math.floorMod(hash, evicted.length);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.holdfast.runtime.turn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.rig.Rig;
+import org.junit.jupiter.api.Test;
+
+class NewcomersTest {
+  private final Rig rig = new Rig();
+  private int strangers;
+
+  @Test
+  void aStreamOfObjectsThatAreUsedOnceNeitherFillsMemoryNorPushesOutOneThatWasUsedTwice() {
+    advance("regular");
+    advance("regular");
+
+    useStrangersOnce(3 * Newcomers.COUNT_MAX);
+
+    assertThat(rig.a.shards.stats().objects()).isEqualTo(Newcomers.COUNT_MAX + 1);
+    assertThat(advance("regular")).isEqualTo("[3,3]");
+  }
+
+  @Test
+  void anObjectThatComesBackSoonAfterItsEvictionHasItsWritesAndThenStays() {
+    advance("x");
+    useStrangersOnce(Newcomers.COUNT_MAX);
+    assertThat(advance("x")).isEqualTo("[1,2]");
+
+    useStrangersOnce(2 * Newcomers.COUNT_MAX);
+    assertThat(advance("x")).isEqualTo("[2,3]");
+  }
+
+  @Test
+  void anObjectWhoseWriteTheStoreLacksIsNotEvicted() {
+    rig.log.folds = false;
+    advance("x");
+
+    useStrangersOnce(2 * Newcomers.COUNT_MAX);
+
+    assertThat(advance("x")).isEqualTo("[2,2]");
+  }
+
+  private void useStrangersOnce(int count) {
+    for (int i = 0; i < count; i++) {
+      advance("stranger" + strangers++);
+    }
+    rig.passMillis(10);
+  }
+
+  /** Returns a count that is kept in a field, and one that is stored. */
+  private String advance(String id) {
+    return rig.a.send(rig.post(id, x -> new long[] {++x.fieldInMemory, x.count.next()})).body;
+  }
+}
