@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,12 @@ final class Call {
   private @Nullable Runnable abort;
   private long timedFromNanos = System.nanoTime();
   private @Nullable InetAddress address;
+  private @Nullable InetAddress avoided;
   private int status;
   private @Nullable CharSequence coding;
   private long stallsWhenSent;
   private boolean responseBegun;
   private boolean foundNoRoom;
-  private boolean triedTwice;
   private @Nullable Outcome outcome;
 
   Call(Attempt attempt, Consumer<Outcome> done, Consumer<Call> onEnd) {
@@ -41,32 +42,6 @@ final class Call {
     this.done = done;
     this.onEnd = onEnd;
     body = new ResponseBody(attempt.room());
-  }
-
-  /** Returns a second try at the same attempt. Only one of the two may be reported. */
-  Call again() {
-    var second = new Call(attempt, done, onEnd);
-    triedTwice = true;
-    second.triedTwice = true;
-    return second;
-  }
-
-  /** Returns a second try that is never reported. It has no room, which is the loop's again. */
-  Call againForItsStatus() {
-    triedTwice = true;
-    var roomless =
-        new Attempt(
-            attempt.destination(),
-            attempt.path(),
-            attempt.idempotencyKey(),
-            attempt.body(),
-            attempt.trace(),
-            _ -> false);
-    return new Call(roomless, _ -> {}, onEnd);
-  }
-
-  boolean wasTriedTwice() {
-    return triedTwice;
   }
 
   Attempt attempt() {
@@ -109,14 +84,13 @@ final class Call {
         && attempt.destination().answers().test(status);
   }
 
-  /** Once it has ended: whether it has another status, or the service never took it up. */
-  boolean wasRefused() {
-    return outcome instanceof Failed failed ? failed.kind() == Failure.UNSENT : !wasServed();
+  /** Makes it a trial, in {@link Failover}'s sense. */
+  void avoids(InetAddress failing) {
+    avoided = failing;
   }
 
-  /** Once it has ended: whether an answer may have been missed. */
-  boolean wasBroken() {
-    return outcome instanceof Failed failed && failed.kind() == Failure.BROKEN;
+  Optional<InetAddress> avoided() {
+    return Optional.ofNullable(avoided);
   }
 
   /** Whether the final status has come. Interim ones, such as 100 Continue, do not count. */

@@ -1,7 +1,6 @@
 package dev.holdfast.server.call;
 
 import io.netty.channel.Channel;
-import org.jspecify.annotations.Nullable;
 
 /** An open connection to a destination. When it closes, it fails the calls that it carries. */
 interface Connection {
@@ -14,9 +13,6 @@ interface Connection {
 
   /** Once it is closed: whether it ended at once, with no word from the server. */
   boolean wasRejected();
-
-  /** If it {@link #wasRejected}: the call that the server may have hung up on instead. */
-  @Nullable Call lastCall();
 
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */
   void send(Call call);

@@ -5,9 +5,9 @@ import java.util.function.Consumer;
 
 /**
  * Slows a pool's dials once a service has turned one away. A service at its limit on connections
- * refuses a further one, or accepts and closes it, and each of those fails a call. So after a
- * rejection the pool may dial once in the next interval, and four times as often in each one that
- * passes without another, as in TCP's slow start. For the pool's thread only.
+ * refuses a further one, or accepts and closes it. So after a rejection the pool may dial once in
+ * the next interval, and four times as often in each one that passes without another, as in TCP's
+ * slow start. For the pool's thread only.
  */
 final class DialLimit {
   static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -34,6 +34,10 @@ final class DialLimit {
     }
     dialsLeft -= limited ? 1 : 0;
     return true;
+  }
+
+  boolean isLimited() {
+    return limited;
   }
 
   void onRejected() {

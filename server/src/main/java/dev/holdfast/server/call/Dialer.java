@@ -93,13 +93,13 @@ final class Dialer {
 
   /** The connection will tell {@code onRoom} whenever one of its calls has made room. */
   Future<Connection> dial(Consumer<Connection> onRoom) {
-    return dial(found -> found.orFirst(preferred), onRoom);
+    return dial(found -> found.orFirst(preferred), timeoutNanos, onRoom);
   }
 
   /** Dials another of the name's addresses, which changes nothing for later dials. */
-  Future<Connection> dialBeside(InetAddress address) {
+  Future<Connection> dialBeside(InetAddress address, long withinNanos) {
     int turn = dialsBeside++;
-    return dial(found -> found.beside(address, turn), _ -> {});
+    return dial(found -> found.beside(address, turn), withinNanos, _ -> {});
   }
 
   /** Has later dials go to this address, for as long as the name has it and they succeed. */
@@ -108,11 +108,11 @@ final class Dialer {
   }
 
   private Future<Connection> dial(
-      Function<Lookup, InetAddress> choice, Consumer<Connection> onRoom) {
+      Function<Lookup, InetAddress> choice, long withinNanos, Consumer<Connection> onRoom) {
     Promise<Connection> opened = thread.newPromise();
     Runnable giveUp =
         () -> opened.tryFailure(new IOException("timed out connecting to " + endpoint.authority()));
-    var timer = thread.schedule(giveUp, timeoutNanos, NANOSECONDS);
+    var timer = thread.schedule(giveUp, withinNanos, NANOSECONDS);
     opened.addListener(_ -> timer.cancel(false));
     Future<Lookup> found = lookUp();
     found.addListener(_ -> {

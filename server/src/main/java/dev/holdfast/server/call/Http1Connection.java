@@ -70,11 +70,6 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   @Override
-  public @Nullable Call lastCall() {
-    return call;
-  }
-
-  @Override
   public void send(Call next) {
     call = next;
     next.sent(this::abort);

@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -31,6 +30,15 @@ final class Pool {
   /** Shorter than the minute after which most load balancers drop a connection. */
   private static final long IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
+  /** A service's cap on connections is shared by all nodes, so none keeps a surplus for long. */
+  static final long SURPLUS_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Beyond a round trip, the time that a full service is given to close a new connection. */
+  private static final long PROBATION_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The other address may be silent, so a trial that has no connection by then is called off. */
+  private static final long TRIAL_DIAL_NANOS_MIN = Duration.ofSeconds(1).toNanos();
+
   private static final long LAST_LOOK_NANOS = Duration.ofMillis(5).toNanos();
 
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
@@ -44,7 +52,7 @@ final class Pool {
   private final Stalls stalls;
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
-  private final HangUps hangUps = new HangUps();
+  private final Failover failover = new Failover();
   private final SocketBudget sockets;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
@@ -58,14 +66,16 @@ final class Pool {
   private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
 
   private final Set<Connection> open = new LinkedHashSet<>();
-  private final Scout scout;
   private List<Call> ended = new ArrayList<>();
   private int dialing;
   private int expectedCapacity;
   private int wanted;
-  private boolean justRejected;
   private boolean settling;
   private boolean timerSet;
+  private boolean idleTimerSet;
+
+  /** A new connection has ended with no word, and none has passed its probation since. */
+  private boolean mayBeFull;
 
   /** {@code onEnded} gets the calls that ended in a burst. */
   Pool(
@@ -83,9 +93,7 @@ final class Pool {
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
     stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty());
-    scout = new Scout(thread, dialer, this::send, this::takeBack, this::leave);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
-    thread.scheduleWithFixedDelay(this::retireIdle, IDLE_NANOS, IDLE_NANOS / 4, NANOSECONDS);
   }
 
   /**
@@ -97,23 +105,48 @@ final class Pool {
   }
 
   private void take(List<Call> calls) {
-    unsent.addAll(calls);
+    long now = System.nanoTime();
+    for (Call call : calls) {
+      InetAddress failing = failover.beginTrial(call.attempt().idempotencyKey(), now);
+      if (failing == null) {
+        unsent.add(call);
+      } else {
+        tryBeside(failing, call);
+      }
+    }
     settleSoon();
   }
 
   void onEnd(Call call) {
     sent.remove(call);
-    if (call.wasAnswered()) {
-      hangUps.onAnswer(call.attempt().path());
+    InetAddress address = call.address();
+    if (address != null && call.wasServed()) {
+      failover.onAnswer(address);
+      call.avoided().ifPresent(failing -> move(failing, address));
+    } else if (address != null && call.avoided().isEmpty()) {
+      failover.onFailure(address, call.attempt().idempotencyKey(), System.nanoTime());
     }
     ended.add(call);
     settleSoon();
   }
 
-  /** Takes a call that had ended, and that the scout has held back. */
-  private void takeBack(Call call) {
-    ended.add(call);
-    settleSoon();
+  /** Sends a trial on a connection of its own. If there is none, it goes the usual way. */
+  private void tryBeside(InetAddress failing, Call call) {
+    long tenth = call.attempt().destination().timeout().toNanos() / 10;
+    Future<Connection> opening = dialer.dialBeside(failing, Math.max(TRIAL_DIAL_NANOS_MIN, tenth));
+    opening.addListener(_ -> {
+      Connection connection = opening.getNow();
+      if (connection == null) {
+        call.restartTimeout(stalls.count()); // The queue stays in the order of its deadlines.
+        unsent.add(call);
+      } else {
+        call.avoids(failing);
+        send(call, connection);
+        connection.flush();
+        connection.retire();
+      }
+      settleSoon();
+    });
   }
 
   private void onRoom(Connection connection) {
@@ -135,18 +168,20 @@ final class Pool {
     if (!ended.isEmpty()) {
       List<Call> burst = ended;
       ended = new ArrayList<>();
-      onEnded.accept(burst.stream().map(scout::onEnd).filter(Objects::nonNull).toList());
+      onEnded.accept(burst);
     }
     send();
     dial();
     reportWanted();
     setTimer();
+    setIdleTimer();
   }
 
   /** A name is looked up only to dial, so only new connections follow it to another address. */
-  private void leave(InetAddress address) {
+  private void move(InetAddress from, InetAddress to) {
+    dialer.prefer(to);
     open.stream()
-        .filter(connection -> Dialer.addressOf(connection).equals(address))
+        .filter(connection -> Dialer.addressOf(connection).equals(from))
         .toList()
         .forEach(Connection::retire);
   }
@@ -155,31 +190,13 @@ final class Pool {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
       Connection connection = withRoom.lastEntry().getKey();
       while (!unsent.isEmpty() && connection.hasRoom()) {
-        send(takeUnsent(), connection);
+        send(unsent.remove(), connection);
       }
       connection.flush();
       if (!connection.hasRoom()) {
         withRoom.remove(connection);
       }
     }
-  }
-
-  /**
-   * After a hang-up, one call of another path goes first. Only its answer can show that the service
-   * is not full, and at ten dials a second it would time out before its turn came.
-   */
-  private Call takeUnsent() {
-    if (justRejected) {
-      justRejected = false;
-      for (var calls = unsent.iterator(); calls.hasNext(); ) {
-        Call call = calls.next();
-        if (!hangUps.hasMet(call.attempt().path())) {
-          calls.remove();
-          return call;
-        }
-      }
-    }
-    return unsent.remove();
   }
 
   private void send(Call call, Connection connection) {
@@ -198,7 +215,8 @@ final class Pool {
       dialing++;
       sockets.take();
       Future<Connection> opening = dialer.dial(this::onRoom);
-      opening.addListener(_ -> onDialed(opening));
+      long dialedAtNanos = System.nanoTime();
+      opening.addListener(_ -> onDialed(opening, System.nanoTime() - dialedAtNanos));
     }
   }
 
@@ -212,23 +230,40 @@ final class Pool {
     }
   }
 
-  private void onDialed(Future<Connection> opening) {
+  /**
+   * A service that is full and one that hangs up on certain calls both close a new connection with
+   * no word. Only the first does so unasked, so after such a close, new connections wait a moment.
+   */
+  private void onDialed(Future<Connection> opening, long dialNanos) {
+    if (!opening.isSuccess()) {
+      onDialFailed(opening.cause());
+    } else if ((mayBeFull || dialLimit.isLimited()) && !thread.isShuttingDown()) {
+      thread.schedule(() -> admit(opening.getNow()), dialNanos + PROBATION_NANOS, NANOSECONDS);
+    } else {
+      admit(opening.getNow());
+    }
+  }
+
+  private void admit(Connection connection) {
     dialing--;
-    if (opening.isSuccess()) {
-      Connection connection = opening.getNow();
+    mayBeFull = !connection.channel().isActive();
+    if (mayBeFull) {
+      sockets.giveBack();
+      dialLimit.onRejected();
+    } else {
       open.add(connection);
       looks.addSockets(1);
       expectedCapacity = connection.capacity();
       onRoom(connection);
       connection.channel().closeFuture().addListener(_ -> onClosed(connection));
-    } else {
-      onDialFailed(opening.cause());
     }
     settleSoon();
   }
 
   private void onDialFailed(Throwable cause) {
+    dialing--;
     sockets.giveBack();
+    settleSoon();
     if (open.isEmpty()) {
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
@@ -255,11 +290,7 @@ final class Pool {
     looks.addSockets(-1);
     sockets.giveBack();
     withRoom.remove(connection);
-    Call call = connection.lastCall();
-    if (connection.wasRejected() && (call == null || !hangUps.isToBlame(call.attempt().path()))) {
-      dialLimit.onRejected();
-      justRejected = true;
-    }
+    mayBeFull |= connection.wasRejected();
     settleSoon();
   }
 
@@ -293,10 +324,23 @@ final class Pool {
     setTimer();
   }
 
+  private void setIdleTimer() {
+    if (!idleTimerSet && !withRoom.isEmpty()) {
+      idleTimerSet = true;
+      thread.schedule(this::retireIdle, SURPLUS_IDLE_NANOS / 4, NANOSECONDS);
+    }
+  }
+
   private void retireIdle() {
+    idleTimerSet = false;
     long now = System.nanoTime();
-    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > IDLE_NANOS) {
+    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > idleNanosMax()) {
       withRoom.pollFirstEntry().getKey().retire();
     }
+    setIdleTimer();
+  }
+
+  private long idleNanosMax() {
+    return withRoom.size() > CONNECTIONS_ASSURED ? SURPLUS_IDLE_NANOS : IDLE_NANOS;
   }
 }

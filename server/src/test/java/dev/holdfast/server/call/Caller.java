@@ -93,10 +93,6 @@ final class Caller implements AutoCloseable {
     return CompletableFuture.supplyAsync(() -> calls.unreadNanos(destination), loop).join();
   }
 
-  int takeSecondTries(Destination destination) {
-    return CompletableFuture.supplyAsync(() -> calls.takeSecondTries(destination), loop).join();
-  }
-
   @Override
   public void close() {
     calls.close();

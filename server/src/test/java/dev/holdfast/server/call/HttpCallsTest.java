@@ -237,6 +237,34 @@ class HttpCallsTest {
   }
 
   @Test
+  void aFullServiceBreaksFewerCallsThanItTurnsAwayConnections() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      provider.full = true;
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 200);
+
+      await().atMost(PATIENCE).until(() -> provider.accepted.get() >= 30);
+
+      assertThat(calls.stream().filter(CompletableFuture::isDone).count())
+          .isLessThan(provider.accepted.get() - 10);
+    }
+  }
+
+  @Test
+  void idleConnectionsBeyondAFewAreLeftToOtherNodes() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      var calls = startHeld(caller, provider.destination().withTimeout(PATIENCE), 200);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 200);
+
+      provider.release();
+
+      assertEachEchoes(calls);
+      await().atMost(PATIENCE).until(() -> provider.connected() == Pool.CONNECTIONS_ASSURED);
+    }
+  }
+
+  @Test
   void evenIfItHasAnsweredNoneYet() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
@@ -550,7 +578,7 @@ class HttpCallsTest {
       assertThat(caller.call(destination, "/busy")).isEqualTo("503 later");
 
       for (long start = System.nanoTime();
-          System.nanoTime() - start < 1.1 * Outages.PATIENCE_NANOS;
+          System.nanoTime() - start < 1.1 * Failover.OUTAGE_NANOS;
           Thread.sleep(100)) {
         assertThat(caller.call(destination, "/busy")).isEqualTo("503 later");
       }

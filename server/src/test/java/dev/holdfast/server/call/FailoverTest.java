@@ -13,20 +13,20 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A name has two addresses. Each test waits out the ten seconds after which the second is tried.
  */
-class ScoutTest {
+class FailoverTest {
   private static final InetAddress FIRST = InetAddress.getLoopbackAddress();
   private static final InetAddress SECOND = InetAddress.ofLiteral("127.0.0.2");
   private static final Duration PATIENCE = Duration.ofSeconds(100);
@@ -60,16 +60,22 @@ class ScoutTest {
   }
 
   @Test
-  void aRefusalAtTheOtherAddressDoesNotHideThatACallMayHaveBeenActedOn() throws IOException {
-    serve(FIRST, _ -> HANG_UP);
-    serve(SECOND, _ -> 503);
-
-    await()
-        .atMost(PATIENCE)
-        .until(() -> {
-          assertThat(call("charge")).startsWith("failed");
-          return !askedAtSecond.isEmpty();
+  void eachAttemptIsOneRequestAndReportsHowThatOneEnded() throws IOException {
+    var askedAtFirst = new AtomicInteger();
+    serve(
+        FIRST,
+        _ -> {
+          askedAtFirst.incrementAndGet();
+          return HANG_UP;
         });
+    serve(SECOND, _ -> 503);
+    var kinds = new ConcurrentLinkedQueue<String>();
+
+    await().atMost(PATIENCE).until(() -> kinds.add(kindOfCall()) && !askedAtSecond.isEmpty());
+
+    assertThat(kinds).filteredOn("BROKEN"::equals).hasSize(askedAtFirst.get());
+    assertThat(kinds).hasSize(askedAtFirst.get() + 1).endsWith("503");
+    assertThat(kindOfCall()).as("the attempt after a trial that failed").isEqualTo("BROKEN");
   }
 
   @Test
@@ -86,91 +92,60 @@ class ScoutTest {
     assertThat(askedAtSecond).containsExactly("charge", "next");
   }
 
-  /** One call, repeated seldom, would find a connection made for it beforehand closed as idle. */
-  @Test
-  void theCallThatBeginsATrialIsTheOneThatIsTriedAgain() throws Exception {
-    serve(FIRST, _ -> 503);
-    serve(SECOND, _ -> 200);
-    assertThat(call("charge")).startsWith("503");
+  @ParameterizedTest
+  @CsvSource({"503, 200, 200", "0, 200, 200", "503, 0, BROKEN"})
+  void theFirstRepeatAfterAnOutagesTimeIsATrial(int first, int second, String kind)
+      throws Exception {
+    serve(FIRST, _ -> first);
+    serve(SECOND, _ -> second);
+    assertThat(kindOfCall()).isEqualTo(first == HANG_UP ? "BROKEN" : "503");
 
     waitOutPatience();
 
-    assertThat(call("charge")).startsWith("200");
-    assertThat(caller.takeSecondTries(destination())).isOne();
-    assertThat(caller.takeSecondTries(destination())).isZero();
+    assertThat(kindOfCall()).isEqualTo(kind);
+    assertThat(call("next")).startsWith(second == 200 ? "200" : "503");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void onePermitOfTheRateSendsOneRequest() throws Exception {
-    var askedAtFirst = new AtomicInteger();
-    serve(
-        FIRST,
-        _ -> {
-          askedAtFirst.incrementAndGet();
-          return 503;
-        });
+  void answersThatFindNoRoomAreNoOutage() throws Exception {
+    serve(FIRST, _ -> 200);
     serve(SECOND, _ -> 200);
-    Destination slow = destination().withRatePerSecond(1);
-    assertThat(caller.start(slow, "/", "charge", "{}").join()).startsWith("503");
-    waitOutPatience();
-    askedAtFirst.set(0);
-
-    // The dispatcher takes one permit for each attempt that it gives to the transport.
-    caller.start(slow, "/", "charge", "{}").join();
-
-    assertThat(askedAtFirst.get() + askedAtSecond.size()).as("the known bug is gone").isEqualTo(2);
-    Assumptions.abort("known bug: journal/bugs/second-tries-passed-the-rate.md");
-  }
-
-  /** Until the runtime hears that an answer was let go, a timer may pass it. */
-  @Test
-  void anAnswerThatFindsNoRoomIsNotHeldBackForATrial() throws Exception {
-    var status = new AtomicInteger(503);
-    serve(FIRST, _ -> status.get());
-    serve(SECOND, _ -> 200);
-    assertThat(call("charge")).startsWith("503");
-    waitOutPatience();
-    status.set(200);
     bodyBytes = 2 * CallTransport.UNCHARGED_BYTES;
-
     var attempt = new Attempt(destination(), "/", "charge", new byte[0], null, _ -> false);
+    assertThat(caller.start(attempt).join()).contains("no room");
+
+    waitOutPatience();
 
     assertThat(caller.start(attempt).join()).contains("no room");
     assertThat(askedAtSecond).isEmpty();
   }
 
-  /** Until the runtime hears that an answer may have been missed, a timer may pass it. */
   @Test
-  void aBrokenAttemptIsReportedWithoutWaitingForItsSecondTry() throws Exception {
-    var answer = new CompletableFuture<Integer>();
-    serve(FIRST, _ -> HANG_UP);
-    serve(SECOND, _ -> answer.join());
-    assertThat(kindOfCall()).isEqualTo("BROKEN");
-    waitOutPatience();
+  void anAnswerEndsTheOutageOfItsOwnAddressAlone() {
+    var failover = new Failover();
+    failover.onFailure(FIRST, "a", 0);
+    failover.onFailure(SECOND, "a", 0);
 
-    try {
-      assertThat(kindOfCall()).isEqualTo("BROKEN");
-      await().atMost(PATIENCE).until(() -> !askedAtSecond.isEmpty());
-    } finally {
-      answer.complete(200);
+    failover.onAnswer(FIRST);
+
+    assertThat(failover.beginTrial("a", Failover.OUTAGE_NANOS - 1)).isNull();
+    assertThat(failover.beginTrial("a", Failover.OUTAGE_NANOS)).isEqualTo(SECOND);
+    assertThat(failover.beginTrial("a", Failover.OUTAGE_NANOS)).isNull();
+  }
+
+  @Test
+  void aCallThatHasNotFailedIsATrialOnlyOnceManyOthersHave() {
+    var failover = new Failover();
+    for (int i = 0; i < Failover.CALLS_MAX; i++) {
+      assertThat(failover.beginTrial("new", Failover.OUTAGE_NANOS)).isNull();
+      failover.onFailure(FIRST, "old" + i, 0);
     }
 
-    await().atMost(PATIENCE).until(() -> kindOfCall().equals("200"));
+    assertThat(failover.beginTrial("new", Failover.OUTAGE_NANOS)).isEqualTo(FIRST);
   }
 
   @Test
-  void aRefusalDoesNotHideThatItsSecondTryBroke() throws Exception {
-    serve(FIRST, _ -> 503);
-    serve(SECOND, _ -> HANG_UP);
-    assertThat(kindOfCall()).isEqualTo("503");
-    waitOutPatience();
-
-    assertThat(kindOfCall()).isEqualTo("BROKEN");
-  }
-
-  @Test
-  void thatCallIsReportedWithoutATrialIfNoConnectionComes() throws Exception {
+  void aTrialThatGetsNoConnectionGoesTheUsualWay() throws Exception {
     serve(FIRST, _ -> 503, false);
     assertThat(call("charge")).startsWith("503");
     lookUps.acquire();
@@ -190,7 +165,7 @@ class ScoutTest {
   }
 
   private static void waitOutPatience() throws InterruptedException {
-    for (long start = System.nanoTime(); System.nanoTime() - start <= Outages.PATIENCE_NANOS; ) {
+    for (long start = System.nanoTime(); System.nanoTime() - start <= Failover.OUTAGE_NANOS; ) {
       Thread.sleep(100);
     }
   }
