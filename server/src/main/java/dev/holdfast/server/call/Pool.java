@@ -104,6 +104,10 @@ final class Pool {
     thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
   }
 
+  int callsSent() {
+    return sent.size();
+  }
+
   private void take(List<Call> calls) {
     long now = System.nanoTime();
     for (Call call : calls) {
