@@ -11,6 +11,10 @@ import java.util.random.RandomGenerator;
  * I/O are another matter, as the handlers are the real ones. Play what real clients do most,
  * refusals included. The {@link Authenticator} is not asked: in its place, only these visits are
  * let in, and their caller is {@code rehearsal}. Many threads call both methods at once.
+ *
+ * <p>The node adds what is the same for every application: keys and repeated requests, calls that
+ * fail, queues, checkpoints, eviction and changes of owner. So a visit need only use each route
+ * that will be busy, with small and large inputs, on both busy and untouched objects.
  */
 public interface Rehearsal {
   /** Plays one client's visit, of up to a few hundred requests. It is called again and again. */

@@ -7,35 +7,22 @@ import java.util.random.RandomGenerator;
 
 /** An on-sale in miniature, which each node plays to itself before it meets real buyers. */
 final class OpeningNight implements Rehearsal {
-  private static final int[] SIZES = {2_000, 50_000, 1_000_000};
+  private static final int[] SIZES = {2_000, 50_000, 1_000_000, 4_000_000};
   private static final int REQUESTS_PER_VISIT = 100;
+  private static final int QUIET_SHOWS = 300;
+  private static final int ACCOUNTS = 20_000;
+  private static final int PARTY_MAX = 16;
+  private static final int PAGE_MAX = 1_000;
   private static final String HOLD_FIELD = "\"hold\":\"";
 
   @Override
   public void visit(Client client) {
-    RandomGenerator random = client.random();
-    String id = random.nextInt(8) == 0 ? "quiet-" + random.nextInt(100) : client.busyId();
-    String show = "/shows/" + id;
-    int seats = SIZES[Math.floorMod(id.hashCode(), SIZES.length)];
-    // Short enough that some holds expire before they are paid for.
-    int holdMillis = seats == SIZES[0] ? 100 : 120_000;
-    client.send("PUT", show, "{\"seats\":" + seats + ",\"holdMillis\":" + holdMillis + "}");
-    if (random.nextInt(4) == 0) {
-      client.watch(show + "/watch");
+    if (client.random().nextInt(8) > 0) {
+      visitShow(client, client.busyId(), REQUESTS_PER_VISIT);
+      return;
     }
-    var holds = new ArrayList<String>();
-    for (int i = 0; i < REQUESTS_PER_VISIT; i++) {
-      int choice = random.nextInt(100);
-      if (choice < 70 || holds.isEmpty()) {
-        hold(client, show, seats, holds);
-      } else if (choice < 80) {
-        client.send("GET", show + "/seats/" + wantedSeat(random, seats), "");
-      } else if (choice < 88) {
-        client.send("GET", show, "");
-      } else {
-        String hold = holds.get(random.nextInt(holds.size()));
-        client.send(choice < 94 ? "GET" : "DELETE", show + "/holds/" + hold, "");
-      }
+    for (int i = 0; i < REQUESTS_PER_VISIT / 4; i++) {
+      visitShow(client, "quiet-" + client.random().nextInt(QUIET_SHOWS), 3);
     }
   }
 
@@ -47,15 +34,46 @@ final class OpeningNight implements Rehearsal {
     return body.hashCode() % 8 == 0 ? "{\"status\":\"declined\"}" : "{\"status\":\"approved\"}";
   }
 
+  private static void visitShow(Client client, String id, int requests) {
+    RandomGenerator random = client.random();
+    String show = "/shows/" + id;
+    int seats = SIZES[Math.floorMod(id.hashCode(), SIZES.length)];
+    // Short enough that some holds expire before they are paid for.
+    int holdMillis = seats <= SIZES[1] ? 110 : 10_000;
+    client.send("PUT", show, "{\"seats\":" + seats + ",\"holdMillis\":" + holdMillis + "}");
+    if (random.nextInt(4 * REQUESTS_PER_VISIT) < requests) {
+      client.watch(show + "/watch");
+    }
+    var holds = new ArrayList<String>();
+    for (int i = 0; i < requests; i++) {
+      int choice = random.nextInt(100);
+      if (choice < 74 || holds.isEmpty()) {
+        hold(client, show, seats, holds);
+      } else if (choice < 80) {
+        client.send("GET", show + "/seats/" + skewed(random, seats), "");
+      } else if (choice < 85) {
+        client.send("GET", show, "");
+      } else if (choice < 91) {
+        client.send("GET", "/accounts/" + account(random), "");
+      } else if (choice < 93) {
+        int limit = 1 + skewed(random, PAGE_MAX);
+        client.send("GET", show + "/holds?after=" + skewed(random, 10_000) + "&limit=" + limit, "");
+      } else {
+        String hold = holds.get(random.nextInt(holds.size()));
+        client.send(choice < 97 ? "GET" : "DELETE", show + "/holds/" + hold, "");
+      }
+    }
+  }
+
   private static void hold(Client client, String show, int seats, List<String> holds) {
     RandomGenerator random = client.random();
-    int count = random.nextBoolean() ? 1 : random.nextInt(2, 9);
-    int first = wantedSeat(random, seats - count);
+    int count = 1 + skewed(random, PARTY_MAX);
+    int first = skewed(random, seats - count);
     var body = new StringBuilder("{\"buyer\":\"buyer-" + random.nextLong() + "\",\"seats\":[");
     for (int i = 0; i < count; i++) {
       body.append(i == 0 ? "" : ",").append(first + i);
     }
-    body.append(random.nextInt(16) == 0 ? "],\"account\":\"a" + first % 50 + "\"}" : "]}");
+    body.append(random.nextBoolean() ? "],\"account\":\"" + account(random) + "\"}" : "]}");
     Response response = client.send("POST", show + "/holds", body.toString());
     if (response.status() == 201) {
       int start = response.body().indexOf(HOLD_FIELD) + HOLD_FIELD.length();
@@ -63,8 +81,13 @@ final class OpeningNight implements Rehearsal {
     }
   }
 
-  /** The front is in demand, so that some buyers are refused. */
-  private static int wantedSeat(RandomGenerator random, int bound) {
+  /** A few accounts have many tickets, and most have none yet. */
+  private static String account(RandomGenerator random) {
+    return "account-" + skewed(random, 1 + skewed(random, ACCOUNTS));
+  }
+
+  /** Low numbers are the most common. For seats, this means that some buyers are refused. */
+  private static int skewed(RandomGenerator random, int bound) {
     return (int) (Math.pow(random.nextDouble(), 3) * bound);
   }
 }

@@ -31,6 +31,8 @@ final class Director {
   private static final Logger log = LoggerFactory.getLogger(Director.class);
   private static final Duration ACT_MAX = Duration.ofSeconds(3);
 
+  private static final long STALL_GAP_NANOS = Duration.ofMillis(200).toNanos();
+
   /** For the last act to be cleared away. */
   private static final Duration END_PATIENCE = Duration.ofSeconds(5);
 
@@ -115,13 +117,13 @@ final class Director {
       List<InetSocketAddress> nodes = cluster.start(sealed);
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
-          sleepPart(endNanos, 2);
+          playPart(cluster, endNanos, 2);
           cluster.handOverFirst();
-          sleepPart(endNanos, 2);
+          playPart(cluster, endNanos, 2);
           crowd.moveTo(nodes.subList(0, nodes.size() - 1));
           cluster.crashLast();
         }
-        sleepPart(endNanos, 1);
+        playPart(cluster, endNanos, 1);
         answered += crowd.answered();
       }
     } finally {
@@ -129,8 +131,14 @@ final class Director {
     }
   }
 
-  /** Sleeps for one of so many parts of the time that is left. */
-  private void sleepPart(long endNanos, int parts) throws InterruptedException {
-    var _ = curtain.await((endNanos - System.nanoTime()) / parts, TimeUnit.NANOSECONDS);
+  /** Lets one of so many parts of the time that is left pass, and stalls a node now and then. */
+  private void playPart(ScratchCluster cluster, long endNanos, int parts)
+      throws InterruptedException {
+    long partEnd = System.nanoTime() + (endNanos - System.nanoTime()) / parts;
+    while (partEnd - System.nanoTime() > STALL_GAP_NANOS
+        && !curtain.await(STALL_GAP_NANOS, TimeUnit.NANOSECONDS)) {
+      cluster.stallOne();
+    }
+    var _ = curtain.await(partEnd - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 }

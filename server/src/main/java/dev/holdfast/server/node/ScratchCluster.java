@@ -1,7 +1,9 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.metrics.Metrics;
@@ -14,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Three whole nodes inside this process, which share nothing with the real one but its code. They
@@ -33,6 +38,17 @@ final class ScratchCluster {
 
   /** Each other node dials two lanes, and may dial again before its first tries have closed. */
   private static final int PEER_STRANGERS_MAX = 4 * (NODES - 1);
+
+  /**
+   * A real node checkpoints, reads its store and evicts only after more traffic than a rehearsal
+   * has. With these bounds, a throw-away node does all that within a second.
+   */
+  private static final long CHECKPOINT_BYTES = 1 << 20;
+
+  private static final long CACHE_BYTES = 2 << 20;
+
+  /** Long enough for most clients to queue up, and far too short for a takeover. */
+  private static final long STALL_NANOS = Duration.ofMillis(15).toNanos();
 
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
@@ -64,6 +80,12 @@ final class ScratchCluster {
     }
     CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
     return starts.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Holds one node up for a moment, after which it meets queues and makes large batches. */
+  void stallOne() {
+    Assembly node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    node.loop().execute(() -> LockSupport.parkNanos(STALL_NANOS));
   }
 
   /** One node gives its shards away. */
@@ -109,6 +131,27 @@ final class ScratchCluster {
     return new SocketBudget(Math.clamp(spare, 1, HeapBudget.ofThisProcess().connectionsMax()));
   }
 
+  private static Settings withFrequentCheckpoints(Settings real) {
+    return new Settings(
+        real.heartbeatNanos(),
+        real.silenceNanos(),
+        real.retryNanos(),
+        real.deferenceNanos(),
+        real.foldNanos(),
+        real.repairGraceNanos(),
+        real.repairBytesPerSecond(),
+        real.batchBytes(),
+        real.windowBytes(),
+        real.unfoldedBytesMax(),
+        real.retainedBytesMax(),
+        CHECKPOINT_BYTES);
+  }
+
+  private static Limits withSmallCache(Limits real) {
+    return real.withMemory(
+        real.nodeWaitingBytes(), CACHE_BYTES, real.nodeWindowBytes(), real.nodeViewBytes());
+  }
+
   private NodeConfig configOf(NodeId name) {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return new NodeConfig(
@@ -127,8 +170,8 @@ final class ScratchCluster {
         real.web(),
         real.application(),
         Map.of(),
-        real.replication(),
-        real.limits(),
+        withFrequentCheckpoints(real.replication()),
+        withSmallCache(real.limits()),
         real.rehearsal());
   }
 }

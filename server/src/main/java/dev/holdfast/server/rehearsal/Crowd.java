@@ -19,7 +19,8 @@ public final class Crowd implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Crowd.class);
   private static final int CLIENTS = 96;
   private static final int REQUESTS_PER_SECOND_MAX = 30_000;
-  private static final int REQUESTS_PER_BUSY_ID = 6_000;
+  private static final int REQUESTS_PER_BUSY_ID = 3_000;
+  private static final int ID_PADDING_MAX = 32;
   private static final long PAUSE_NANOS_MAX =
       2 * Duration.ofSeconds(CLIENTS).toNanos() / REQUESTS_PER_SECOND_MAX;
   private static final long NANOS_AFTER_FAILURE = Duration.ofMillis(10).toNanos();
@@ -27,6 +28,7 @@ public final class Crowd implements AutoCloseable {
   private final Rehearsal script;
   private final SocketFactory sockets;
   private final Password password;
+  private final int firstId = ThreadLocalRandom.current().nextInt(1000);
   private final AtomicLong answered = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile List<InetSocketAddress> nodes;
@@ -64,8 +66,15 @@ public final class Crowd implements AutoCloseable {
     return password;
   }
 
+  InetSocketAddress anyNode() {
+    List<InetSocketAddress> open = nodes;
+    return open.get(ThreadLocalRandom.current().nextInt(open.size()));
+  }
+
+  /** Ids differ in length, since they are part of every key, and buffers for keys must grow. */
   String busyId() {
-    return "busy-" + answered.get() / REQUESTS_PER_BUSY_ID;
+    long serial = firstId + answered.get() / REQUESTS_PER_BUSY_ID;
+    return "busy-" + "0".repeat((int) (serial * 13 % ID_PADDING_MAX)) + serial;
   }
 
   /** More requests would only take cores from the compiler. */
@@ -84,9 +93,7 @@ public final class Crowd implements AutoCloseable {
 
   private void keepVisiting() {
     while (!closed) {
-      List<InetSocketAddress> open = nodes;
-      InetSocketAddress node = open.get(ThreadLocalRandom.current().nextInt(open.size()));
-      try (var visit = new Visit(this, node, sockets)) {
+      try (var visit = new Visit(this, sockets)) {
         script.visit(visit);
       } catch (IOException | UncheckedIOException nodeStopped) {
         LockSupport.parkNanos(NANOS_AFTER_FAILURE);

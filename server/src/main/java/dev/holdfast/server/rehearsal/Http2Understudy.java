@@ -2,6 +2,7 @@ package dev.holdfast.server.rehearsal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.api.Rehearsal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
@@ -27,9 +28,6 @@ final class Http2Understudy extends Http2FrameAdapter {
 
   /** Pings and settings need no password, and their acknowledgements wait on the heap. */
   private static final int CONTROL_FRAMES_MAX = 16;
-
-  private static final Http2Headers OK =
-      new DefaultHttp2Headers().status("200").add("content-type", "application/json");
 
   private final Understudy.Role role;
   private final Password password;
@@ -96,11 +94,15 @@ final class Http2Understudy extends Http2FrameAdapter {
     return data.readableBytes() + padding;
   }
 
-  private static void write(ChannelHandlerContext context, int stream, String answer) {
+  private static void write(ChannelHandlerContext context, int stream, Rehearsal.Response answer) {
     var handler = (Http2ConnectionHandler) context.handler();
     if (handler.connection().stream(stream) != null) {
-      var body = ByteBufUtil.writeUtf8(context.alloc(), answer);
-      handler.encoder().writeHeaders(context, stream, OK, 0, false, context.newPromise());
+      var body = ByteBufUtil.writeUtf8(context.alloc(), answer.body());
+      Http2Headers headers =
+          new DefaultHttp2Headers()
+              .status(Integer.toString(answer.status()))
+              .add("content-type", "application/json");
+      handler.encoder().writeHeaders(context, stream, headers, 0, false, context.newPromise());
       handler.encoder().writeData(context, stream, body, 0, true, context.newPromise());
       context.channel().flush();
     }

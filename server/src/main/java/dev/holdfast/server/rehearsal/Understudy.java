@@ -39,6 +39,9 @@ public final class Understudy implements AutoCloseable {
   /** Some calls outlast a fold, and so reach the store. */
   private static final long DELAY_NANOS_MAX = Duration.ofMillis(120).toNanos();
 
+  /** One attempt in so many gets a 500, so that calls are retried as well. */
+  private static final int FAIL_ONE_IN = 50;
+
   private static final int BODY_BYTES_MAX = 1 << 20;
 
   /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
@@ -55,9 +58,9 @@ public final class Understudy implements AutoCloseable {
   private final SocketBudget allSockets;
   private final Loop loop = new Loop("understudy");
 
-  /** Takes a call, and later hands the body of its answer to {@code reply}. */
+  /** Takes a call, and later hands its answer to {@code reply}. */
   interface Role {
-    void play(String path, String body, Consumer<String> reply);
+    void play(String path, String body, Consumer<Rehearsal.Response> reply);
   }
 
   /** The connections to all the services count against {@code allSockets}. */
@@ -70,7 +73,7 @@ public final class Understudy implements AutoCloseable {
   /** Returns a destination like {@code real}, but for its URL, which leads here and has no TLS. */
   public Destination replace(Destination real) {
     boolean http2 = !real.url().getScheme().equals("http");
-    Role role = (path, body, reply) -> later(script.answer(real.name(), path, body), reply);
+    Role role = (path, body, reply) -> later(answer(real, path, body), reply);
     SocketBudget sockets = allSockets.part(CONNECTIONS_MAX);
     int http1CallsMax = Math.max(1, sockets.max() / CONNECTIONS_PER_CALL);
     var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -101,7 +104,13 @@ public final class Understudy implements AutoCloseable {
     loop.close();
   }
 
-  private void later(String answer, Consumer<String> reply) {
+  private Rehearsal.Response answer(Destination real, String path, String body) {
+    return ThreadLocalRandom.current().nextInt(FAIL_ONE_IN) == 0
+        ? new Rehearsal.Response(500, "{}")
+        : new Rehearsal.Response(200, script.answer(real.name(), path, body));
+  }
+
+  private void later(Rehearsal.Response answer, Consumer<Rehearsal.Response> reply) {
     loop.after(ThreadLocalRandom.current().nextLong(DELAY_NANOS_MAX), () -> reply.accept(answer));
   }
 
@@ -154,9 +163,10 @@ public final class Understudy implements AutoCloseable {
       context.close();
     }
 
-    private static void write(ChannelHandlerContext context, String answer) {
-      var body = ByteBufUtil.writeUtf8(context.alloc(), answer);
-      var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, body);
+    private static void write(ChannelHandlerContext context, Rehearsal.Response answer) {
+      var body = ByteBufUtil.writeUtf8(context.alloc(), answer.body());
+      var status = HttpResponseStatus.valueOf(answer.status());
+      var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
       response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
       response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
       context.writeAndFlush(response);

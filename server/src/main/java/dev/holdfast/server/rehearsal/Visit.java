@@ -7,7 +7,6 @@ import dev.holdfast.api.Rehearsal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,25 +17,32 @@ import java.util.random.RandomGenerator;
 import javax.net.SocketFactory;
 
 /**
- * One client's connections to one throw-away node. It uses bare sockets and knows only our own
+ * One client's connections to the throw-away nodes. It uses bare sockets and knows only our own
  * server's responses: a library would keep the compiler busy with code that no node needs.
  */
 final class Visit implements Rehearsal.Client, AutoCloseable {
   private static final String LENGTH = "content-length: ";
   private static final String BLANK_LINE = "\r\n\r\n";
 
+  /** One request in so many that have a key is also sent to another node, as by a double click. */
+  private static final int REPEAT_ONE_IN = 64;
+
+  /** Watchers who share a message take other paths than one who is alone. */
+  private static final int WATCHERS_MAX = 4;
+
+  /** Watchers take in what has come after one request in so many, so some of them fall behind. */
+  private static final int READ_FEEDS_ONE_IN = 16;
+
   private final Crowd crowd;
-  private final InetSocketAddress node;
   private final SocketFactory sockets;
   private final Socket socket;
   private final List<Socket> watching = new ArrayList<>();
   private byte[] received = new byte[4096];
 
-  Visit(Crowd crowd, InetSocketAddress node, SocketFactory sockets) throws IOException {
+  Visit(Crowd crowd, SocketFactory sockets) throws IOException {
     this.crowd = crowd;
     this.sockets = sockets;
     socket = sockets.createSocket();
-    this.node = node;
   }
 
   @Override
@@ -52,7 +58,8 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
   @Override
   public Rehearsal.Response send(String method, String path, String body) {
     StringBuilder request = begin(method, path);
-    if (!method.equals("GET") && random().nextInt(8) > 0) {
+    boolean keyed = !method.equals("GET") && random().nextInt(8) > 0;
+    if (keyed) {
       request.append("\r\nIdempotency-Key: ");
       request.append(HexFormat.of().toHexDigits(random().nextLong()));
       request.append(HexFormat.of().toHexDigits(random().nextLong()));
@@ -61,11 +68,15 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
       request.append("\r\nContent-Type: application/json\r\nContent-Length: ");
       request.append(body.getBytes(UTF_8).length);
     }
+    request.append(BLANK_LINE).append(body);
     try {
       crowd.awaitTurn();
-      write(socket, request.append(BLANK_LINE).append(body));
-      Rehearsal.Response response = read();
+      Rehearsal.Response response =
+          keyed && random().nextInt(REPEAT_ONE_IN) == 0 ? askTwice(request) : ask(request);
       crowd.onResponse(response);
+      if (random().nextInt(READ_FEEDS_ONE_IN) == 0) {
+        readFeeds();
+      }
       return response;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -74,15 +85,16 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   @Override
   public void watch(String path) {
-
     StringBuilder request =
         begin("GET", path)
             .append("\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13")
             .append("\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==");
     try {
-      Socket watcher = sockets.createSocket();
-      watching.add(watcher);
-      write(watcher, request.append(BLANK_LINE));
+      request.append(BLANK_LINE);
+      for (int left = random().nextInt(WATCHERS_MAX); left >= 0; left--) {
+        watching.add(sockets.createSocket());
+        write(watching.getLast(), request);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -97,6 +109,27 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
     }
   }
 
+  private void readFeeds() throws IOException {
+    for (Socket watcher : watching) {
+      watcher.getInputStream().skipNBytes(watcher.getInputStream().available());
+    }
+  }
+
+  private Rehearsal.Response ask(StringBuilder request) throws IOException {
+    write(socket, request);
+    return read(socket);
+  }
+
+  /** The two race, so the repeat may find its twin queued, at the gate or long answered. */
+  private Rehearsal.Response askTwice(StringBuilder request) throws IOException {
+    try (Socket twin = sockets.createSocket()) {
+      write(twin, request);
+      Rehearsal.Response response = ask(request);
+      read(twin);
+      return response;
+    }
+  }
+
   private StringBuilder begin(String method, String path) {
     return new StringBuilder(method)
         .append(' ')
@@ -108,16 +141,16 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
   private void write(Socket to, StringBuilder request) throws IOException {
     if (!to.isConnected()) {
       to.setTcpNoDelay(true);
-      to.connect(node);
+      to.connect(crowd.anyNode());
     }
     to.getOutputStream().write(request.toString().getBytes(UTF_8));
   }
 
-  private Rehearsal.Response read() throws IOException {
+  private Rehearsal.Response read(Socket from) throws IOException {
     int filled = 0;
     String text = "";
     while (!text.contains(BLANK_LINE)) {
-      filled = readMore(filled);
+      filled = readMore(from, filled);
       text = new String(received, 0, filled, ISO_8859_1);
     }
     int bodyStart = text.indexOf(BLANK_LINE) + BLANK_LINE.length();
@@ -127,17 +160,17 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
             ? 0
             : Integer.parseInt(text, field + LENGTH.length(), text.indexOf('\r', field), 10);
     while (filled < bodyStart + length) {
-      filled = readMore(filled);
+      filled = readMore(from, filled);
     }
     int status = Integer.parseInt(text, "HTTP/1.1 ".length(), "HTTP/1.1 200".length(), 10);
     return new Rehearsal.Response(status, new String(received, bodyStart, length, UTF_8));
   }
 
-  private int readMore(int filled) throws IOException {
+  private int readMore(Socket from, int filled) throws IOException {
     if (filled == received.length) {
       received = Arrays.copyOf(received, 2 * filled);
     }
-    int count = socket.getInputStream().read(received, filled, received.length - filled);
+    int count = from.getInputStream().read(received, filled, received.length - filled);
     if (count < 0) {
       throw new EOFException();
     }
