@@ -38,14 +38,6 @@ public interface CallTransport {
     return 0;
   }
 
-  /**
-   * Returns how many of the attempts that have ended since it last asked were sent to a second
-   * address too. Those requests count against the rate.
-   */
-  default int takeSecondTries(Destination destination) {
-    return 0;
-  }
-
   /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */
   record Attempt(
       Destination destination,

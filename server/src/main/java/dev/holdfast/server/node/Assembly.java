@@ -288,7 +288,7 @@ final class Assembly {
         workers,
         new SystemClock(),
         random,
-        keep(new HttpCalls(loop, sockets).preparedFor(blueprint.destinations())),
+        keep(new HttpCalls(sockets).preparedFor(blueprint.destinations())),
         metrics,
         new FeedTimeLimit(blueprint::newest),
         workers::areSpinning,
