@@ -10,6 +10,7 @@ import dev.holdfast.runtime.state.Key;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -26,8 +27,10 @@ final class KeyUse {
   /** It is stored in one field with the caller, whose length tells which of the two it holds. */
   private static final int DIGEST_BYTES = 15;
 
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(KeyUse::newSha);
+
   /** A checksum of the method, path, query and body. Only rows with no digest hold one. */
-  private final long fingerprint;
+  private final LongSupplier fingerprint;
 
   /** A digest of the same, since a checksum can be matched on purpose. Older rows have none. */
   private final byte[] digest;
@@ -38,7 +41,7 @@ final class KeyUse {
   /** Like the fingerprint, but without the query, where credentials may be. Zero if anonymous. */
   private final long content;
 
-  private KeyUse(long fingerprint, byte[] digest, byte[] caller, long content) {
+  private KeyUse(LongSupplier fingerprint, byte[] digest, byte[] caller, long content) {
     this.digest = digest;
     this.fingerprint = fingerprint;
     this.caller = caller;
@@ -46,7 +49,7 @@ final class KeyUse {
   }
 
   static KeyUse of(ObjectRequest request) {
-    long fingerprint = checksum(request, request.target());
+    LongSupplier fingerprint = () -> checksum(request, request.target());
     byte[] digest = digest(DIGEST_BYTES, line(request, request.target()), request.body());
     String name = request.caller();
     return name == null
@@ -63,7 +66,7 @@ final class KeyUse {
     int length = in.length();
     byte[] digest = in.raw(length % CALLER_BYTES);
     byte[] caller = in.raw(length - digest.length);
-    return new KeyUse(fingerprint, digest, caller, caller.length == 0 ? 0 : in.number());
+    return new KeyUse(() -> fingerprint, digest, caller, caller.length == 0 ? 0 : in.number());
   }
 
   void write(Encoder out) {
@@ -85,7 +88,7 @@ final class KeyUse {
   boolean mayHaveReplyOf(KeyUse earlier) {
     boolean isSame =
         earlier.digest.length == 0
-            ? fingerprint == earlier.fingerprint
+            ? fingerprint.getAsLong() == earlier.fingerprint.getAsLong()
             : Arrays.equals(digest, earlier.digest);
     return isSame && (earlier.isAnonymous() || Arrays.equals(caller, earlier.caller));
   }
@@ -121,12 +124,17 @@ final class KeyUse {
   }
 
   private static byte[] digest(int length, byte[]... parts) {
+    MessageDigest sha = SHA_256.get();
+    sha.reset(); // Its last use may have ended in an error.
+    for (byte[] part : parts) {
+      sha.update(part);
+    }
+    return Arrays.copyOf(sha.digest(), length);
+  }
+
+  private static MessageDigest newSha() {
     try {
-      var sha = MessageDigest.getInstance("SHA-256");
-      for (byte[] part : parts) {
-        sha.update(part);
-      }
-      return Arrays.copyOf(sha.digest(), length);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

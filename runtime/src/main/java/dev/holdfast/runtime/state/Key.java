@@ -4,6 +4,9 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Wtf8;
 import dev.holdfast.runtime.port.ObjectAddress;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -15,11 +18,18 @@ public final class Key implements Comparable<Key> {
   /** Good enough for a {@code HashMap}, which turns to a tree if keys collide. */
   private static final KeyHash UNSEEDED = new KeyHash(0);
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte[] bytes;
+
+  /** The first eight bytes, padded with zeros, which decide most comparisons. */
+  private final long firstWord;
 
   /** Wraps {@code bytes}, which no one may change afterwards. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
+    firstWord = wordOf(bytes, 0);
   }
 
   /** Returns the key's own array, which no one may change. */
@@ -41,14 +51,14 @@ public final class Key implements Comparable<Key> {
 
   /** Appends a name with its length, so that more can follow. */
   public Key name(String name) {
-    return raw(new Encoder(name.length() + 10).text(name).toBytes());
+    return new Key(new Encoder(bytes.length + 1 + name.length()).raw(bytes).text(name).toBytes());
   }
 
   /** Appends an object's address, so that more can follow. */
   public Key address(ObjectAddress address) {
-    var out = new Encoder();
-    address.write(out);
-    return raw(out.toBytes());
+    var out = new Encoder(bytes.length + 2 + address.type().length() + address.id().length());
+    address.write(out.raw(bytes));
+    return new Key(out.toBytes());
   }
 
   /** Appends text that keeps its order, and ends the key. */
@@ -95,7 +105,7 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the first byte, which is the kind of row. */
   int kind() {
-    return bytes[0] & 0xFF;
+    return (int) (firstWord >>> (Long.SIZE - Byte.SIZE));
   }
 
   Key first(int length) {
@@ -104,23 +114,35 @@ public final class Key implements Comparable<Key> {
 
   /** As {@link #compareTo}, but all the keys under {@code prefix} are equal to it. */
   int compareToPrefix(Key prefix) {
-    for (int i = 0; i < prefix.bytes.length; i++) {
-      int order = i == bytes.length ? -1 : Byte.compareUnsigned(bytes[i], prefix.bytes[i]);
-      if (order != 0) {
-        return order;
-      }
+    int length = prefix.bytes.length;
+    long word = length < Long.BYTES ? firstWord & ~(-1L >>> (Byte.SIZE * length)) : firstWord;
+    if (word != prefix.firstWord) {
+      return Long.compareUnsigned(word, prefix.firstWord);
     }
-    return 0;
+    if (length <= Long.BYTES) {
+      return bytes.length < length ? -1 : 0;
+    }
+    return Arrays.compareUnsigned(
+        bytes, 0, Math.min(length, bytes.length), prefix.bytes, 0, length);
   }
 
   /** Returns the eight bytes from {@code offset}, padded with zeros, as a number in their order. */
   long headAfter(int offset) {
-    int length = Math.min(Long.BYTES, bytes.length - offset);
-    long head = 0;
-    for (int i = 0; i < length; i++) {
-      head |= (bytes[offset + i] & 0xFFL) << (Long.SIZE - Byte.SIZE * (i + 1));
+    long word =
+        bytes.length < Long.BYTES ? firstWord << (Byte.SIZE * offset) : wordOf(bytes, offset);
+    return word + Long.MIN_VALUE;
+  }
+
+  private static long wordOf(byte[] bytes, int offset) {
+    if (bytes.length >= Long.BYTES && offset < bytes.length) {
+      int start = Math.min(offset, bytes.length - Long.BYTES);
+      return (long) WORDS.get(bytes, start) << (Byte.SIZE * (offset - start));
     }
-    return head + Long.MIN_VALUE;
+    long word = 0;
+    for (int i = bytes.length - 1; i >= offset; i--) {
+      word = word >>> Byte.SIZE | (long) bytes[i] << (Long.SIZE - Byte.SIZE);
+    }
+    return word;
   }
 
   /** Reads what {@link #number} appended. */
@@ -176,7 +198,9 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int compareTo(Key other) {
-    return Arrays.compareUnsigned(bytes, other.bytes);
+    return firstWord != other.firstWord
+        ? Long.compareUnsigned(firstWord, other.firstWord)
+        : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * An object from one deletion to the next.
@@ -41,8 +40,7 @@ public record Life(ObjectAddress object, long number, long feedFloor) {
 
   /** Returns whether this life has nothing in its cells and maps. */
   public boolean isEmptyIn(ObjectState state) {
-    return Stream.of(Layout.CELLS, Layout.MAPS)
-        .allMatch(prefix -> state.scan(prefix, prefix.end(), 1).list().isEmpty());
+    return !state.hasAnyUnder(Layout.CELLS) && !state.hasAnyUnder(Layout.MAPS);
   }
 
   /** Returns whether the present turn has written to this life's cells or maps. */

@@ -1,19 +1,16 @@
 package dev.holdfast.runtime.state;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some neighbouring rows of a {@link Table}, in order, packed into a few arrays. A hot object keeps
+ * Some neighbouring rows of a {@link Table}, in order, packed into two arrays. A hot object keeps
  * some hundred thousand rows for seconds each. As objects they would be just old enough for the
  * collector to trace and move, which took half a core.
  *
- * <p>A row's record is its {@linkplain Section stamp}, two lengths, its key without the table's
- * prefix, and its value. A row with no value says that its key is absent.
+ * <p>A row has a slot of three numbers, and a record: its key without the table's prefix, and then
+ * its value. A row with no value says that its key is absent.
  *
  * <p>A handler's read gets here, and its stack may overflow at any call. So each change makes all
  * its calls first, and then takes effect by plain assignments.
@@ -24,18 +21,21 @@ final class Page {
   /** A longer value is kept in the array that it came in, so that repacking never copies it. */
   private static final int PACKED_VALUE_BYTES_MAX = 512;
 
-  private static final int KEY_LENGTH_AT = Long.BYTES;
-  private static final int VALUE_LENGTH_AT = KEY_LENGTH_AT + Short.BYTES;
-  private static final int KEY_AT = VALUE_LENGTH_AT + Short.BYTES;
-  private static final short NO_VALUE = -1;
-  private static final short LARGE_VALUE = -2;
-  private static final int OVERHEAD_BYTES = 160;
-  private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
+  /** The key's {@link Key#headAfter}, so that a search seldom looks at a record. */
+  private static final int HEAD = 0;
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final VarHandle SHORTS =
-      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.nativeOrder());
+  /** See {@link Section}. */
+  private static final int STAMP = 1;
+
+  /** The record's offset, and in 16 bits each the length of its key and that of its value. */
+  private static final int PLACE = 2;
+
+  private static final int SLOT = 3;
+  private static final int NO_VALUE = -1;
+  private static final int LARGE_VALUE = -2;
+  private static final int OVERHEAD_BYTES = 160;
+  private static final byte[] NO_RECORDS = {};
+  private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
 
   /** The least key that belongs here. */
   final Key low;
@@ -43,27 +43,20 @@ final class Page {
   /** Whether a row was read since eviction last came by, which then spares the page once. */
   boolean wasRead;
 
-  private final long lowHead;
   private final int prefixLength;
-
-  /** Each row's {@link Key#headAfter}, so that a search seldom looks at a record. */
-  private long[] heads;
-
-  private int[] offsets;
-  private byte[] @Nullable [] largeValues = NO_LARGE_VALUES;
+  private long[] slots;
   private byte[] records;
+  private byte[] @Nullable [] largeValues = NO_LARGE_VALUES;
   private int end;
   private int count;
   private int valueCount;
-  private long largeBytes;
+  private int largeBytes;
 
   Page(Key low, int prefixLength, int rows, int bytes) {
     this.low = low;
     this.prefixLength = prefixLength;
-    lowHead = low.headAfter(prefixLength);
-    heads = new long[rows];
-    offsets = new int[rows];
-    records = new byte[bytes];
+    slots = new long[SLOT * rows];
+    records = bytes == 0 ? NO_RECORDS : new byte[bytes];
   }
 
   int count() {
@@ -75,11 +68,8 @@ final class Page {
   }
 
   long weightBytes() {
-    return OVERHEAD_BYTES + records.length + 12L * heads.length + largeBytes;
-  }
-
-  boolean startsAbove(Key key, long head) {
-    return head == lowHead ? key.isBelow(low) : head < lowHead;
+    long words = slots.length + largeValues.length;
+    return OVERHEAD_BYTES + Long.BYTES * words + records.length + largeBytes;
   }
 
   /** Returns the key's row, or else the complement of where it belongs. */
@@ -88,7 +78,8 @@ final class Page {
     int last = count - 1;
     // Most new keys belong at the end.
     for (int row = last; first <= last; row = (first + last) >>> 1) {
-      int order = head == heads[row] ? compare(key, row) : Long.compare(head, heads[row]);
+      long found = slots[SLOT * row + HEAD];
+      int order = head == found ? compare(key, row) : Long.compare(head, found);
       if (order == 0) {
         return row;
       } else if (order > 0) {
@@ -103,7 +94,7 @@ final class Page {
   Key key(int row) {
     int length = keyLength(row);
     byte[] whole = Arrays.copyOf(low.bytes(), prefixLength + length);
-    System.arraycopy(records, offsets[row] + KEY_AT, whole, prefixLength, length);
+    System.arraycopy(records, offset(row), whole, prefixLength, length);
     return new Key(whole);
   }
 
@@ -116,26 +107,24 @@ final class Page {
     if (length < 0) {
       return length == NO_VALUE ? null : largeValues[row];
     }
-    int from = offsets[row] + KEY_AT + keyLength(row);
+    int from = offset(row) + keyLength(row);
     return Arrays.copyOfRange(records, from, from + length);
   }
 
   long stamp(int row) {
-    return (long) LONGS.get(records, offsets[row]);
+    return slots[SLOT * row + STAMP];
   }
 
   /** Adds a row at the place that {@link #find} gave. The page must not be full. */
   void insert(int row, Key key, long head, byte @Nullable [] value, long stamp) {
-    if (count == heads.length) {
-      int rows = Math.min(ROWS_MAX, 2 * count + 2);
-      offsets = Arrays.copyOf(offsets, rows);
-      heads = Arrays.copyOf(heads, rows);
+    if (SLOT * count == slots.length) {
+      slots = Arrays.copyOf(slots, SLOT * Math.min(ROWS_MAX, 2 * count + 2));
     }
     byte[] large = largeOf(value);
-    int offset = append(key, value, stamp);
-    for (int i = count; i > row; i--) {
-      heads[i] = heads[i - 1];
-      offsets[i] = offsets[i - 1];
+    long place = append(key, value);
+    int slot = SLOT * row;
+    if (row < count) {
+      System.arraycopy(slots, slot, slots, slot + SLOT, SLOT * count - slot);
     }
     if (largeValues.length > 0) {
       for (int i = count; i > row; i--) {
@@ -144,8 +133,9 @@ final class Page {
       largeValues[row] = large;
       largeBytes += large == null ? 0 : large.length;
     }
-    heads[row] = head;
-    offsets[row] = offset;
+    slots[slot + HEAD] = head;
+    slots[slot + STAMP] = stamp;
+    slots[slot + PLACE] = place;
     valueCount += value == null ? 0 : 1;
     count++;
   }
@@ -154,12 +144,12 @@ final class Page {
   void replace(int row, Key key, byte @Nullable [] value, long stamp) {
     int formerLength = valueLength(row);
     byte[] large = largeOf(value);
-    if (lengthOf(value) <= Math.max(0, formerLength)) {
-      writeValue(offsets[row], keyLength(row), value, stamp);
-    } else {
-      int offset = append(key, value, stamp);
-      offsets[row] = offset;
-    }
+    long place =
+        lengthOf(value) <= Math.max(0, formerLength)
+            ? writeValue(offset(row), keyLength(row), value)
+            : append(key, value);
+    slots[SLOT * row + STAMP] = stamp;
+    slots[SLOT * row + PLACE] = place;
     if (largeValues.length > 0) {
       byte[] former = largeValues[row];
       largeBytes += (large == null ? 0 : large.length) - (former == null ? 0 : former.length);
@@ -198,12 +188,18 @@ final class Page {
       largeValues[count] = large;
       largeBytes += large.length;
     }
-    int length = source.recordLength(row);
-    System.arraycopy(source.records, source.offsets[row], records, end, length);
-    heads[count] = source.heads[row];
-    offsets[count++] = end;
-    end += length;
+    end = source.copyRow(row, slots, count++, records, end);
     valueCount += source.hasValue(row) ? 1 : 0;
+  }
+
+  /** Returns where the copy of the record ends. */
+  private int copyRow(int row, long[] toSlots, int toRow, byte[] toRecords, int toOffset) {
+    int length = recordLength(row);
+    System.arraycopy(records, offset(row), toRecords, toOffset, length);
+    toSlots[SLOT * toRow + HEAD] = slots[SLOT * row + HEAD];
+    toSlots[SLOT * toRow + STAMP] = stamp(row);
+    toSlots[SLOT * toRow + PLACE] = placeOf(toOffset, keyLength(row), valueLength(row));
+    return toOffset + length;
   }
 
   /** Returns the value if it is too long to pack, and makes room for such values. */
@@ -217,28 +213,25 @@ final class Page {
     return value;
   }
 
-  /** Writes a record that no row has yet, and returns its offset. */
-  private int append(Key key, byte @Nullable [] value, long stamp) {
+  /** Writes a record that no row has yet, and returns its place. */
+  private long append(Key key, byte @Nullable [] value) {
     int keyLength = key.length() - prefixLength;
-    int length = KEY_AT + keyLength + Math.max(0, lengthOf(value));
+    int length = keyLength + Math.max(0, lengthOf(value));
     if (end + length > records.length) {
       repack(length);
     }
-    int offset = end;
-    SHORTS.set(records, offset + KEY_LENGTH_AT, (short) keyLength);
-    System.arraycopy(key.bytes(), prefixLength, records, offset + KEY_AT, keyLength);
-    writeValue(offset, keyLength, value, stamp);
+    System.arraycopy(key.bytes(), prefixLength, records, end, keyLength);
+    long place = writeValue(end, keyLength, value);
     end += length;
-    return offset;
+    return place;
   }
 
-  private void writeValue(int offset, int keyLength, byte @Nullable [] value, long stamp) {
-    short length = lengthOf(value);
-    LONGS.set(records, offset, stamp);
-    SHORTS.set(records, offset + VALUE_LENGTH_AT, length);
+  private long writeValue(int offset, int keyLength, byte @Nullable [] value) {
+    int length = lengthOf(value);
     if (value != null && length > 0) {
-      System.arraycopy(value, 0, records, offset + KEY_AT + keyLength, length);
+      System.arraycopy(value, 0, records, offset + keyLength, length);
     }
+    return placeOf(offset, keyLength, length);
   }
 
   /** Leaves out the records that were replaced, and makes room for more. */
@@ -247,17 +240,19 @@ final class Page {
     for (int row = 0; row < count; row++) {
       bytes += recordLength(row);
     }
-    var packed = new byte[moreBytes + bytes + (count == ROWS_MAX ? bytes / 2 : bytes)];
-    var places = new int[offsets.length];
+    int capacity = moreBytes + bytes + (count == ROWS_MAX ? bytes / 2 : bytes);
+    if (bytes == end) {
+      records = Arrays.copyOf(records, capacity);
+      return;
+    }
+    var packed = new byte[capacity];
+    var moved = new long[slots.length];
     int packedEnd = 0;
     for (int row = 0; row < count; row++) {
-      int length = recordLength(row);
-      System.arraycopy(records, offsets[row], packed, packedEnd, length);
-      places[row] = packedEnd;
-      packedEnd += length;
+      packedEnd = copyRow(row, moved, row, packed, packedEnd);
     }
     records = packed;
-    offsets = places;
+    slots = moved;
     end = packedEnd;
   }
 
@@ -267,27 +262,35 @@ final class Page {
     if (Math.min(length, sought) <= Long.BYTES) {
       return sought - length; // Their heads are equal, so the shorter begins the longer.
     }
-    int from = offsets[row] + KEY_AT;
+    int from = offset(row);
     return Arrays.compareUnsigned(
         key.bytes(), prefixLength, key.length(), records, from, from + length);
   }
 
   private int recordLength(int row) {
-    return KEY_AT + keyLength(row) + Math.max(0, valueLength(row));
+    return keyLength(row) + Math.max(0, valueLength(row));
+  }
+
+  private int offset(int row) {
+    return (int) (slots[SLOT * row + PLACE] >>> Integer.SIZE);
   }
 
   private int keyLength(int row) {
-    return (short) SHORTS.get(records, offsets[row] + KEY_LENGTH_AT);
+    return (char) (slots[SLOT * row + PLACE] >>> Short.SIZE);
   }
 
   private int valueLength(int row) {
-    return (short) SHORTS.get(records, offsets[row] + VALUE_LENGTH_AT);
+    return (short) slots[SLOT * row + PLACE];
   }
 
-  private static short lengthOf(byte @Nullable [] value) {
+  private static long placeOf(long offset, long keyLength, int valueLength) {
+    return offset << Integer.SIZE | keyLength << Short.SIZE | (char) valueLength;
+  }
+
+  private static int lengthOf(byte @Nullable [] value) {
     if (value == null) {
       return NO_VALUE;
     }
-    return value.length > PACKED_VALUE_BYTES_MAX ? LARGE_VALUE : (short) value.length;
+    return value.length > PACKED_VALUE_BYTES_MAX ? LARGE_VALUE : value.length;
   }
 }

@@ -6,7 +6,10 @@ import dev.holdfast.runtime.state.Catalog.Move;
 import dev.holdfast.runtime.state.StateName.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an instance from using a cell, a map or a feed whose data is now under another name. It
@@ -15,15 +18,16 @@ import java.util.Set;
  * <p>It belongs to one instance, which is discarded when its turn is rolled back.
  */
 public final class RenameGuard {
-  /** The keys of a name that this instance has yet to write. */
-  private record Unwritten(StateName name, Key prefix) {}
-
   private final ObjectState state;
   private final Life life;
   private final FormerNames former;
   private final List<StateName> declared;
   private final List<Move> moves = new ArrayList<>();
-  private final List<Unwritten> unwritten = new ArrayList<>();
+
+  /**
+   * By their prefixes: the names whose next write may change the catalog. Null until it is read.
+   */
+  private @Nullable Map<Key, StateName> unrecorded;
 
   /** Makes the guard of an instance whose constructor has returned. */
   public RenameGuard(StateNames names, FormerNames former, ObjectState state, Life life) {
@@ -32,7 +36,6 @@ public final class RenameGuard {
     this.former = former;
     declared = names.declared;
     for (StateName name : declared) {
-      unwritten.add(new Unwritten(name, name.prefix()));
       former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
     }
     moves.removeIf(move -> declared.stream().anyMatch(move::isFrom));
@@ -58,16 +61,20 @@ public final class RenameGuard {
         requireOneUse(name, known);
       }
     }
+    unrecorded = unrecordedIn(catalog);
   }
 
   /** Ends a turn that wrote. Only an instance's first write of a name can change the catalog. */
   public void endTurn() {
-    var written = new ArrayList<StateName>();
-    for (Unwritten candidate : unwritten) {
-      if (state.hasWritesUnder(candidate.prefix)) {
-        written.add(candidate.name);
-      }
+    if (unrecorded == null) {
+      unrecorded = unrecordedIn(Catalog.read(state, life));
     }
+    var written = new ArrayList<StateName>();
+    unrecorded.forEach((prefix, name) -> {
+      if (state.hasWritesUnder(prefix)) {
+        written.add(name);
+      }
+    });
     if (written.isEmpty()) {
       return;
     }
@@ -76,7 +83,7 @@ public final class RenameGuard {
     if (catalog.names().isEmpty() && !life.isFilledIn(state)) {
       return;
     }
-    unwritten.removeIf(it -> written.contains(it.name));
+    unrecorded.values().removeAll(written);
     boolean changed = catalog.written.addAll(written);
     written.forEach(catalog.inherited::remove);
     changed |= catalog.lags.removeIf(lag -> written.contains(lag.behind()));
@@ -87,6 +94,19 @@ public final class RenameGuard {
     if (changed) {
       catalog.write(state, life);
     }
+  }
+
+  private Map<Key, StateName> unrecordedIn(Catalog catalog) {
+    // Usually no other jar has had other names, so writing a name again records nothing.
+    boolean isSettled =
+        moves.isEmpty() && catalog.lags.isEmpty() && declared.containsAll(catalog.names());
+    var names = new TreeMap<Key, StateName>();
+    for (StateName name : declared) {
+      if (!isSettled || !catalog.written.contains(name)) {
+        names.put(name.prefix(), name);
+      }
+    }
+    return names;
   }
 
   private List<Lag> lagsBehind(List<StateName> written, Set<StateName> known) {
@@ -176,8 +196,7 @@ public final class RenameGuard {
 
   /** This scans the store, so it is asked last, when the object would otherwise have to wait. */
   private boolean holdsData(StateName name) {
-    Key prefix = name.prefix();
-    return !state.scan(prefix, prefix.end(), 1).list().isEmpty();
+    return state.hasAnyUnder(name.prefix());
   }
 
   private boolean isOwnState(StateName name, Set<StateName> known) {

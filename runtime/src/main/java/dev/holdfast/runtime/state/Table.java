@@ -29,6 +29,9 @@ final class Table {
   /** In order, and never none. The first also takes the keys below its own least. */
   private Page[] pages;
 
+  /** The {@link Key#headAfter} of each page's least key, so that a search visits only one page. */
+  private long[] heads = new long[1];
+
   private int pageCount = 1;
   private long weightBytes;
   private int nextToEvict;
@@ -37,7 +40,7 @@ final class Table {
   Table(Key prefix) {
     this.prefix = prefix;
     end = prefix.end();
-    pages = new Page[] {new Page(prefix, prefix.length(), 2, 0)};
+    pages = new Page[] {new Page(prefix, prefix.length(), 1, 0)};
     weightBytes = pages[0].weightBytes();
   }
 
@@ -67,6 +70,9 @@ final class Table {
     int index = pageOf(key, head);
     Page page = pages[index];
     int row = page.find(key, head);
+    if (row >= 0 && stamp == Section.STORED) {
+      return page.stamp(row);
+    }
     if (row < 0 && page.count() == Page.ROWS_MAX) {
       split(index, key, ~row);
       clean(applied);
@@ -88,10 +94,8 @@ final class Table {
 
   /** Keeps what the store has given, unless there is a row already, which may be newer. */
   void cache(Key key, byte @Nullable [] value) {
-    if (get(key) == UNKNOWN) {
-      // No row is cleaned away here, since the next to be cached may be one that it hides.
-      var _ = put(key, value, Section.STORED, Section.STORED);
-    }
+    // No row is cleaned away here, since the next to be cached may be one that it hides.
+    var _ = put(key, value, Section.STORED, Section.STORED);
   }
 
   /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
@@ -122,7 +126,7 @@ final class Table {
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to) {
     if (prefix.isIn(from, to) && !to.isBelow(end)) {
-      pages = new Page[] {new Page(prefix, prefix.length(), 2, 0)};
+      pages = new Page[] {new Page(prefix, prefix.length(), 1, 0)};
       pageCount = 1;
       weightBytes = pages[0].weightBytes();
       return;
@@ -148,14 +152,25 @@ final class Table {
     return pages[index].count() == Page.ROWS_MAX ? index : -1;
   }
 
-  /** Returns the keys of the values that {@link #evict} would leave to the store. */
-  List<Key> evictable(int index, long applied) {
+  /**
+   * Returns the keys of the values that {@link #evict} would leave to the store: all of them, or
+   * only the first and the last.
+   */
+  List<Key> evictable(int index, long applied, boolean all) {
     Page page = pages[index];
-    var keys = new ArrayList<Key>(page.count());
+    var keys = new ArrayList<Key>(all ? page.count() : 2);
+    int skipped = -1;
     for (int row = 0; row < page.count(); row++) {
       if (page.stamp(row) < applied && page.hasValue(row)) {
-        keys.add(page.key(row));
+        if (all || keys.isEmpty()) {
+          keys.add(page.key(row));
+        } else {
+          skipped = row;
+        }
       }
+    }
+    if (skipped >= 0) {
+      keys.add(page.key(skipped));
     }
     return keys;
   }
@@ -194,7 +209,7 @@ final class Table {
     int last = pageCount - 1;
     // The newest rows are the busiest, and most tables grow at their end.
     for (int index = last; first < last; index = (first + last + 1) >>> 1) {
-      if (pages[index].startsAbove(key, head)) {
+      if (head == heads[index] ? key.isBelow(pages[index].low) : head < heads[index]) {
         last = index - 1;
       } else {
         first = index;
@@ -211,10 +226,16 @@ final class Table {
     Page lower = isAppend ? page : page.copy(page.low, 2, it -> it < half);
     Page upper = isAppend ? page.next(key) : page.copy(page.key(half), 2, it -> it >= half);
     if (pageCount == pages.length) {
+      heads = Arrays.copyOf(heads, 2 * pageCount);
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
     weightBytes += lower.weightBytes() + upper.weightBytes() - page.weightBytes();
+    long upperHead = upper.low.headAfter(prefix.length());
     System.arraycopy(pages, index, pages, index + 1, pageCount - index);
+    for (int i = pageCount; i > index; i--) {
+      heads[i] = heads[i - 1];
+    }
+    heads[index + 1] = upperHead;
     pages[index] = lower;
     pages[index + 1] = upper;
     pageCount++;
@@ -229,6 +250,9 @@ final class Table {
       return;
     }
     System.arraycopy(pages, index + 1, pages, index, pageCount - index - 1);
+    for (int i = index + 1; i < pageCount; i++) {
+      heads[i - 1] = heads[i];
+    }
     pages[--pageCount] = fewer;
     nextToEvict -= index < nextToEvict ? 1 : 0;
     nextToClean -= index < nextToClean ? 1 : 0;

@@ -256,11 +256,13 @@ final class Tables {
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
   private void evict(Table table, int page) {
-    List<Key> keys = table.evictable(page, applied);
+    boolean needsFilter =
+        table.filter == null
+            && table.misses >= MISSES_UNTIL_FILTER
+            && known.containsAll(table.prefix, table.end);
+    List<Key> keys = table.evictable(page, applied, needsFilter || table.filter != null);
     if (!keys.isEmpty()) {
-      if (table.filter == null
-          && table.misses >= MISSES_UNTIL_FILTER
-          && known.containsAll(table.prefix, table.end)) {
+      if (needsFilter) {
         var _ = addFilter(table, null);
       }
       if (table.filter != null) {
