@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps one object's row in {@link Layout#DIRECTORY} for exactly as long as it has state or timers.
  */
 final class Directory {
+  private static final List<Key> LISTED = List.of(Layout.CELLS, Layout.MAPS, Layout.TIMER_NAMES);
   private static final byte[] NOTHING = {};
 
   private final ObjectAddress object;
   private final Tables tables;
   private final Writes written;
-  private final List<Key> listed;
 
   /** As of the last commit, or null until a turn has needed to know. */
   private @Nullable Boolean isListed;
@@ -24,7 +24,6 @@ final class Directory {
     this.object = object;
     this.tables = tables;
     this.written = written;
-    listed = List.of(Layout.CELLS, Layout.MAPS, Layout.TIMER_NAMES);
   }
 
   void loaded(boolean isNew) {
@@ -37,9 +36,9 @@ final class Directory {
   void prepare() {
     boolean touched = false;
     boolean filled = false;
-    for (int i = 0; !filled && i < listed.size(); i++) {
-      filled = written.hasPutUnder(listed.get(i));
-      touched |= filled || written.hasAnyUnder(listed.get(i));
+    for (int i = 0; !filled && i < LISTED.size(); i++) {
+      filled = written.hasPutUnder(LISTED.get(i));
+      touched |= filled || written.hasAnyUnder(LISTED.get(i));
     }
     if (touched && isListed == null) {
       isListed = hasAny(tables::scan);
@@ -66,8 +65,8 @@ final class Directory {
     Rows scan(Key from, Key to, int limit);
   }
 
-  private boolean hasAny(View view) {
-    for (Key prefix : listed) {
+  private static boolean hasAny(View view) {
+    for (Key prefix : LISTED) {
       if (view.scan(prefix, prefix.end(), 1).isFull()) {
         return true;
       }

@@ -35,6 +35,7 @@ class ListerTest {
   void deletedObjectsCostAListingNothing() {
     for (int i = 0; i < 100; i++) {
       rig.turn("o" + i, it -> it.count.next());
+      rig.turn("o" + i, it -> it.timers.set("later", Duration.ofHours(1)));
       rig.turn("o" + i, it -> it.self.delete());
     }
     rig.turn("o7", it -> it.count.next());

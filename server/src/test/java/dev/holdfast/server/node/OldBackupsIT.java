@@ -9,6 +9,7 @@ import dev.holdfast.server.backup.BackupFolder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Restores backups of {@link Keepsakes} that earlier builds made, one of each format. */
+/**
+ * Opens what earlier builds made of {@link Keepsakes}: a backup of each format, and data folders.
+ */
 @Timeout(300)
 class OldBackupsIT {
   private static final Path BACKUPS = Path.of("src", "test", "backups");
@@ -74,6 +77,22 @@ class OldBackupsIT {
       assertThat(cluster.command("restore", backup.toString(), "--app=" + folder.resolve("app")))
           .isEmpty();
 
+      expectState(cluster);
+      expectKeptReplies(cluster);
+      expectWorkToFinish(cluster);
+      expectEachParcelOnce(cluster);
+    }
+  }
+
+  @Test
+  void theDataFoldersOfFormat5OpenWithAllTheirStateAndWork() throws Exception {
+    try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-5.zip"));
+        var entries = Files.walk(zip.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, folder.resolve(entry.toString().substring(1)));
+      }
+    }
+    try (var cluster = TestCluster.reopen(folder, Keepsakes.class)) {
       expectState(cluster);
       expectKeptReplies(cluster);
       expectWorkToFinish(cluster);

@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
@@ -40,6 +41,7 @@ final class TestCluster implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final ExecutorService starters = Executors.newVirtualThreadPerTaskExecutor();
   private final TestEnsemble ensemble;
+  private final int firstNode;
   private final int basePort;
   private final Path services;
   private final TestConfigs configs;
@@ -56,19 +58,41 @@ final class TestCluster implements AutoCloseable {
       TestConfigs.Build build,
       String... flags)
       throws Exception {
+    this(folder, application, build, 0, cluster -> cluster.init(flags));
+  }
+
+  private TestCluster(
+      Path folder,
+      Class<? extends Application> application,
+      TestConfigs.Build build,
+      int firstNode,
+      Consumer<TestCluster> beforeNodes)
+      throws Exception {
+    this.firstNode = firstNode;
     services = Files.createDirectories(folder.resolve("app/META-INF/services"));
     install(application);
     ensemble = new TestEnsemble(folder.resolve("coordinator"), 1);
     ensemble.start(1);
-    init(flags);
+    beforeNodes.accept(this);
     basePort = FreePorts.run(3 * NODES);
-    configs = new TestConfigs(folder, ensemble.connectString(), basePort, build);
+    configs = new TestConfigs(folder, ensemble.connectString(), basePort - 3 * firstNode, build);
     try {
       awaitStarts(startNodes());
     } catch (ExecutionException refusal) {
       close();
       throw refusal;
     }
+  }
+
+  /** Starts on the data folders that {@code holdfast cluster} has left in {@code folder}. */
+  static TestCluster reopen(Path folder, Class<? extends Application> application)
+      throws Exception {
+    Path members = Files.createDirectory(folder.resolve("coordinator"));
+    Files.move(folder.resolve("c1"), members.resolve("data-1"));
+    for (int node = 1; node <= NODES; node++) {
+      Files.move(folder.resolve("n" + node), folder.resolve("data" + node));
+    }
+    return new TestCluster(folder, application, TestConfigs.Build.PLAIN, 1, _ -> {});
   }
 
   /** Runs {@code holdfast init} with these further flags. */
@@ -82,7 +106,8 @@ final class TestCluster implements AutoCloseable {
   /** Begins to start every node. Each is added to {@link #nodes} by {@link #awaitStarts}. */
   List<Future<NodeServer>> startNodes() {
     return IntStream.range(0, NODES)
-        .mapToObj(node -> starters.submit(() -> NodeServer.start(configs.of(node, "app"))))
+        .mapToObj(
+            node -> starters.submit(() -> NodeServer.start(configs.of(firstNode + node, "app"))))
         .toList();
   }
 
@@ -113,7 +138,7 @@ final class TestCluster implements AutoCloseable {
   void restartLast(Class<? extends Application> application) throws Exception {
     nodes.getLast().close();
     install(application);
-    nodes.set(NODES - 1, NodeServer.start(configs.of(NODES - 1, "app")));
+    nodes.set(NODES - 1, NodeServer.start(configs.of(firstNode + NODES - 1, "app")));
   }
 
   String coordinator() {
