@@ -16,6 +16,8 @@ public final class Main {
     if (ObjectInputFilter.Config.getSerialFilter() == null) {
       ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
     }
+    // Netty's search for leaked buffers takes stack traces, which was 1.5% of a busy loop's time.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     HeapBudget.ofThisProcess().limitDirectMemory();
     int status = Commands.commandLine().execute(args);
     Logs.finish();

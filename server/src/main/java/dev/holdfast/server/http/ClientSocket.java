@@ -54,7 +54,7 @@ final class ClientSocket {
 
   /** Netty's epoll transport fails if asked to read a channel whose input has ended. */
   void setReading(boolean reading) {
-    if (!channel.isInputShutdown()) {
+    if (channel.config().isAutoRead() != reading && !channel.isInputShutdown()) {
       channel.config().setAutoRead(reading);
     }
   }
