@@ -7,10 +7,10 @@ import java.util.concurrent.TimeUnit;
  *
  * @param deadlineNanos how long a request may look for an answer before it gets 503, and so how
  *     long a new owner is given to catch up
- * @param burstNanos how long an object may be busy without a break before it sheds requests
- * @param queueDelayNanos the wait in its mailbox to which it then sheds
- * @param objectWaitingBytes what one object may hold in its mailbox and behind its gate
- * @param nodeWaitingBytes the same for all of a node's objects, and again for what it forwards
+ * @param burstNanos how long an object's queue may stand before it sheds requests
+ * @param queueDelayNanos the work in its queue to which it then sheds
+ * @param nodeWaitingBytes what a node may hold in its objects' mailboxes; as much again behind
+ *     their gates, and again of what it forwards
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
@@ -27,7 +27,6 @@ public record Limits(
     long deadlineNanos,
     long burstNanos,
     long queueDelayNanos,
-    long objectWaitingBytes,
     long nodeWaitingBytes,
     long objectCacheBytes,
     long nodeCacheBytes,
@@ -48,7 +47,6 @@ public record Limits(
           TimeUnit.SECONDS.toNanos(10),
           TimeUnit.SECONDS.toNanos(1),
           TimeUnit.MILLISECONDS.toNanos(50),
-          32 << 20,
           128 << 20,
           32 << 20,
           256 << 20,
@@ -71,7 +69,6 @@ public record Limits(
         deadlineNanos,
         burstNanos,
         queueDelayNanos,
-        Math.min(objectWaitingBytes, waiting * 3 / 8),
         waiting,
         Math.min(objectCacheBytes, caches / 4),
         caches,

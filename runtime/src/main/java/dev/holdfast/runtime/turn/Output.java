@@ -6,26 +6,8 @@ package dev.holdfast.runtime.turn;
  */
 @FunctionalInterface
 public interface Output {
-  /** Returns an output that is only the runtime's bookkeeping, so that nothing hurries for it. */
-  static Output unawaited(Runnable effect) {
-    return new Output() {
-      @Override
-      public void release() {
-        effect.run();
-      }
-
-      @Override
-      public boolean isAwaited() {
-        return false;
-      }
-    };
-  }
-
   /** Called on the loop, in the object's order, once G2 and G3 allow. */
   void release();
-
-  /** Called on the loop just before the turn's entry is appended. It must reveal nothing. */
-  default void appending() {}
 
   /** Returns whether anyone would notice a delay. It is asked on the loop, and is only a hint. */
   default boolean isAwaited() {

@@ -98,11 +98,6 @@ final class OutputGates {
   }
 
   private long append() {
-    for (Staged each : staged) {
-      if (each.batch.section != null) {
-        each.batch.outputs.appending();
-      }
-    }
     byte[] entry = Changes.join(sections);
     long position = entryAwaited ? tenure.append(entry) : tenure.appendAtLeisure(entry);
     sections.clear();

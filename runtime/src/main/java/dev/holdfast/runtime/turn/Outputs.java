@@ -76,10 +76,6 @@ final class Outputs {
     return false;
   }
 
-  void appending() {
-    singles.forEach(Output::appending);
-  }
-
   void release() {
     singles.forEach(Output::release);
     lots.forEach(Lot::release);

@@ -213,7 +213,6 @@ public final class Rig implements Clock {
         usual.deadlineNanos(),
         usual.burstNanos(),
         usual.queueDelayNanos(),
-        1 << 20,
         4 << 20,
         usual.objectCacheBytes(),
         nodeCacheBytes,

@@ -190,7 +190,6 @@ class NeighboursTest {
         usual.deadlineNanos(),
         usual.burstNanos(),
         usual.queueDelayNanos(),
-        usual.objectWaitingBytes(),
         usual.nodeWaitingBytes(),
         usual.objectCacheBytes(),
         usual.nodeCacheBytes(),

@@ -105,18 +105,17 @@ public record Layout(
   }
 
   private static Limits drawLimits(Dice dice) {
-    long objectWaitingBytes = dice.scaled(2 << 10, 1 << 20);
+    long scaleBytes = dice.scaled(2 << 10, 1 << 20);
     return new Limits(
         dice.scaled(millis(300), seconds(10)),
         dice.scaled(millis(20), seconds(1)),
         dice.scaled(millis(5), millis(50)),
-        objectWaitingBytes,
-        objectWaitingBytes * 4,
+        scaleBytes * 4,
         dice.scaled(200, 1 << 20),
         dice.scaled(4 << 10, 4 << 20),
         dice.scaled(millis(20), seconds(10)),
         dice.scaled(1 << 10, 1 << 20),
-        objectWaitingBytes * 2,
+        scaleBytes * 2,
         Limits.DEFAULTS.nodeViewBytes(),
         dice.pick(FEED_FAN_OUTS),
         dice.scaled(4, 10_000),
