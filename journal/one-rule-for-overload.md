@@ -36,4 +36,6 @@ We had ported the simpler rule without reading that. CoDel's minimum is right fo
 
 A simulated story found the other gap. After several brief tenures every turn first waits for its accusation to be durable. We had counted only the worker's time, so the queue looked short, and 897 of 1,000 reads ran out of time. That wait now counts as work.
 
-Unlike `Backlog`, the rule does not give a milder queue longer: 25 ms used to take three seconds, and now takes one.
+**Refusing is not free.** Three cold nodes on ten cores fell behind a sale of 5,000 for its first ten seconds. The second version refused 27,000 and 40,000 requests in two runs, and a refused buyer goes to the back:
+the seconds' medians were mostly 0.1 to 0.6 s, and their p99s reached 2 and 6 s. So we brought back one thing from `Backlog`, which we had dropped as a needless clause: a short wait counts for less,
+and 10 ms must stand for five seconds. That spares a start that is only a little slow. It would not have spared these two, whose waits were over 50 ms.

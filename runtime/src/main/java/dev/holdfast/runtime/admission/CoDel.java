@@ -7,9 +7,9 @@ import dev.holdfast.runtime.port.Limits;
  * only.
  *
  * <p>A burst may queue for as long as it takes. A queue is <em>standing</em> once it has stayed
- * above its target for a whole interval, and is not getting shorter. It is then held to the target,
- * until an interval passes with no refusal. So an arrival is refused only while the worker has
- * plenty to do.
+ * above its target for a whole interval, or for up to five if its waits are short, and is not
+ * getting shorter. It is then held to the target, until an interval passes with no refusal. So an
+ * arrival is refused only while the worker has plenty to do.
  *
  * <p>An arrival is in the queue until the loop has taken back its turn, since with quick turns it
  * is the loop that falls behind. A crowd then goes round in waves, between which the queue is
@@ -47,8 +47,8 @@ public final class CoDel {
   private double lastMean;
   private double meanBeforeLast;
 
-  /** How many spans in a row were above the target. One stall is never enough. */
-  private int lateSpans;
+  /** How many spans in a row were above the target. One whose wait was short counts for less. */
+  private double lateSpans;
 
   private boolean dropping;
   private long droppedAtNanos;
@@ -105,10 +105,13 @@ public final class CoDel {
     // After a lull, the samples are of a queue that may be long gone.
     boolean lull = spanSamples == 0 || spanNanos > limits.burstNanos() / 2;
     double mean = lull ? length : (double) spanLengths / spanSamples;
-    double crowd = (double) spanServed * limits.queueDelayNanos() / CROWD_DELAY_PART / spanNanos;
-    target = Math.min(servedIn(limits.queueDelayNanos()), Math.max(CROWD, crowd));
+    // By Little's law, a queue of this length has the longest wait that is allowed.
+    double fullLength = Math.max(1, (double) spanServed * limits.queueDelayNanos() / spanNanos);
+    target =
+        Math.min(
+            servedIn(limits.queueDelayNanos()), Math.max(CROWD, fullLength / CROWD_DELAY_PART));
     spanBeganNanos = nowNanos;
-    lateSpans = mean < target ? 0 : lateSpans + 1;
+    lateSpans = mean < target ? 0 : lateSpans + Math.min(1, mean / fullLength);
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
       dropping = true;

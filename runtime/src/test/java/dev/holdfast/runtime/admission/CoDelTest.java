@@ -82,8 +82,8 @@ class CoDelTest {
 
   @Test
   void wavesOfQuickTurnsThatNeverLetUpAreACrowdToo() {
-    assertThat(waves(30, WAVE, 25)).isEqualTo(WAVE);
-    assertThat(waves(60, WAVE, 25)).isEqualTo(CoDel.CROWD);
+    assertThat(waves(80, WAVE, 25)).isEqualTo(WAVE);
+    assertThat(waves(140, WAVE, 25)).isEqualTo(CoDel.CROWD);
   }
 
   @Test
@@ -96,7 +96,7 @@ class CoDelTest {
   @Test
   void aQueueThatGoesAwayNowAndThenIsNotStanding() {
     for (int round = 0; round < 10; round++) {
-      assertThat(waves(20, WAVE, 25)).isEqualTo(WAVE);
+      assertThat(waves(80, WAVE, 25)).isEqualTo(WAVE);
       assertThat(waves(100, WAVE, 5)).isEqualTo(WAVE);
     }
   }
@@ -110,7 +110,7 @@ class CoDelTest {
 
   @Test
   void aCrowdIsHeldBackForAsLongAsItStays() {
-    assertThat(waves(15, WAVE, 100)).as("what it serves in 10 ms").isEqualTo(WAVE / 10);
+    assertThat(waves(18, WAVE, 100)).as("what it serves in 10 ms").isEqualTo(WAVE / 10);
     assertThat(waves(1000, WAVE, 12)).isEqualTo(CoDel.CROWD);
     now += 1000 * MILLI;
     assertThat(waves(1, WAVE, 5)).isEqualTo(WAVE);
