@@ -60,7 +60,7 @@ all five nodes' feed threads and for the benchmark's watchers. Times are 99th pe
 | 225 | but copying to each socket | 222,000 | 3.5 | 4.7 | 2.0 | 240 | 11.1 |
 
 The writes follow from the tick. The bytes are the run's total over its 30 s, warm-up included. The buyers'
-figure is set by a few bad seconds, and says little about the tick. The tick is now 220 ms.
+figure is set by a few bad seconds, and says little about the tick. The tick became 220 ms. ([Cohorts](what-a-crowd-costs.md) have since replaced the ring, and `sendfile` is gone.)
 
 - **Eight slices to a tick, not nineteen.** Each slice encodes a whole tick's changes anew.
 - **`sendfile` from a file in memory** (`Spool`), in place of a copy for each socket. A small C program promised

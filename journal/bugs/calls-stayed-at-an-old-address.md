@@ -30,3 +30,5 @@ On real processes, the first case and the testers' three held, once each.
 The JDK remembers a name for 30 s, so following a move takes up to about 50 s, and another ten for each further address that is no better.
 
 **A tester's attack, at 8f615c05.** The tester reran the case of the idle connection once, and all five lone calls followed the name within 38 s; the tester read the hand-back for a lost or doubled report and saw none, and did not stage a silent second address.
+
+**Later.** `Failover` has replaced `Scout` and `Outages`: see [calls by the batch](../calls-by-the-batch.md).

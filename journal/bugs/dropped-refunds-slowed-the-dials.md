@@ -25,3 +25,5 @@ After the last change, the testers' cases of a provider without keep-alive and o
 Our first attempt, above, showed what is lost by guessing otherwise. `HangUpsTest.hangUpsOnSomeCallsOfThePathThatIsAnsweredSlowNoDial` is expected to fail.
 
 **A tester's attack, at e7fbcd98.** The tester killed an owner that had 2,000 refunds on which the provider hung up, and made 100 holds of 5 s at the new one. All were paid, and 2 at 50b9371e, in one run each. The three earlier cases of hang-ups held, once each. The changed test kept its old assertion and gained one, so it was judged stricter.
+
+**Later.** `HangUps` is gone, and with it what remained of this bug: see [calls by the batch](../calls-by-the-batch.md).

@@ -14,3 +14,5 @@ We tried no fix. To wait would hold back the call's outcome for longer, and with
 `ScoutTest.onePermitOfTheRateSendsOneRequest` is expected to fail.
 
 **A tester's attack, at e7fbcd98.** The tester read the change and found no fault. The rate was not measured on real processes.
+
+**Later.** There are no second tries any more, so the rate holds exactly: see [calls by the batch](../calls-by-the-batch.md).
