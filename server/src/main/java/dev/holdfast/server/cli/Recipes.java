@@ -25,8 +25,8 @@ record Recipes(
     List<String> jvmOptions,
     List<String> nodeOptions) {
 
-  private static final long REHEARSAL_CORE_SECONDS = 75;
-  private static final long REHEARSAL_SECONDS_MAX = 15;
+  private static final long REHEARSAL_CORE_SECONDS = 100;
+  private static final long REHEARSAL_SECONDS_MAX = 16;
 
   /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
