@@ -67,14 +67,17 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
     }
     var message = new Message(TOUCHED).number(from).number(version);
     for (int seat = touched.nextSetBit(0); seat >= 0; seat = touched.nextSetBit(seat + 1)) {
-      message.entry(seat, map.get(seat));
+      message.entry(seat, map.get(seat).bits());
     }
     return message.followedBy();
   }
 
   private byte[] listTaken(long version) {
     var message = new Message(LISTED).number(version);
-    map.taken().forEach(seat -> message.entry(seat, map.get(seat)));
+    BitSet bits = map.bits();
+    for (int bit = bits.nextSetBit(0); bit >= 0; bit = bits.nextSetBit(bit + 1)) {
+      message.entry(bit / 2, 1 << (bit % 2));
+    }
     return message.followedBy();
   }
 
@@ -90,8 +93,8 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
     }
 
     /** Seats must ascend. */
-    void entry(int seat, SeatState state) {
-      number((long) (seat - lastSeat - 1) << 2 | state.bits());
+    void entry(int seat, int stateBits) {
+      number((long) (seat - lastSeat - 1) << 2 | stateBits);
       lastSeat = seat;
     }
 

@@ -1,7 +1,6 @@
 package dev.holdfast.larkfield;
 
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
 final class SeatMap {
@@ -36,9 +35,9 @@ final class SeatMap {
     return sold;
   }
 
-  /** Returns the seats that are not free, in order. Each has exactly one of its two bits set. */
-  IntStream taken() {
-    return BitSet.valueOf(packed).stream().map(bit -> bit / 2);
+  /** Returns the packed bits. A seat that is not free has exactly one of its two set. */
+  BitSet bits() {
+    return BitSet.valueOf(packed);
   }
 
   int sizeInBytes() {
