@@ -28,6 +28,9 @@ record Recipes(
   private static final long REHEARSAL_CORE_SECONDS = 100;
   private static final long REHEARSAL_SECONDS_MAX = 16;
 
+  /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
+  private static final int ROOMY_CORES = 4;
+
   /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
     return node(number, name, List.of());
@@ -86,8 +89,10 @@ record Recipes(
     if (!size.matches()) {
       throw new IllegalArgumentException("--heap is a size such as 512m or 2g, not " + heap);
     }
-    String half = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1) / 2 + "m";
-    return List.of("-Xmx" + heap, "-Xms" + half, "-XX:SoftMaxHeapSize=" + half);
+    long mebibytes = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1);
+    boolean isRoomy = Runtime.getRuntime().availableProcessors() >= ROOMY_CORES * shape.nodes();
+    String touched = (isRoomy ? mebibytes * 7 / 8 : mebibytes / 2) + "m";
+    return List.of("-Xmx" + heap, "-Xms" + touched, "-XX:SoftMaxHeapSize=" + touched);
   }
 
   List<String> coordinator(int id, String name) {

@@ -45,7 +45,7 @@ public final class Understudy implements AutoCloseable {
   private static final int BODY_BYTES_MAX = 1 << 20;
 
   /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
-  private static final int HTTP1_CALLS_MAX = 128;
+  private static final int HTTP1_CALLS_MAX = 512;
 
   /** One connection for each throw-away node, and one that is closing. */
   private static final int CONNECTIONS_PER_CALL = 4;
