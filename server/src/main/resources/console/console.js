@@ -39,7 +39,7 @@ async function ask(path, method = "GET") {
     $("main").hidden = true;
     throw new Error(token ? "That is not the admin token." : "This cluster needs its admin token.");
   }
-  const body = await response.json();
+  const body = JSON.parse(await response.text(), keepDigits);
   if (!response.ok) throw new Error(body.detail);
   return body;
 }
@@ -166,6 +166,41 @@ function retryButton({ object }) {
   return button;
 }
 
+// A long has more digits than a number here can hold, so it is kept as it was written.
+function keepDigits(_key, value, context = undefined) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? context.source : value;
+}
+
+function rowsOfMap(object, name, { entries, next }) {
+  const rows = entries.map((it) => [`map ${name}`, JSON.stringify(it.key), JSON.stringify(it.value)]);
+  const more = element("button", "Next page");
+  more.onclick = () => showObject(object, { name, after: next });
+  return next === null ? rows : [...rows, [`map ${name}`, "", more]];
+}
+
+function rowsOfWork(work) {
+  return work.items.map((it) => {
+    const facts = [it.state, it.time, it.detail, it.failures && plural(it.failures, "failure"), it.content !== null && JSON.stringify(it.content)];
+    return [`${work.kind} (${count(work.count)})`, it.name, facts.filter(Boolean).join(" · ")];
+  });
+}
+
+async function showObject(object, page = {}) {
+  try {
+    const view = await ask(`/objects/${object}/state?${new URLSearchParams(page)}`);
+    const rows = [
+      ...Object.entries(view.cells).map(([name, value]) => [`cell ${name}`, "", JSON.stringify(value)]),
+      ...Object.entries(view.maps).flatMap(([name, entries]) => rowsOfMap(object, name, entries)),
+      ...view.work.flatMap(rowsOfWork),
+    ];
+    fill("#state", rows);
+    $("#state-note").textContent = rows.length ? "" : `${object} has stored nothing.`;
+  } catch (failure) {
+    fill("#state", []);
+    $("#state-note").textContent = failure.message;
+  }
+}
+
 // Each question costs every node a little, so a hidden tab asks none.
 async function follow(path, pauseMillis, show, onFailure = (_failure) => {}) {
   for (;;) {
@@ -178,6 +213,11 @@ $("#login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", $("#token").value.trim());
   location.reload();
+};
+
+$("#lookup").onsubmit = (event) => {
+  event.preventDefault();
+  showObject($("#object").value);
 };
 
 drawScale();

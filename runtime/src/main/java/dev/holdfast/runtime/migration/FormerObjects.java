@@ -58,7 +58,8 @@ public final class FormerObjects implements Converter {
     return place != null || part == 'l' || part == 'w';
   }
 
-  private static @Nullable Key placeOf(int part) {
+  /** Returns where a former part's rows lie now, or null if they do not simply move. */
+  public static @Nullable Key placeOf(int part) {
     return switch (part) {
       case 'S' -> Layout.SCHEMAS;
       case 'c' -> Layout.CELLS;

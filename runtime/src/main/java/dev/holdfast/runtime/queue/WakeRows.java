@@ -33,6 +33,11 @@ public final class WakeRows {
     } while (page.isFull());
   }
 
+  /** Returns the lanes of one object, of which only the tables may be read. */
+  public static List<Lane> lanesOf(ShardStore store, ObjectAddress object) {
+    return Books.read(new Stored(store, object), 0).lanes();
+  }
+
   /** Returns a time before which the object with this wake row fires no timer. */
   public static long timersDueMillis(byte[] row) {
     return new Books(null, new Decoder(row).number(), row).lane(Lane.Kind.TIMERS, "").dueMillis();

@@ -15,9 +15,11 @@ import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.release.Versions;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +70,12 @@ public final class AdminService implements Service {
   private record Route(String method, Pattern path, BiConsumer<Exchange, MatchResult> handler) {}
 
   /** The variable parts of a request. */
-  private record Asked(MatchResult path, byte[] body) {
+  private record Asked(MatchResult path, String target, byte[] body) {
+    Optional<String> parameter(String name) {
+      return new QueryStringDecoder(target)
+          .parameters().getOrDefault(name, List.of()).stream().findFirst();
+    }
+
     String name(int group) {
       return path.group(group);
     }
@@ -109,6 +116,10 @@ public final class AdminService implements Service {
     route("POST", "/finish-upgrade", (at, _) -> at.orders.finishUpgrade());
     route("GET", "/nodes", (at, _) -> at.inspector.nodes());
     route("GET", "/objects" + NAME + NAME, (at, it) -> at.inspector.object(it.name(1), it.name(2)));
+    route(
+        "GET",
+        "/objects" + NAME + NAME + "/state",
+        (at, it) -> at.inspector.state(it.name(1), it.name(2), it::parameter));
     route("GET", SHARD, (at, it) -> at.inspector.shard(it.number(1)));
     route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
@@ -228,7 +239,7 @@ public final class AdminService implements Service {
       exchange.respond(Problems.OVERLOADED);
       return;
     }
-    CompletableFuture.completedFuture(new Asked(path, exchange.body()))
+    CompletableFuture.completedFuture(new Asked(path, exchange.target(), exchange.body()))
         .thenCompose(asked -> task.begin(started, asked))
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(AdminService::answerOf, loop)
@@ -251,6 +262,7 @@ public final class AdminService implements Service {
       case NotNowException refusal -> Problems.of(503, "unavailable", refusal.why());
       case MalformedException bad ->
           Problems.badRequest("The body is malformed: " + bad.getMessage());
+      case IllegalArgumentException bad -> Problems.badRequest(String.valueOf(bad.getMessage()));
       case null, default -> {
         log.warn("Could not answer {}", exchange.target(), failure);
         yield NO_ANSWER;

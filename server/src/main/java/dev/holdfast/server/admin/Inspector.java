@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.ShardRecord;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.inspect.StateQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
@@ -15,6 +16,7 @@ import dev.holdfast.server.release.Rollout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Inspector {
   private static final int COORDINATOR_PATIENCE_MILLIS = 500;
   private static final int NAME_LENGTH_MAX = 4096;
+  private static final int PAGE_ENTRIES = 20;
+  private static final Response SILENT_OWNER =
+      Problems.of(503, "unavailable", "The object's owner did not answer in time. Try again.");
   private static final Response NO_OWNER =
       Problems.of(503, "unavailable", "The object's shard has no known owner yet.");
 
@@ -80,6 +85,25 @@ public final class Inspector {
 
   CompletableFuture<Response> object(String type, String id) {
     return withObject(type, id, object -> newestRecord(object).thenApply(Inspector::placement));
+  }
+
+  /** {@code parameters} gives those of the request's query. */
+  CompletableFuture<Response> state(
+      String type, String id, Function<String, Optional<String>> parameters) {
+    String name = parameters.apply("name").orElse("");
+    String after = parameters.apply("after").orElse(null);
+    int limit =
+        parameters
+            .apply("limit")
+            .map(it -> it.matches("[0-9]{1,9}") ? Integer.parseInt(it) : 0)
+            .orElse(PAGE_ENTRIES);
+    return withOwner(
+        type,
+        id,
+        (object, owner) ->
+            lookout
+                .state(owner, new StateQuery(object, name, after, limit))
+                .thenApply(view -> view.map(Inspector::ok).orElse(SILENT_OWNER)));
   }
 
   CompletableFuture<Response> shard(int number) {

@@ -7,11 +7,14 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.inspect.ObjectView;
+import dev.holdfast.runtime.inspect.StateQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +34,7 @@ public final class Lookout {
   private final Canvass<Parked> parked;
   private final Canvass<TroubledCalls> calls;
   private final OwnerOrders ownerOrders;
+  private final OwnerRequests stateQueries;
   private final long startedAtNanos = System.nanoTime();
 
   public Lookout(
@@ -53,12 +57,14 @@ public final class Lookout {
             new Canvass.Question<>(
                 CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
     ownerOrders = new OwnerOrders(reach, node);
+    stateQueries =
+        new OwnerRequests(reach, StateReader.PROTOCOL, new StateReader(loop, node.shards()));
   }
 
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
     return switch (protocol) {
-      case VITALS, PARKED, REMEDY, CALLS, OwnerOrders.PROTOCOL -> true;
+      case VITALS, PARKED, REMEDY, CALLS, OwnerOrders.PROTOCOL, StateReader.PROTOCOL -> true;
       default -> false;
     };
   }
@@ -69,6 +75,7 @@ public final class Lookout {
       case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
       case CALLS -> calls.onFrame(from, frame);
+      case StateReader.PROTOCOL -> stateQueries.onFrame(from, frame);
       case OwnerOrders.PROTOCOL -> ownerOrders.onFrame(from, frame);
       default -> {
         var in = new Decoder(frame);
@@ -104,6 +111,13 @@ public final class Lookout {
 
   CompletableFuture<TroubledCalls> calls() {
     return calls.take().thenApply(TroubledCalls::ofAll);
+  }
+
+  /** Empty if the owner did not answer in time. */
+  CompletableFuture<Optional<ObjectView>> state(NodeId owner, StateQuery query) {
+    return stateQueries
+        .ask(owner, query.write(new Encoder()))
+        .thenApply(rows -> rows.map(it -> ObjectView.of(query, it)));
   }
 
   OwnerOrders ownerOrders() {

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits on the loop by looking again and again, so that no path of a request knows of backups. */
-final class Polling {
+public final class Polling {
   private static final long PERIOD_NANOS = Duration.ofMillis(2).toNanos();
   private static final int LOOKS_MAX = 4000;
 
@@ -27,7 +27,8 @@ final class Polling {
   }
 
   /** Call it on the loop. It fails after some seconds, or as soon as {@code fenced} is true. */
-  static CompletableFuture<Void> until(Loop loop, BooleanSupplier fenced, BooleanSupplier done) {
+  public static CompletableFuture<Void> until(
+      Loop loop, BooleanSupplier fenced, BooleanSupplier done) {
     var outcome = new CompletableFuture<Void>();
     look(loop, fenced, done, LOOKS_MAX, outcome);
     return outcome;

@@ -7,6 +7,7 @@ import dev.holdfast.server.cli.operate.CheckAppCommand;
 import dev.holdfast.server.cli.operate.DeclareLostCommand;
 import dev.holdfast.server.cli.operate.DrainCommand;
 import dev.holdfast.server.cli.operate.ExpectCommand;
+import dev.holdfast.server.cli.operate.ExportCommand;
 import dev.holdfast.server.cli.operate.FinishUpgradeCommand;
 import dev.holdfast.server.cli.operate.InspectCommand;
 import dev.holdfast.server.cli.operate.ParkedCommand;
@@ -65,6 +66,7 @@ import picocli.CommandLine.TypeConversionException;
       AcceptLossCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ExportCommand.class,
       CheckAppCommand.class,
       FinishUpgradeCommand.class,
       VersionCommand.class

@@ -78,6 +78,9 @@ class OldBackupsIT {
           .isEmpty();
 
       expectState(cluster);
+      expectExport(
+          cluster.output("export", "box", "--backup=" + backup, "--app=" + folder.resolve("app")));
+      expectExport(cluster.output("export", "box"));
       expectKeptReplies(cluster);
       expectWorkToFinish(cluster);
       expectEachParcelOnce(cluster);
@@ -119,6 +122,17 @@ class OldBackupsIT {
     assertThat(read(cluster, "full").path("version").asLong()).isOne();
     assertThat(read(cluster, "reborn").path("version").asLong()).isEqualTo(3);
     assertThat(cluster.call("GET", "/boxes").body()).contains("full", "reborn", "ring4");
+  }
+
+  private static void expectExport(String lines) {
+    for (String box : List.of("full", "reborn")) {
+      String start = "{\"id\":\"" + box + "\",";
+      assertThat(lines.lines().filter(it -> it.startsWith(start)))
+          .containsExactly(
+              start + "\"cell\":\"gift\",\"value\":" + GIFT + "}",
+              start
+                  + "\"map\":\"shelf\",\"key\":\"café\",\"value\":{\"colour\":\"GREEN\",\"weight\":7}}");
+    }
   }
 
   /** Run anew, the first would give version 2, and the second would delete the box. */

@@ -7,6 +7,8 @@ import dev.holdfast.server.admin.ShardDetail;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -14,10 +16,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "inspect",
     description =
-        "Show an object's shard, or any shard: its owner, its epoch, and each copy's log.")
+        "Show an object's shard, or any shard: its owner, its epoch, and each copy's log. With"
+            + " --state, show what an object has stored.")
 public final class InspectCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE/ID|SHARD", description = "Such as show/demo, or 12.")
   String subject;
+
+  @ArgGroup(exclusive = false)
+  @Nullable StateOptions state;
 
   @Mixin AdminPort admin;
 
@@ -25,6 +31,10 @@ public final class InspectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (state != null) {
+      state.show(object(subject), admin, report);
+      return 0;
+    }
     boolean isShard = subject.matches("[0-9]{1,5}");
     int number =
         isShard

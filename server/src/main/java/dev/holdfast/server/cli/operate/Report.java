@@ -1,7 +1,5 @@
 package dev.holdfast.server.cli.operate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.holdfast.runtime.app.Json;
 import picocli.CommandLine.Option;
 
@@ -15,8 +13,23 @@ final class Report {
   @Option(names = "--json", description = "Print the result as JSON, and all else on stderr.")
   boolean json;
 
+  /** For a command whose stdout is all data. */
+  static Report toStderr() {
+    var report = new Report();
+    report.json = true;
+    return report;
+  }
+
   void result(Object value, String text) {
-    System.out.println(json ? new String(Json.write(value), UTF_8) : text.stripTrailing());
+    jsonResult(Json.write(value), text);
+  }
+
+  /** JSON goes out as UTF-8, whatever the locale. */
+  void jsonResult(byte[] value, String text) {
+    if (json) {
+      System.out.writeBytes(value);
+    }
+    System.out.println(json ? "" : text.stripTrailing());
   }
 
   /** A line on the way to the result. */

@@ -1,0 +1,49 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.OpenItem;
+import dev.holdfast.runtime.queue.Schedule;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Lists an object's calls of one kind for an operator. */
+public final class OpenCalls {
+  private OpenCalls() {}
+
+  /** Returns those that have failed and then the others, each oldest first. */
+  public static List<OpenItem> of(Lane lane, int limit) {
+    return Stream.of(Lane.Table.ASIDE, Lane.Table.READY)
+        .flatMap(table -> lane.table(table).scan(Index.START, limit).stream())
+        .limit(limit)
+        .map(row -> describe(lane, row))
+        .toList();
+  }
+
+  private static OpenItem describe(Lane lane, Index.Row row) {
+    StoredCall call = StoredCall.decode(row.value());
+    Schedule.Entry retry = new Schedule(lane).find(row.key());
+    var id =
+        new CallId(
+            LaneName.parse(lane.name()).destination(),
+            call.series(),
+            ItemNumber.read(new Decoder(row.key().bytes())));
+    String failure = Trouble.of(retry).lastFailure();
+    return new OpenItem(
+        id.toString(),
+        retry == null ? "open" : retry.isParked() ? "answer parked" : "failing",
+        call.madeAtMillis() == 0 ? null : Instant.ofEpochMilli(call.madeAtMillis()),
+        retry == null ? 0 : retry.failures(),
+        call.path()
+            + " under the key "
+            + call.idempotencyKey()
+            + (failure.isEmpty() ? "" : ": " + failure),
+        OpenItem.contentOf(call.content().json(), json -> Json.read(json, JsonNode.class)));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.codec.PlainValues;
+import dev.holdfast.runtime.codec.Schema;
+import dev.holdfast.runtime.forward.Envelope;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.OpenItem;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists, for an operator, the messages that an object has sent and their receivers have not
+ * accepted.
+ */
+public final class OpenMessages {
+  private OpenMessages() {}
+
+  /** Returns those that wait for another attempt, and then the others. */
+  public static List<OpenItem> of(ObjectAddress sender, Lane lane, int limit) {
+    return Stream.of(Lane.Table.ASIDE, Lane.Table.READY)
+        .flatMap(table ->
+            lane.table(table).scan(Index.START, limit).stream()
+                .map(row -> describe(Outgoing.decode(sender, ItemNumber.NONE, row.value()), table)))
+        .limit(limit)
+        .toList();
+  }
+
+  private static OpenItem describe(Envelope message, Lane.Table table) {
+    return new OpenItem(
+        message.receiver().toString(),
+        table == Lane.Table.ASIDE ? "waits for its receiver" : "open",
+        null,
+        0,
+        message.kind().name().toLowerCase(Locale.ROOT) + " " + message.handler(),
+        OpenItem.contentOf(valueOf(message), OpenMessages::decode));
+  }
+
+  /** See {@link Correspondence} for what else a payload holds. */
+  private static byte[] valueOf(Envelope message) {
+    if (message.kind() == Envelope.Kind.MESSAGE) {
+      return message.payload();
+    }
+    var in = new Decoder(message.payload());
+    if (message.kind() == Envelope.Kind.ANSWER) {
+      var _ = ItemNumber.decode(in);
+    }
+    in.skip(in.length());
+    return in.bytes();
+  }
+
+  private static @Nullable Object decode(byte[] value) {
+    var in = new Decoder(value);
+    return PlainValues.read(Schema.read(in), in);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.holdfast.server.admin;
+
+import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.inspect.StateQuery;
+import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.server.backup.Polling;
+import dev.holdfast.server.loop.Loop;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An owner's side of {@code inspect --state}. It reads the store on a worker, so it takes no turn
+ * of the object's, and works while that is stuck or suspended. Like any read it shows every write
+ * that was confirmed before it, and none that can still be lost.
+ */
+record StateReader(Loop loop, Shards shards) implements OwnerRequests.Handler {
+  static final byte PROTOCOL = (byte) 248;
+
+  private static final Logger log = LoggerFactory.getLogger(StateReader.class);
+
+  @Override
+  public void handle(Decoder request, Consumer<byte[]> answer) {
+    StateQuery query = StateQuery.decode(request);
+    shards.tenantOf(query.object()).ifPresent(shard -> read(shard.objects(), query, answer));
+  }
+
+  private void read(ObjectHost host, StateQuery query, Consumer<byte[]> answer) {
+    Tenure tenure = host.tenure();
+    long confirmed = tenure.durable();
+    // G3: an owner that has been deposed would miss its successor's writes.
+    long round = tenure.nextRound();
+    Polling.until(
+            loop,
+            host::isFenced,
+            () -> tenure.folded() >= confirmed && tenure.confirmedRound() >= round)
+        .thenRun(() ->
+            host.read(
+                store -> rowsOf(query, store),
+                rows -> rows.filter(_ -> !host.isFenced()).ifPresent(answer)));
+  }
+
+  /** An exception on a worker halts the node, which no operator's question may do. */
+  private static Optional<byte[]> rowsOf(StateQuery query, ShardStore store) {
+    try {
+      return Optional.of(query.read(store));
+    } catch (RuntimeException e) {
+      log.warn("Could not read {} for an operator", query.object(), e);
+      return Optional.empty();
+    }
+  }
+}
