@@ -43,9 +43,7 @@ public final class FormerObjects implements Converter {
     }
     if ((part == 'c' || part == 'm' || part == 't') && !object.equals(lastListed)) {
       lastListed = object;
-      if (into.get(Layout.listingOf(object)) == null) {
-        into.write(Layout.listingOf(object), NOTHING);
-      }
+      into.write(Layout.listingOf(object), NOTHING);
       if (into.get(object, Layout.LIFE) == null) {
         into.write(object, Layout.LIFE, Life.rowOf(0, 0, NOTHING));
       }

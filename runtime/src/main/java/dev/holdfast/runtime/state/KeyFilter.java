@@ -23,9 +23,10 @@ public final class KeyFilter {
 
   /** Notes a key, by its hash. */
   public void add(long hash) {
-    if (room-- == 0 && segments.size() < SEGMENTS_MAX) {
+    if (room == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
+    room--;
     long[] words = segments.getLast();
     words[wordOf(hash, words)] |= bitsOf(hash);
   }
@@ -55,7 +56,7 @@ public final class KeyFilter {
     int words =
         segments.isEmpty() ? FIRST_WORDS : Math.min(WORDS_MAX, segments.getLast().length * GROWTH);
     segments.add(new long[words]);
-    room = (long) words * KEYS_PER_WORD - 1;
+    room = (long) words * KEYS_PER_WORD;
     weightBytes += (long) words * Long.BYTES;
   }
 

@@ -16,6 +16,7 @@ final class TableFilter {
   private static final int MISSES_PER_PAGE = 64;
 
   private final KeyHash hash;
+  private final Key end;
   private volatile KeyFilter evicted = new KeyFilter();
   private int missesUntilPage;
 
@@ -31,7 +32,8 @@ final class TableFilter {
   /**
    * @param unread the least key that the store may have and the table lacks, or null for none
    */
-  TableFilter(KeyHash hash, @Nullable Key unread) {
+  TableFilter(KeyHash hash, @Nullable Key unread, Key end) {
+    this.end = end;
     this.hash = hash;
     this.unread = unread;
   }
@@ -50,14 +52,19 @@ final class TableFilter {
     return !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
   }
 
-  /** Counts a miss in the store, and has another page read if that has earned one. */
-  void onMiss(ObjectStore store, Key end, Executor workers) {
-    if (--missesUntilPage < 0 && !givenUp && !reading && unread != null) {
+  /** Counts a miss in the store. */
+  void onMiss() {
+    missesUntilPage = Math.max(0, missesUntilPage - 1);
+  }
+
+  /** Has another page read if that is earned. A handler's stack might overflow in the executor. */
+  void beforeTurn(ObjectStore store, Executor workers) {
+    if (missesUntilPage == 0 && !givenUp && !reading && unread != null) {
       Key from = unread;
       KeyFilter into = inherited;
       missesUntilPage = MISSES_PER_PAGE;
       reading = true;
-      workers.execute(() -> readPage(store, from, end, into));
+      workers.execute(() -> readPage(store, from, into));
     }
   }
 
@@ -72,7 +79,7 @@ final class TableFilter {
     return givenUp ? 0 : evicted.weightBytes() + inheritedBytes;
   }
 
-  private void readPage(ObjectStore store, Key from, Key end, KeyFilter into) {
+  private void readPage(ObjectStore store, Key from, KeyFilter into) {
     var page = new Rows(KEYS_PER_PAGE);
     try {
       store.scan(from, end, page::add);

@@ -47,8 +47,11 @@ final class Tables {
   /** Until the store has this range deletion, only a known range hides the rows that it deletes. */
   private long lastClear = Section.STORED;
 
-  /** While this is {@link #applied}, no row can be evicted, and none need be looked for. */
-  private long exhaustedAt;
+  private long lastWrite;
+
+  // A search that finds too few rows to evict has looked at them all, so the next waits for either.
+  private long retryAtApplied;
+  private long retryAtBytes;
 
   private Key evictedUpTo = Layout.END;
 
@@ -85,6 +88,9 @@ final class Tables {
     applied = Section.stampAfter(appliedSections);
     rowBytesMax = bytesMax;
     trim();
+    for (int i = 0; i < filters.size(); i++) {
+      filters.get(i).beforeTurn(store, workers);
+    }
     if (filterBytes() > FILTERS_BYTES_MAX) {
       Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
     }
@@ -151,6 +157,7 @@ final class Tables {
 
   /** Commits a write, as {@link Table#put} does. */
   long put(Key key, byte @Nullable [] value, long stamp) {
+    lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
     int full = Layout.isRequestKey(key) ? table.fullPageOf(key) : -1;
@@ -190,8 +197,11 @@ final class Tables {
   private byte @Nullable [] read(Table table, Key key) {
     byte[] stored = store.get(key);
     if (stored == null && ++table.misses >= MISSES_UNTIL_FILTER && Layout.isLabelled(key)) {
-      TableFilter filter = table.filter != null ? table.filter : addFilter(table, table.prefix);
-      filter.onMiss(store, table.end, workers);
+      if (table.filter == null) {
+        addFilter(table, table.prefix);
+      } else {
+        table.filter.onMiss();
+      }
     }
     if (stored != null || !Layout.isRequestKey(key)) {
       cache(table, key, stored);
@@ -222,14 +232,13 @@ final class Tables {
     long before = table.weightBytes();
     table.cache(key, value);
     rowBytes += table.weightBytes() - before;
-    exhaustedAt = Section.STORED;
   }
 
   private void trim() {
     if (lastClear >= applied) {
       return;
     }
-    if (rowBytes > rowBytesMax && exhaustedAt != applied) {
+    if (rowBytes > rowBytesMax && (applied >= retryAtApplied || rowBytes > retryAtBytes)) {
       evictFromLargest();
     }
     if (known.count() > INNER_RANGES_MAX + 2 * tables.length) {
@@ -251,7 +260,8 @@ final class Tables {
         }
       }
     }
-    exhaustedAt = applied;
+    retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
+    retryAtBytes = rowBytes + rowBytes / 8;
   }
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
@@ -263,7 +273,7 @@ final class Tables {
     List<Key> keys = table.evictable(page, applied, needsFilter || table.filter != null);
     if (!keys.isEmpty()) {
       if (needsFilter) {
-        var _ = addFilter(table, null);
+        addFilter(table, null);
       }
       if (table.filter != null) {
         keys.forEach(table.filter::add);
@@ -298,11 +308,10 @@ final class Tables {
     return index >= 0 && tables[index].prefix.isBelow(from) && to.isBelow(tables[index].end);
   }
 
-  private TableFilter addFilter(Table table, @Nullable Key unread) {
-    var filter = new TableFilter(hash, unread);
+  private void addFilter(Table table, @Nullable Key unread) {
+    var filter = new TableFilter(hash, unread, table.end);
     filters.add(filter);
     table.filter = filter;
-    return filter;
   }
 
   private Table tableOf(Key key) {
