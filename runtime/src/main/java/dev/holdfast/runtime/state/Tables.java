@@ -29,6 +29,9 @@ final class Tables {
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
 
+  /** A table with its two keys, but without its pages. */
+  private static final int TABLE_BYTES = 256;
+
   private final ObjectStore store;
   private final KeyHash hash;
   private final Executor workers;
@@ -183,7 +186,7 @@ final class Tables {
   }
 
   long weightBytes() {
-    return rowBytes + filterBytes();
+    return (long) TABLE_BYTES * tables.length + rowBytes + filterBytes();
   }
 
   private long filterBytes() {

@@ -126,6 +126,21 @@ class TablesTest {
   }
 
   @Test
+  void aTurnThatDrainsAQueueSeesWhatItPutsBackInFront() {
+    LongStream.range(0, 20_000).forEach(this::push);
+
+    turn(() -> {
+      for (long n = 0; n < 20_000; n++) {
+        Key first = state.scan(QUEUE, QUEUE.end(), 1).list().getFirst().getKey();
+        assertThat(first).isEqualTo(QUEUE.number(n));
+        state.write(first, null);
+      }
+      state.write(QUEUE.number(7), new byte[1]);
+      assertThat(state.scan(QUEUE, QUEUE.end(), 2).list()).hasSize(1);
+    });
+  }
+
+  @Test
   void aFewMissesDoNotScanAHugeMapButManyBuildItsFilter() {
     LongStream.range(0, 50_000).forEach(n -> push(2 * n));
     reload();
