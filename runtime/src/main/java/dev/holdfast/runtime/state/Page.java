@@ -68,7 +68,7 @@ final class Page {
   }
 
   long weightBytes() {
-    long words = slots.length + largeValues.length;
+    long words = (long) slots.length + largeValues.length;
     return OVERHEAD_BYTES + Long.BYTES * words + records.length + largeBytes;
   }
 
