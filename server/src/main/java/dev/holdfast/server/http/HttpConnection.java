@@ -226,13 +226,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Whether the client owes the rest of a request, the reading of an answer, or its goodbye. */
   boolean isStalled() {
-    return finished || !socket.isWritable() || (line.isEmpty() && chargedBytes() > 0);
+    return finished
+        || !socket.isWritable()
+        || (line.isEmpty() && (heldBytes > 0 || (chargedBytes() > 0 && !valve.isShut())));
   }
 
   /** Whether it may be closed for a newcomer. A client between two requests gets a moment. */
   boolean isIdle() {
     return !detached
-        && (line.isEmpty() || isStalled())
+        && ((line.isEmpty() && !valve.isShut()) || isStalled())
         && (answers == 0 || waitedNanos > HttpThread.TICK_NANOS);
   }
 
@@ -249,8 +251,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (valve.isShut()) {
       resettleIfAtRest(); // No flush follows when a slow client takes the last of an answer.
     }
-    boolean owesUs = isStalled() || (line.isEmpty() && reader.isMidRequest());
-    if (!owesUs && !line.isEmpty()) {
+    boolean waitsForUs = !line.isEmpty() || valve.isShut();
+    boolean owesUs = isStalled() || (!waitsForUs && reader.isMidRequest());
+    if (!owesUs && waitsForUs) {
       return;
     }
     waitedNanos += elapsedNanos;

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Decides whether the node's loop has room for clients' connections. A request that is read there
  * changes threads twice less, so they stay until the loop is full. The loop reports to it, and any
- * thread may ask.
+ * thread may ask whether it is full.
  */
 final class LoopRoom implements LoadGauge {
   /** Whatever clients send, a burst reads no more of it after this long. */
@@ -21,6 +21,11 @@ final class LoopRoom implements LoadGauge {
   private volatile boolean full;
   private long changedAtNanos;
 
+  /** A loop that is starved of its core uses little of it, but runs out of time again and again. */
+  private int lateReports;
+
+  private boolean ranOutOfTime;
+
   /** Doubles whenever the loop is full again at once, so that connections seldom move in vain. */
   private long awayNanos;
 
@@ -34,11 +39,14 @@ final class LoopRoom implements LoadGauge {
 
   @Override
   public boolean hasTimeToRead(long burstNanos) {
+    ranOutOfTime |= burstNanos >= READING_NANOS_MAX;
     return !full && burstNanos < READING_NANOS_MAX;
   }
 
   @Override
   public void report(Load load, long nowNanos) {
+    lateReports = ranOutOfTime ? lateReports + 1 : 0;
+    ranOutOfTime = false;
     long sinceChangeNanos = nowNanos - changedAtNanos;
     if (full && sinceChangeNanos >= awayNanos) {
       full = false;
@@ -51,8 +59,9 @@ final class LoopRoom implements LoadGauge {
     }
   }
 
-  private static boolean fills(Load load) {
+  private boolean fills(Load load) {
     return load.outOfMemory()
+        || lateReports >= 2
         || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * FULL_BURST_NANOS);
   }
 }

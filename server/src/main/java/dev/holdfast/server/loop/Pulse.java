@@ -13,6 +13,7 @@ public final class Pulse {
   private final long quickNanos;
   private final List<Taker> takers = new ArrayList<>();
   private boolean resting;
+  private long dueAtNanos;
 
   /** How many have been set. Only the latest counts: the others were cut short. */
   private long timers;
@@ -25,7 +26,7 @@ public final class Pulse {
   public Pulse(Loop loop, long quickNanos) {
     this.loop = loop;
     this.quickNanos = quickNanos;
-    loop.afterEachBurst(this::quickenIfNeeded);
+    loop.afterEachBurst(this::afterBurst);
   }
 
   /** Runs {@code tick} again and again, with pauses of no more than {@code pauseNanos} allows. */
@@ -36,23 +37,33 @@ public final class Pulse {
     });
   }
 
-  private void quickenIfNeeded() {
-    if (resting && pauseNanos() == quickNanos) {
+  /**
+   * A timer's task joins the end of the loop's queue, and heartbeats must not wait for all that.
+   */
+  private void afterBurst() {
+    if (timers > 0 && System.nanoTime() - dueAtNanos >= quickNanos) {
+      tick();
+    } else if (resting && pauseNanos() == quickNanos) {
       tickAfter(quickNanos);
     }
   }
 
   private void tickAfter(long nanos) {
     resting = nanos > quickNanos;
+    dueAtNanos = System.nanoTime() + nanos;
     long timer = ++timers;
     loop.after(
         nanos,
         () -> {
           if (timer == timers) {
-            takers.forEach(taker -> taker.tick().run());
-            tickAfter(pauseNanos());
+            tick();
           }
         });
+  }
+
+  private void tick() {
+    takers.forEach(taker -> taker.tick().run());
+    tickAfter(pauseNanos());
   }
 
   private long pauseNanos() {

@@ -29,6 +29,16 @@ class LoopRoomTest {
     assertThat(reportsUntilRoom()).isEqualTo(25);
   }
 
+  @Test
+  void aLoopThatKeepsRunningOutOfTimeIsFullHoweverLittleOfACoreItGets() {
+    var starved = new Load(REPORT_NANOS / 10, REPORT_NANOS, 1, false);
+
+    assertThat(room.hasTimeToRead(REPORT_NANOS)).isFalse();
+    assertThat(isFullAfter(starved)).isFalse();
+    assertThat(room.hasTimeToRead(REPORT_NANOS)).isFalse();
+    assertThat(isFullAfter(starved)).isTrue();
+  }
+
   private int reportsUntilRoom() {
     int reports = 0;
     for (Load load = LONG_BURSTS; isFullAfter(load); load = SHORT_BURSTS) {

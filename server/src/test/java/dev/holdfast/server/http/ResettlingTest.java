@@ -7,7 +7,9 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,6 +42,67 @@ class ResettlingTest {
               new Crew(3, System.nanoTime()),
               _ -> threads.get(ThreadLocalRandom.current().nextInt(3))));
     }
+    InetSocketAddress address = listen();
+    Callable<Integer> client = () -> countMoves(address);
+
+    int moves = 0;
+    try (var clients = Executors.newCachedThreadPool()) {
+      for (Future<Integer> each : clients.invokeAll(Collections.nCopies(CLIENTS, client))) {
+        moves += each.get();
+      }
+    }
+
+    assertThat(moves).isGreaterThan(CLIENTS);
+  }
+
+  @Test
+  void aRequestForWhichTheServerHasNoTimeIsNotHeldAgainstItsClient() throws Exception {
+    var limits =
+        new HttpLimits(
+            new SocketBudget(99),
+            1024,
+            1024,
+            4,
+            1 << 20,
+            Duration.ofMillis(1),
+            Duration.ofHours(1));
+    var hasTime = new AtomicBoolean();
+    var gauge =
+        new LoadGauge() {
+          @Override
+          public void report(Load load, long nowNanos) {}
+
+          @Override
+          public boolean hasTimeToRead(long burstNanos) {
+            return hasTime.get();
+          }
+        };
+    for (int i = 0; i < 2; i++) {
+      threads.add(
+          new HttpThread(
+              new Loop("test-http"),
+              limits,
+              new MemoryBudget(1 << 20),
+              loop -> exchange -> echo(loop, exchange),
+              gauge,
+              _ -> threads.get(hasTime.get() ? 1 : 0)));
+    }
+
+    try (var client = new RawClient(listen())) {
+      client.get("/held");
+      Thread.sleep(Duration.ofNanos(3 * HttpThread.TICK_NANOS));
+      hasTime.set(true);
+
+      assertThat(client.read().body()).startsWith("/held");
+    }
+  }
+
+  @AfterEach
+  void closeThreads() {
+    threads.forEach(thread -> thread.loop().close());
+  }
+
+  private InetSocketAddress listen() throws IOException {
     HttpThread first = threads.getFirst();
     Channel listener =
         Transport.listen(
@@ -47,18 +112,7 @@ class ResettlingTest {
               first.loop().eventLoop().register(channel);
               first.adopt(channel, 0);
             });
-    Callable<Integer> client = () -> countMoves((InetSocketAddress) listener.localAddress());
-
-    int moves = 0;
-    try (var clients = Executors.newCachedThreadPool()) {
-      for (Future<Integer> each : clients.invokeAll(Collections.nCopies(CLIENTS, client))) {
-        moves += each.get();
-      }
-    } finally {
-      threads.forEach(thread -> thread.loop().close());
-    }
-
-    assertThat(moves).isGreaterThan(CLIENTS);
+    return (InetSocketAddress) listener.localAddress();
   }
 
   /** Its last request comes with the end of its stream. */

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +27,24 @@ class LoopTest {
           () -> loop.execute(++flushes[0] < 100 ? () -> {} : () -> done.complete(null)));
 
       done.get();
+    }
+  }
+
+  @Test
+  void ticksDoNotWaitForALongQueueOfTasks() {
+    try (var loop = new Loop("test-loop")) {
+      var ticks = new AtomicInteger();
+      new Pulse(loop, 1_000_000).add(ticks::incrementAndGet, () -> 0);
+      var allPosted = new CompletableFuture<Void>();
+      loop.execute(allPosted::join);
+      for (int i = 0; i < 400; i++) {
+        loop.execute(() ->
+            new CompletableFuture<>().completeOnTimeout(true, 1, TimeUnit.MILLISECONDS).join());
+      }
+      CompletableFuture<Integer> ticksByTheEnd = loop.ask(ticks::get);
+      allPosted.complete(null);
+
+      assertThat(ticksByTheEnd.join()).isGreaterThan(4);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkersTest {
+  private final Semaphore ends = new Semaphore(0);
+  private volatile Thread ranOn = Thread.currentThread();
+  private volatile boolean blocks;
   private volatile long lingerNanos;
   private volatile boolean onLoop = true;
   private final Workers workers =
@@ -183,6 +187,56 @@ class WorkersTest {
           workers.flush();
           return ran.getCount() == 0;
         });
+  }
+
+  @Test
+  void aHotTaskKeepsOneThreadToItselfUntilItCools() {
+    Runnable hotTask = heatUp();
+    Thread home = ranOn;
+
+    for (int i = 0; i < 20; i++) {
+      runToItsEnd(hotTask);
+      assertThat(ranOn).isSameAs(home);
+      assertThat(CompletableFuture.supplyAsync(Thread::currentThread, this::start).join())
+          .isNotSameAs(home);
+    }
+
+    await().until(workers::isIdle);
+    runToItsEnd(hotTask);
+  }
+
+  @Test
+  void aHotTaskThatBlocksIsFoundStuckLikeAnyOther() {
+    Runnable hotTask = heatUp();
+    blocks = true;
+    start(hotTask);
+
+    await()
+        .until(() -> {
+          workers.inspect();
+          return workers.stuck() == 1;
+        });
+  }
+
+  private Runnable heatUp() {
+    Runnable task =
+        () -> {
+          new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.MILLISECONDS).join();
+          if (blocks) {
+            testIsOver.join();
+          }
+          ranOn = Thread.currentThread();
+          ends.release();
+        };
+    for (int i = 0; i < 30; i++) {
+      runToItsEnd(task);
+    }
+    return task;
+  }
+
+  private void runToItsEnd(Runnable task) {
+    start(task);
+    ends.acquireUninterruptibly();
   }
 
   private void start(Runnable task) {
