@@ -1,6 +1,7 @@
 package dev.holdfast.server.cli;
 
 import dev.holdfast.server.admin.Schemas;
+import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.coordinator.Founding;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.coordinator.ensemble.EnsembleMember;
@@ -29,12 +30,16 @@ final class DevCluster implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("dev").factory());
 
+  private final Future<ClusterSettings> founded;
+
+  /** Begins to start the coordinator, which takes about as long as loading the nodes' libraries. */
   DevCluster(ClusterFolder folder, Shape shape) {
     this.folder = folder;
     this.shape = shape;
+    founded = threads.submit(this::startCoordinator);
   }
 
-  void startCoordinator() throws IOException, InterruptedException {
+  private ClusterSettings startCoordinator() throws IOException, InterruptedException {
     var member =
         new EnsembleMember(
             new MemberConfig(
@@ -55,7 +60,7 @@ final class DevCluster implements AutoCloseable {
       }
       Thread.sleep(10);
     }
-    Founding.initialise(servers(), Security.OFF, shape.newSettings());
+    return Founding.initialise(servers(), Security.OFF, shape.newSettings());
   }
 
   /**
@@ -76,6 +81,7 @@ final class DevCluster implements AutoCloseable {
     var starts = new ArrayList<Future<NodeServer>>();
     for (int number = 1; number <= shape.nodes(); number++) {
       NodeConfig config = configOf(number, jar, settings);
+      var _ = resultOf(founded);
       starts.add(threads.submit(() -> NodeServer.start(config)));
     }
     for (Future<NodeServer> start : starts) {

@@ -45,14 +45,14 @@ final class DevCommand implements Callable<Integer> {
     var shape = new Shape(NODES, NODES, NODES, 1, 1, basePort, "");
     shape.check();
     Ports.checkFreeOnLoopback(basePort, shape.portCount());
-    try (var folder = new ClusterFolder(dir);
-        var cluster = new DevCluster(folder, shape)) {
+    try (var folder = new ClusterFolder(dir)) {
       if (folder.savedShape() == null) {
         folder.save(shape);
       }
-      cluster.startCoordinator();
-      for (String built = stamp(); ; built = awaitBuildAfter(built)) {
-        deploy(cluster);
+      try (var cluster = new DevCluster(folder, shape)) {
+        for (String built = stamp(); ; built = awaitBuildAfter(built)) {
+          deploy(cluster);
+        }
       }
     }
   }
