@@ -117,6 +117,14 @@ final class Engine implements Clock, Network {
     }
   }
 
+  void setProviderDown(boolean down) {
+ provider.setDown(down);
+ }
+
+ boolean hasOpenCalls() {
+ return shards.stats().pendingCalls() > 0;
+ }
+
   long allocatedBytes() {
     return worker.allocatedBytes() + loop.allocatedBytes() + calls.allocatedBytes();
   }

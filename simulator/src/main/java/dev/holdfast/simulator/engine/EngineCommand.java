@@ -31,9 +31,10 @@ public final class EngineCommand implements Runnable {
       paramLabel = "WORKLOAD",
       description = {
         "hot: one show. tickets: the same, and 60%% of the holds send a ticket to a new account."
-            + " cold: each hold loads a show. All three by default."
+            + " cold: each hold loads a show. outage: as hot, with the provider down until the last"
+ + " hold. takeover: the same, and a new owner sends the charges. The first three by default."
       })
-  private List<Workload> workloads = List.of(Workload.values());
+  private List<Workload> workloads = List.of(Workload.HOT, Workload.TICKETS, Workload.COLD);
 
   @Option(names = "--holds", paramLabel = "N", description = "Holds in each round (50000).")
   private int holds = 50_000;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 
 /** Sells seats on a fresh engine at 20,000 holds a second of its time, and checks the outcome. */
 final class Round {
@@ -55,22 +56,35 @@ final class Round {
 
     var engine = new Engine(LARKFIELD, store, 2);
     long readsBefore = store.reads();
+    engine.setProviderDown(workload == Workload.OUTAGE || workload == Workload.TAKEOVER);
     send(engine, holds, n -> hold(n, seats), 201, "\"hold\"");
-    double each = 1.0 / holds;
+    var owners = new ArrayList<>(List.of(engine));
+    if (workload == Workload.TAKEOVER) {
+      engine = new Engine(LARKFIELD, store, 3);
+      owners.add(engine);
+    }
+    engine.setProviderDown(false);
+    do {
+      step(engine, List.of(), 0, "");
+    } while (engine.hasOpenCalls());
     var cost =
         new Cost(
-            each * engine.worker.nanos() / 1000,
-            each * engine.loop.nanos() / 1000,
-            each * engine.calls.nanos() / 1000,
-            each * engine.allocatedBytes(),
-            each * engine.log.loggedBytes(),
-            each * engine.log.entries(),
-            each * (store.reads() - readsBefore));
+            each(owners, it -> it.worker.nanos()) / 1000,
+            each(owners, it -> it.loop.nanos()) / 1000,
+            each(owners, it -> it.calls.nanos()) / 1000,
+            each(owners, Engine::allocatedBytes),
+            each(owners, it -> it.log.loggedBytes()),
+            each(owners, it -> it.log.entries()),
+            (double) (store.reads() - readsBefore) / holds);
 
     String sold = "\"sold\":" + SEATS_PER_HOLD * holds / shows + ",";
     send(engine, shows, n -> request("GET", show(n), ""), 200, sold);
     send(engine, accounts, n -> request("GET", "/accounts/a" + n, ""), 200, "paidAt");
     return cost;
+  }
+
+  private double each(List<Engine> owners, ToDoubleFunction<Engine> figure) {
+    return owners.stream().mapToDouble(figure).sum() / holds;
   }
 
   private void send(

@@ -9,7 +9,11 @@ enum Workload {
    */
   TICKETS(0.6),
   /** Each is on a show of its own, which is not loaded. */
-  COLD(0);
+  COLD(0),
+  /** As {@link #HOT}, but the provider is down until the last hold has been made. */
+  OUTAGE(0),
+  /** As {@link #OUTAGE}, and a new owner then has to send all the charges. */
+  TAKEOVER(0);
 
   final double ticketsPerHold;
 
