@@ -89,7 +89,7 @@ Keeping them needs no instance, no check of the jar and no leave from quarantine
 An object has a **lane** for its timers, one for its messages and one for each kind of call. A lane is a few tables, each with an exact count and a floor in the wake row. So an empty table is never read.
 
 **An outbox** is a lane's queue by number. A number is the tenure's ordinal and a count that the shard's objects share. A call's idempotency key is that count and a random series, drawn for each tenure and stored with the call.
-The turn that adds an item also hands it over with its batch, if the lane's *outlet* has room and nothing older waits. Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing.
+The turn that adds an item also hands it over with its batch, if the lane's *outlet* has room and, for a message, nothing older waits. Otherwise a cursor reads it later. The activation keeps what it has handed over, so an outcome reads nothing.
 An item that fails is moved to a table of those that are *set aside*, so a stuck item holds back no cursor.
 
 **The schedule** has a lane's named entries in order of their time. An entry is a row by name and a row in the table of its state: *waiting*, *blocked* or *parked*.
@@ -104,7 +104,7 @@ An author's timer is an entry. **So is every retry:** an item that fails leaves 
 - **E6.** Handing over a retry changes no row. The activation notes it as *taken*, and reading skips those.
 - **E7.** If a retry is further off than the longest back-off, a clock has been set back, and all the lane's retries are due now. So they are with each new owner, whose jar may be another.
 
-New items and retries take turns at an outlet's room. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a record in the shard's head, so the next owner carries it on.
+New calls have a share of an outlet's room, and so has the backlog, in which unsent calls and retries take turns. A call that blocks a timer goes ahead. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a record in the shard's head, so the next owner carries it on.
 
 **Messages.** Each attempt names its predecessor: the one before it in its receiver's *flight*. A message that fails, or finds that flight full, is set aside, and so are later ones until the receiver has caught up.
 The receiver's side is as before: a mark for each sender. [Their own entry](messages-in-their-senders-queue.md) has the rest.

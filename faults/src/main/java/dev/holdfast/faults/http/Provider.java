@@ -14,6 +14,8 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -38,6 +40,9 @@ public final class Provider implements AutoCloseable {
   /** An answer, and how long it takes. {@link Answer#SILENCE} closes the connection instead. */
   public record Verdict(int status, String body, long delayMillis) {
     public static final Verdict FAILURE = new Verdict(500, "{}", 0);
+
+    /** As a status: a 200 whose response has its whole body, and then never ends. */
+    public static final int UNENDING = -200;
 
     /** Returns the 200 that suits the path: a refund cannot be declined. */
     public static Verdict of(String path, boolean approved, long delayMillis) {
@@ -150,6 +155,13 @@ public final class Provider implements AutoCloseable {
     private static void answer(ChannelHandlerContext context, Verdict verdict) {
       if (verdict.status() == Answer.SILENCE) {
         context.close();
+        return;
+      }
+      if (verdict.status() == Verdict.UNENDING) {
+        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers().set("Transfer-Encoding", "chunked");
+        context.write(head);
+        context.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(verdict.body(), UTF_8)));
         return;
       }
       var response =

@@ -115,6 +115,18 @@ class PaymentsIT {
   }
 
   @Test
+  void aHoldDoesNotExpireWhileItsApprovalHasComeAndItsResponseHasNotEnded() {
+    String show = SITE.newShow(10, 2000);
+    var isFirst = new AtomicBoolean(true);
+    SITE.provider.setPolicy((path, body) ->
+        body.contains('"' + show + '"') && isFirst.getAndSet(false)
+            ? new Verdict(Verdict.UNENDING, "{\"status\":\"approved\"}", 0)
+            : Verdict.of(path, true, 0));
+
+    awaitState(node, show, SITE.hold(node, show, "patient", 1), "paid");
+  }
+
+  @Test
   void aNewOwnerKeepsTheHoldThatItInheritsUntilItsVerdictAndExpiresItsOwnOnTime() {
     String show = SITE.newShow(10, 4000);
     Placement placement = SITE.placement(show);

@@ -78,7 +78,7 @@ final class CallLane implements Runner, Guarded {
       return (Chore) _ -> urgent.sendDue(turn.wallMillis(), this::sendAhead);
     }
     boolean hasRetry = outbox.hasDueRetry(nowMillis);
-    if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForPage()) {
+    if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForBacklog(true)) {
       return null;
     }
     boolean retries = hasRetry && (retriesGoNext || !outbox.hasReady());
@@ -149,7 +149,8 @@ final class CallLane implements Runner, Guarded {
       throw new IllegalArgumentException("a call may take at most " + BYTES_MAX + " bytes");
     }
     turn.state().beginChange();
-    outbox.add(new PendingCall(caller, number, stored, null, false), stored.encode());
+    // After an outage, a new hold would expire long before the backlog had been sent.
+    outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
     lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
     doubts.onMade();
     turn.state().endChange();
@@ -294,7 +295,9 @@ final class CallLane implements Runner, Guarded {
   }
 
   private void sendReady() {
-    outbox.sendReady((number, value) -> handOver(readyCall(number, value)));
+    outbox.sendReadyWhile(
+        () -> outbox.hasRoomForBacklog(false),
+        (number, value) -> handOver(readyCall(number, value)));
   }
 
   private void sendRetries() {
@@ -302,7 +305,7 @@ final class CallLane implements Runner, Guarded {
         outbox.backoff().dueBy(turn.wallMillis()),
         Outbox.PAGE_ROWS,
         entry -> {
-          boolean fits = outbox.hasRoom();
+          boolean fits = outbox.hasRoomForBacklog(false);
           if (fits) {
             handOver(callOf(entry));
           }
@@ -328,8 +331,7 @@ final class CallLane implements Runner, Guarded {
   }
 
   private PendingCall readyCall(ItemNumber number, byte[] value) {
-    return new PendingCall(
-        caller, number, StoredCall.decode(value), null, doubts.isInherited(number));
+    return new PendingCall(caller, number, StoredCall.decode(value), null, true);
   }
 
   private PendingCall callOf(Schedule.Entry entry) {

@@ -50,7 +50,7 @@ final class Doubts {
     return cause == null ? null : new Decoder(cause).choice(Doubt.values());
   }
 
-  boolean isInherited(ItemNumber number) {
+  private boolean isInherited(ItemNumber number) {
     return !number.isAfter(inheritedThrough);
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>New calls and repeats take turns. In one queue, thousands of calls that keep failing would
  * hold up for minutes a new call that the service would answer, and whose answer would lift the
- * limit. An earlier owner's calls may have failed before, so they are repeats too.
+ * limit. Calls that have waited on disk count as repeats too.
  */
 final class KindQueues {
   /** After this many failures with no answer between, the kind is taken to be down. */

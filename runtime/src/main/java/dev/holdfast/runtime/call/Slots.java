@@ -35,7 +35,7 @@ final class Slots {
 
   void add(PendingCall call, long nowNanos) {
     KindQueues kind = kindOf(call, nowNanos);
-    (call.isRepeat() ? kind.repeats : kind.newCalls).add(call);
+    (call.isBacklog() ? kind.repeats : kind.newCalls).add(call);
   }
 
   void addAhead(PendingCall call, long nowNanos) {

@@ -8,8 +8,6 @@ import dev.holdfast.runtime.state.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ public final class Index {
 
   private final Books books;
   private final Key prefix;
-  private final NavigableSet<Key> taken = new TreeSet<>();
+  private final TakenKeys taken = new TakenKeys();
   private long size;
 
   /** Every row below this is taken. It means nothing while all rows are. */
@@ -168,7 +166,9 @@ public final class Index {
   }
 
   void clear() {
-    List.copyOf(taken).forEach(this::forget);
+    while (!taken.isEmpty()) {
+      forget(taken.first());
+    }
     resize(0, START);
     books.storage().deleteAll(prefix);
   }

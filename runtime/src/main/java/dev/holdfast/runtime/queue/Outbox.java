@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ public final class Outbox<T extends Outbox.Item> {
 
     /** Returns whether its row is among those that are set aside. It must never change. */
     boolean isAside();
+
+    /** Returns whether it was read back, and new items may pass it. It must never change. */
+    default boolean isBacklog() {
+      return false;
+    }
   }
 
   private final ObjectQueues queues;
@@ -51,7 +57,10 @@ public final class Outbox<T extends Outbox.Item> {
   private final Backoff backoff;
   private final Map<ItemNumber, T> handedOver = new HashMap<>();
 
-  /** What this turn has added. */
+  /** The weight of the {@linkplain Item#isBacklog backlog} that is handed over. */
+  private long backlogBytes;
+
+  /** What this turn has added, and may hand over itself. */
   private final List<T> added = new ArrayList<>();
 
   /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
@@ -76,15 +85,23 @@ public final class Outbox<T extends Outbox.Item> {
     return backoff;
   }
 
-  /** Adds a ready item, whose number is {@linkplain ObjectQueues#nextNumber new}. */
+  /**
+   * Adds a ready item, whose number is {@linkplain ObjectQueues#nextNumber new}, behind all others.
+   */
   public void add(T item, byte[] value) {
+    if (added.isEmpty() && ready.hasUntaken()) {
+      ready.add(item.number().toKey(), value);
+    } else {
+      addAhead(item, value);
+    }
+  }
+
+  /** As {@link #add}, for an item that need not wait for older ones. */
+  public void addAhead(T item, byte[] value) {
     if (added.isEmpty()) {
       books.onUndo(added::clear);
     }
-    // One that has older ones ahead of it will be read back in its turn.
-    if (!added.isEmpty() || !ready.hasUntaken()) {
-      added.add(item);
-    }
+    added.add(item);
     ready.add(item.number().toKey(), value);
   }
 
@@ -95,7 +112,9 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** As {@link #sendAdded}, but only up to the first item that may not go. */
   public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender) {
-    for (int i = 0; i < added.size() && hasRoom() && mayGo.test(added.get(i)); i++) {
+    for (int i = 0;
+        i < added.size() && link.hasRoom(-backlogBytes) && mayGo.test(added.get(i));
+        i++) {
       sender.accept(added.get(i));
     }
     added.clear();
@@ -106,10 +125,15 @@ public final class Outbox<T extends Outbox.Item> {
    * over, set aside or remove each, and may put none back.
    */
   public void sendReady(BiConsumer<ItemNumber, byte[]> sender) {
+    sendReadyWhile(this::hasRoom, sender);
+  }
+
+  /** As {@link #sendReady}, by another measure of room. */
+  public void sendReadyWhile(BooleanSupplier hasRoom, BiConsumer<ItemNumber, byte[]> sender) {
     ready.read(
         PAGE_ROWS,
         row -> {
-          boolean fits = hasRoom();
+          boolean fits = hasRoom.getAsBoolean();
           if (fits) {
             sender.accept(ItemNumber.read(new Decoder(row.key().bytes())), row.value());
           }
@@ -149,7 +173,15 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** Returns whether the outlet has so much room that it is worth reading rows. */
   public boolean hasRoomForPage() {
-    return link.hasRoom(Math.min(link.share.heldBytes() / SLACK_PART, SLACK_BYTES_MAX));
+    return link.hasRoom(slackOf(link.share.heldBytes()));
+  }
+
+  /**
+   * Returns whether there is room for more of the backlog, or for a page of it. It has a share of
+   * its own, so that it and the new items cannot starve each other.
+   */
+  public boolean hasRoomForBacklog(boolean page) {
+    return link.hasRoom(backlogBytes - link.share.heldBytes() + (page ? slackOf(backlogBytes) : 0));
   }
 
   /** Sends an item through the gate to the outlet, whether that has room or not. */
@@ -206,10 +238,16 @@ public final class Outbox<T extends Outbox.Item> {
   private void hold(T item) {
     handedOver.put(item.number(), item);
     link.share.add(item.weightBytes());
+    backlogBytes += item.isBacklog() ? item.weightBytes() : 0;
   }
 
   private void release(T item) {
     handedOver.remove(item.number());
     link.share.add(-item.weightBytes());
+    backlogBytes -= item.isBacklog() ? item.weightBytes() : 0;
+  }
+
+  private static long slackOf(long heldBytes) {
+    return Math.min(heldBytes / SLACK_PART, SLACK_BYTES_MAX);
   }
 }

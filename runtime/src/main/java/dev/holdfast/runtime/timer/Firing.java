@@ -20,6 +20,7 @@ record Firing(Schedule.Entry timer, ShardTimers shard) implements Event {
         (lane, current) -> {
           // The clock may just have been set back, or the object resumed.
           if (current.dueMillis() <= turn.wallMillis() && !lane.isHeld()) {
+            shard.countDue();
             lane.fireOrBlock(current);
           }
         });

@@ -7,11 +7,13 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +145,47 @@ class CallsTest {
   }
 
   @Test
+  void aNewCallDoesNotWaitForItsObjectsBacklogAndManyNewOnesDoNotStarveThat() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE.withRatePerSecond(100));
+    rig.service = call -> call.answer(200, "ok");
+    call("x", 1000);
+    rig.passMillis(1000);
+
+    rig.turn("x", thing -> thing.calls.post("/", "new"));
+    rig.passMillis(50);
+    assertThat(rig.diary("x")).contains("new=ok");
+
+    for (int millis = 0; millis < 19_000; millis += 10) {
+      call("x", 2);
+      rig.passMillis(10);
+    }
+    assertThat(rig.diary("x")).contains("999=ok");
+  }
+
+  @Test
+  void aCallAndItsTimeOutReadNothingOnceTheirObjectIsWarm() {
+    Consumer<Thing> hold =
+        it -> {
+          String name = "t" + it.count.next();
+          it.timers.set(name, Duration.ofMinutes(1), List.of(it.calls.start("/", name)));
+        };
+    rig.turn("x", hold);
+
+    for (int i = 0; i < 1000; i++) {
+      if (i == 10) {
+        rig.store.scannedFrom.clear();
+        rig.store.gets = 0;
+      }
+      rig.turn("x", hold);
+      Rig.Call oldest = rig.calls.removeFirst();
+      oldest.answer(200, "ok");
+      rig.turn("x", it -> it.timers.cancel(oldest.request()));
+    }
+
+    assertThat(rig.store.gets + rig.store.scannedFrom.size()).isZero();
+  }
+
+  @Test
   void aRetryDoesNotWaitBehindThousandsOfNewCalls() {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(100));
     rig.turn("y", thing -> thing.calls.post("/", "again"));
@@ -186,13 +229,13 @@ class CallsTest {
 
   @Test
   void onceANodesWindowsAreFullFurtherCallsWaitOnDiskAndAreAllSentLater() {
-    // One object's calls of one kind may take a third of it.
+    // One object's calls of one kind may take nearly half of it.
     rig =
         new Rig(
             Limits.DEFAULTS.withMemory(4 << 20, 4 << 20, 640 << 10, 0),
             Rig.SERVICE.withConcurrency(5000));
     call("x", 2500);
-    assertThat(rig.calls).hasSizeBetween(500, (640 << 10) / 3 / 256);
+    assertThat(rig.calls).hasSizeBetween(1000, (640 << 10) / 2 / 256);
 
     rig.service = call -> call.answer(200, "ok");
     List.copyOf(rig.calls).forEach(rig.service);

@@ -9,7 +9,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A payment provider that approves each charge a tenth of a second after it is sent, unless it is down. */
+/**
+ * A payment provider that approves each charge a tenth of a second after it is sent, unless it is
+ * down.
+ */
 final class Approver implements CallTransport {
   private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final Answered APPROVED =
@@ -41,8 +44,8 @@ final class Approver implements CallTransport {
   }
 
   void setDown(boolean down) {
- isDown = down;
- }
+    isDown = down;
+  }
 
   boolean hasWork() {
     return !tasks.isEmpty() || (!open.isEmpty() && open.element().dueAtNanos <= clock.nanos());

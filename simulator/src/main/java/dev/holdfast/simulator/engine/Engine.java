@@ -118,12 +118,12 @@ final class Engine implements Clock, Network {
   }
 
   void setProviderDown(boolean down) {
- provider.setDown(down);
- }
+    provider.setDown(down);
+  }
 
- boolean hasOpenCalls() {
- return shards.stats().pendingCalls() > 0;
- }
+  boolean hasOpenCalls() {
+    return shards.stats().pendingCalls() > 0;
+  }
 
   long allocatedBytes() {
     return worker.allocatedBytes() + loop.allocatedBytes() + calls.allocatedBytes();

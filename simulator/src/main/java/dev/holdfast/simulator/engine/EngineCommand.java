@@ -32,7 +32,8 @@ public final class EngineCommand implements Runnable {
       description = {
         "hot: one show. tickets: the same, and 60%% of the holds send a ticket to a new account."
             + " cold: each hold loads a show. outage: as hot, with the provider down until the last"
- + " hold. takeover: the same, and a new owner sends the charges. The first three by default."
+            + " hold. takeover: the same, and a new owner sends the charges. The first three by"
+            + " default."
       })
   private List<Workload> workloads = List.of(Workload.HOT, Workload.TICKETS, Workload.COLD);
 
