@@ -101,7 +101,7 @@ An author's timer is an entry. **So is every retry:** an item that fails leaves 
 | call | one failed call, with its attempts and last outcome, and its answer if that is parked | it is handed over again |
 | message | one receiver, whose open messages are set aside under it | its oldest are sent again |
 
-- **E6.** Handing over a retry changes no row. The activation notes it as *taken*, and reading skips those.
+- **E6.** Handing over a retry writes nothing, and a call needs no round, since any owner would send it. The activation notes it as *taken*, and reading skips those.
 - **E7.** If a retry is further off than the longest back-off, a clock has been set back, and all the lane's retries are due now. So they are with each new owner, whose jar may be another.
 
 New calls have a share of an outlet's room, and so has the backlog, in which unsent calls and retries take turns. A call that blocks a timer goes ahead. A cancelled timer does not look for the next: the object wakes early, and looks then. An operator's retry of parked events is a record in the shard's head, so the next owner carries it on.

@@ -160,7 +160,11 @@ final class Attempts {
   private void startAll() {
     permits.refill(ranAtNanos);
     int before = underWay.size();
-    while (!permits.isEmpty() && slots.take(ranAtNanos) instanceof Slots.Slot slot) {
+    while (!permits.isEmpty()) {
+      Slots.Slot slot = slots.take(ranAtNanos);
+      if (slot == null) {
+        break;
+      }
       start(new UnderWay(slot));
     }
     if (underWay.size() > before) {

@@ -54,7 +54,7 @@ final class CallLane implements Runner, Guarded {
     this.dispatcher = dispatcher;
     turn = queues.turn();
     caller = new Caller(queues, lane.name(), outlet);
-    outbox = new Outbox<>(queues, lane, outlet, calls -> dispatcher().add(calls));
+    outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough());
     watermark = new Watermark(reply -> dispatcher().askForWatermark(caller, reply));

@@ -98,9 +98,8 @@ public final class Books {
     return Objects.requireNonNull(storage);
   }
 
-  /** As {@link #onUndo}, for a change that the wake row shows. */
-  void change(Runnable undo) {
-    onUndo(undo);
+  /** Notes a change that the wake row must show. */
+  void changed() {
     isChanged = true;
   }
 

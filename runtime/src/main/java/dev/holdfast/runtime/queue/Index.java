@@ -121,6 +121,8 @@ public final class Index {
     if (!hasUntaken()) {
       return;
     }
+
+    Key floorBefore = floor();
     List<Row> rows = rowsIn(cursor, END, limit);
     Invariant.check(!rows.isEmpty(), "a table has fewer rows than its wake row says");
     Key next = rows.getLast().key.successor();
@@ -131,8 +133,9 @@ public final class Index {
       }
     }
     removals = 0;
-    if (!next.equals(cursor)) {
-      resize(size, next);
+    move(size, next);
+    if (!floor().equals(floorBefore)) {
+      books.changed();
     }
   }
 
@@ -222,9 +225,15 @@ public final class Index {
   }
 
   private void resize(long newSize, Key newCursor) {
+    move(newSize, newCursor);
+    books.changed();
+  }
+
+  private void move(long newSize, Key newCursor) {
+
     long oldSize = size;
     Key oldCursor = cursor;
-    books.change(() -> {
+    books.onUndo(() -> {
       size = oldSize;
       cursor = oldCursor;
     });

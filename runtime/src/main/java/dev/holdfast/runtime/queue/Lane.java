@@ -139,7 +139,8 @@ public final class Lane {
   public void set(Figure figure, long value) {
     long old = get(figure);
     if (value != old) {
-      books.change(() -> figures[figure.ordinal()] = old);
+      books.onUndo(() -> figures[figure.ordinal()] = old);
+      books.changed();
       figures[figure.ordinal()] = value;
     }
   }

@@ -52,7 +52,7 @@ final class Batch {
       letters.add(letter);
       writingTurns += wrote ? 1 : 0;
     }
-    needsRound |= !wrote && !emitted.isEmpty();
+    needsRound |= !wrote && emitted.mayRevealReads();
     emitted.moveTo(outputs);
     failedTurns += failed ? 1 : 0;
     queuedArrivals += letter.queues ? 1 : 0;

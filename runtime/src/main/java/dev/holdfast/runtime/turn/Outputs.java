@@ -8,7 +8,7 @@ final class Outputs {
   private final List<Output> singles = new ArrayList<>(4);
   private final List<Lot<?>> lots = new ArrayList<>(0);
   private long weightBytes;
-  private boolean empty = true;
+  private boolean mayRevealReads;
 
   private record Lot<T>(Sink<T> sink, List<T> items) {
     void moveTo(Outputs other) {
@@ -25,13 +25,13 @@ final class Outputs {
   void add(Output output) {
     singles.add(output);
     weightBytes += output.weightBytes();
-    empty = false;
+    mayRevealReads = true;
   }
 
   <T> void add(Sink<T> sink, T item, int itemBytes) {
     itemsFor(sink).add(item);
     weightBytes += itemBytes;
-    empty = false;
+    mayRevealReads |= !sink.takesOnlyStoredItems();
   }
 
   /** Moves everything to the end of {@code other}. */
@@ -41,20 +41,20 @@ final class Outputs {
       lots.get(i).moveTo(other);
     }
     other.weightBytes += weightBytes;
-    other.empty &= empty;
+    other.mayRevealReads |= mayRevealReads;
     weightBytes = 0;
-    empty = true;
+    mayRevealReads = false;
   }
 
   void clear() {
     singles.clear();
     lots.clear();
     weightBytes = 0;
-    empty = true;
+    mayRevealReads = false;
   }
 
-  boolean isEmpty() {
-    return empty;
+  boolean mayRevealReads() {
+    return mayRevealReads;
   }
 
   long weightBytes() {

@@ -163,26 +163,24 @@ class CallsTest {
   }
 
   @Test
-  void aCallAndItsTimeOutReadNothingOnceTheirObjectIsWarm() {
+  void aCallAndItsTimeOutReadNothingFromTheStore() {
     Consumer<Thing> hold =
         it -> {
           String name = "t" + it.count.next();
           it.timers.set(name, Duration.ofMinutes(1), List.of(it.calls.start("/", name)));
         };
+    rig.store.scannedFrom.clear();
+    rig.store.beforeGet = rig.store.scannedFrom::add;
     rig.turn("x", hold);
 
     for (int i = 0; i < 1000; i++) {
-      if (i == 10) {
-        rig.store.scannedFrom.clear();
-        rig.store.gets = 0;
-      }
       rig.turn("x", hold);
       Rig.Call oldest = rig.calls.removeFirst();
       oldest.answer(200, "ok");
       rig.turn("x", it -> it.timers.cancel(oldest.request()));
     }
 
-    assertThat(rig.store.gets + rig.store.scannedFrom.size()).isZero();
+    assertThat(rig.store.scannedFrom).noneMatch(key -> key.isIn(Layout.WORK, Layout.WAKE.end()));
   }
 
   @Test

@@ -42,7 +42,8 @@ class AgendaTest {
 
   private List<String> takeDue(long nowMillis) {
     var ids = new ArrayList<String>();
-    while (agenda.firstDue(nowMillis, Lane.NEVER) instanceof ObjectAddress first) {
+    ObjectAddress first;
+    while ((first = agenda.firstDue(nowMillis, Lane.NEVER)) != null) {
       agenda.remove(first);
       ids.add(first.id());
     }
