@@ -75,6 +75,34 @@ class StarvationStoriesTest extends Stories {
   }
 
   @Test
+  void aFloodThatStallsWhoeverOwnsItsShardDoesNotSendItRoundAndRound() {
+    givenReplicas(3);
+    long before = ownerChanges();
+
+    for (int stalls = 0; stalls < 30; stalls++) {
+      stall(owner());
+    }
+
+    assertThat(ownerChanges() - before)
+        .as("once for each node's first stall")
+        .isLessThanOrEqualTo(3);
+    itEndsWell();
+  }
+
+  @Test
+  void anOwnerThatHangsIsReplacedWithinSecondsThoughAllHaveStalled() {
+    givenReplicas(3);
+    machines().forEach(this::stall);
+    Machine hung = owner();
+    long began = world.scheduler.now();
+
+    hung.pause();
+    awaitOwnerOtherThan(hung);
+
+    assertThat(world.scheduler.now() - began).isLessThan(millis(3500));
+  }
+
+  @Test
   void passingOverANodeThatHasStalledCostsATakeoverNoTime() {
     givenTheNextInLineHasStalled();
 

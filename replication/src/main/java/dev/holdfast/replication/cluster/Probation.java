@@ -15,6 +15,8 @@ public final class Probation {
   /** The longest term, in first terms. A node that does well for so long starts afresh. */
   private static final int TERMS_MAX = 16;
 
+  private static final int REMEMBERED_TERMS = 4;
+
   private final NodeId self;
   private final LongSupplier clock;
   private final long firstTermNanos;
@@ -41,6 +43,12 @@ public final class Probation {
       termNanos = Math.min(2 * termNanos, longest);
     }
     endTimes.put(self, now + termNanos);
+  }
+
+  /** Whether this node is on probation, or was until a few first terms ago. */
+  public boolean hasLapsedLately() {
+    Long lastEnd = endTimes.get(self);
+    return lastEnd != null && clock.getAsLong() - lastEnd < REMEMBERED_TERMS * firstTermNanos;
   }
 
   /** Another node has said how much of its term is left. */
