@@ -67,6 +67,7 @@ final class Pool {
 
   private final Set<Connection> open = new LinkedHashSet<>();
   private List<Call> ended = new ArrayList<>();
+  private volatile int callsSent;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -104,8 +105,9 @@ final class Pool {
     thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
   }
 
+  /** For any thread: returns how many calls its connections carried after the last burst. */
   int callsSent() {
-    return sent.size();
+    return callsSent;
   }
 
   private void take(List<Call> calls) {
@@ -175,6 +177,7 @@ final class Pool {
       onEnded.accept(burst);
     }
     send();
+    callsSent = sent.size();
     dial();
     reportWanted();
     setTimer();
