@@ -1,6 +1,6 @@
 # A fuller rehearsal, and a compiler that finishes it
 
-**Decision.** The [rehearsal](cold-start.md) does all that a sale does, gets 100 core-seconds where nodes share a machine, and C2 inlines less. A node on a large host uses seven eighths of its heap.
+**Decision.** The [rehearsal](cold-start.md) does all that a sale does, and gets 120 core-seconds where nodes share a machine, in place of 75. The compiler keeps its own settings. A node on a large host uses seven eighths of its heap.
 
 ## The problem
 
@@ -38,12 +38,13 @@ C2's time is from one rehearsal in which each node had other flags. A turn's tim
 | the JVM's own | 37 | |
 | `MaxInlineLevel=7`, `FreqInlineSize=150`, `InlineSmallCode=1200` | 21 | 6% slower |
 | `MaxInlineLevel=4`, `FreqInlineSize=70`, `InlineSmallCode=600` | 13 | 23% slower |
-| **`InlineSmallCode=1000`** | 28, in another run; in the engine's benchmark, 45% less | 8% slower |
+| `InlineSmallCode=1000` | 28, in another run; in the engine's benchmark, 45% less | 8% slower |
 | `MaxInlineLevel=9` | in the engine's benchmark, 25% less | 10% slower |
 | no speculation (`PerMethodTrapLimit=0`) | | 30% slower |
 | compact object headers | | no faster, and 9% less garbage |
 
-So the flag that we took is a trade, and its price is barely above the noise. It shortens every recompilation, and helps most where the rehearsal is short, as at a restart.
+We first took `InlineSmallCode=1000`, believing that its price was noise. On a later engine, two runs of each gave 14.4 and 15.5 µs without it, and 15.8 and 16.5 with it, for only a quarter less compiling.
+The hot turn is the sale's bottleneck, so the flag went, and five nodes on 32 cores rehearse for 19 s. With that flag, G1 with huge pages took 13.2 µs, and generational Shenandoah 14.9 without them and 18.8 with, in one run each.
 
 **The heap.** With a soft maximum of 1 GB, the hot owner collected every two seconds at only 6,000 holds, each time from about 860 MB to 350. At 1,792 MB that free part is over twice as large.
 With no soft maximum, one cycle began at 94% of the heap, too near a stall. `cluster` keeps to half unless each node has four cores, so laptops and tests touch no more memory than before.
@@ -58,4 +59,4 @@ With no soft maximum, one cycle began at 94% of the heap, too near a stall. `clu
 ## Not built
 
 **Warming on after the node has opened its port.** In a rolling restart the first client comes at once, and the rehearsal would then take cores from real requests, which warm the node anyway.
-A restart keeps its 7 s, which is 100 core-seconds on a host of 16 cores.
+A restart keeps its 7 s, which is 112 core-seconds on a host of 16 cores.

@@ -25,8 +25,8 @@ record Recipes(
     List<String> jvmOptions,
     List<String> nodeOptions) {
 
-  private static final long REHEARSAL_CORE_SECONDS = 100;
-  private static final long REHEARSAL_SECONDS_MAX = 16;
+  private static final long REHEARSAL_CORE_SECONDS = 120;
+  private static final long REHEARSAL_SECONDS_MAX = 20;
 
   /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
   private static final int ROOMY_CORES = 4;

@@ -8,8 +8,8 @@ class RecipesTest {
   @Test
   void nodesThatShareCoresRehearseForLongerAndOnALaptopNotAtAll() {
     assertThat(Recipes.rehearsalSeconds(3, 128)).isEqualTo(7);
-    assertThat(Recipes.rehearsalSeconds(3, 32)).isEqualTo(10);
-    assertThat(Recipes.rehearsalSeconds(12, 32)).isEqualTo(16);
+    assertThat(Recipes.rehearsalSeconds(5, 32)).isEqualTo(19);
+    assertThat(Recipes.rehearsalSeconds(12, 32)).isEqualTo(20);
     assertThat(Recipes.rehearsalSeconds(5, 2)).isZero();
   }
 }
