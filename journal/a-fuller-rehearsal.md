@@ -13,6 +13,9 @@ Three nodes and their load shared ten cores, for a sale of 6,000 holds a second 
 | the fuller one | 50 | 12,000 | 243 to 259; 31 to 48; 12 to 43 | 3.1 |
 | the same, longer, with less inlining on two nodes | 83 | 35,000 to 51,000 | 40 to 125; 12 to 31; 3 to 16 | 0.26 |
 | the same, with `InlineSmallCode=1000` on all | 83 | 29,000 to 39,000 | 34 to 120; 18 to 28; 3 to 13 | 0.51 |
+| the same, longer, with a profiler on | 100 | 44,000 to 52,000 | 47 to 93; 16 to 21; 8 to 12 | 0.74 |
+
+The settings that we ship, 120 core-seconds and no such flag, were not run here. No run showed a first second within 25 ms: the best was 34.
 
 **Wrong guess: that the script was what lacked.** A fuller one halved what is thrown away, and made the sale worse, since C2 was further from done when it ended.
 C2 takes half of the rehearsal's CPU, and used 37 core-seconds for about 3,400 methods. The traffic that shows it what to compile needs as much again.
@@ -53,6 +56,7 @@ With no soft maximum, one cycle began at 94% of the heap, too near a stall. `clu
 ## What is still compiled in a sale
 
 - Code that runs once a tick or a batch, which needs 5,000 calls like any other.
+- Branches that only volume takes, since an act lasts three seconds: a full log buffer, a shard with much unapplied, a thousand objects used once, a second thread for calls.
 - The protocol's codec, at the first message about a shard's heat. The throw-away cluster has no balancer.
 - Streams and collections that the first scrapes of `/metrics` show new classes to, and the contended paths of queues.
 

@@ -27,7 +27,18 @@ Opening some 5,000 connections delayed the first second's calls by 13 to 170 ms 
 A pool kept every connection for 20 idle seconds. A former owner, or one that had met a burst, so held thousands that another node needed. Beyond 64, they now go after two seconds.
 
 **A paused owner still keeps what it had.** Its kernel goes on acknowledging, so no socket option closes them. With 8,192 allowed and 5,400 held, its successor has room for about half of the sale's calls until it wakes.
+In a sale at a fifth of that size, a pause of 10 s left charges 7 s late at the median and 13 at the p99, and they had not caught up 10 s later. Every answer was right.
 Only [spreading each show's calls over all nodes](call-transport.md#by-the-owner-or-spread-over-other-nodes) would mend that, and then any node's death would put calls in doubt. It was not built again. HTTP/2 has no such problem.
+
+A driver made 4,000 calls a second of a stub that allowed 400 connections for four seconds, and then 1,640. Each design kept every connection that it could get busy. One run each:
+
+| | calls broken | connections turned away | worst p99 of the wait, s |
+|---|---|---|---|
+| as it was | 2,266 | 2,453 | 3.9 |
+| with the rules below, and spilling | 139 | 1,368 | 4.4 |
+| and dealing to the pool with the fewest waiting for each connection | 258 | 1,217 | 2.8 |
+
+The last row mends a fault that spilling had made worse. The first pool had won most of the connections, and the others were dealt as many calls.
 
 ## Two rules in place of three classes
 
