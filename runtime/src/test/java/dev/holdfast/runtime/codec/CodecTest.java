@@ -148,6 +148,7 @@ class CodecTest {
       }
     }
 
+    assertThat(new Taxed(1).price()).isEqualTo(2);
     assertThatThrownBy(() -> Codec.of(Taxed.class).encode(new Taxed(1)))
         .hasMessageContaining("would read back as another value");
   }
