@@ -12,7 +12,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 
@@ -22,8 +21,9 @@ final class Round {
       Blueprint.of(new Larkfield(), Map.of("payments", "http://provider"));
   private static final int REQUESTS_PER_STEP = 10;
   private static final int SEATS_PER_HOLD = 2;
+  private static final int SEATS_OF_A_HOT_SHOW = 4_000_000;
   private static final int SEATS_OF_A_COLD_SHOW = 2000;
-  private static final long STEPS_TO_SETTLE = TimeUnit.SECONDS.toNanos(1) / 2 / Engine.STEP_NANOS;
+  private static final long STEPS_TO_SETTLE = 2 * Approver.DELAY_NANOS_MAX / Engine.STEP_NANOS;
 
   /** A prime above any number of holds, which spreads their seats over the show. */
   private static final long SEAT_STRIDE = 2_654_435_761L;
@@ -50,7 +50,7 @@ final class Round {
    * @throws IllegalStateException if a hold is not granted and paid, or a ticket is missing
    */
   Cost play() {
-    int seats = shows == 1 ? SEATS_PER_HOLD * holds : SEATS_OF_A_COLD_SHOW;
+    int seats = shows == 1 ? SEATS_OF_A_HOT_SHOW : SEATS_OF_A_COLD_SHOW;
     String settings = "{\"seats\":" + seats + "}";
     send(new Engine(LARKFIELD, store, 1), shows, n -> request("PUT", show(n), settings), 201, "");
 
