@@ -1,5 +1,6 @@
 package dev.holdfast.larkfield;
 
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The states of a run of seats, in memory: two bits a seat, four seats a byte, lowest first. */
@@ -51,6 +52,16 @@ final class SeatMap {
 
   byte[] bytes() {
     return packed.clone();
+  }
+
+  byte[] bytes(int offset, int length) {
+    return Arrays.copyOfRange(packed, offset, offset + length);
+  }
+
+  /** Puts packed bytes at {@code offset}, where all seats are free so far. */
+  void fill(int offset, byte[] run) {
+    System.arraycopy(run, 0, packed, offset, run.length);
+    count(run);
   }
 
   private void count(byte[] run) {

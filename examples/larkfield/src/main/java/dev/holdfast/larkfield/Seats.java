@@ -2,23 +2,29 @@ package dev.holdfast.larkfield;
 
 import dev.holdfast.api.Context;
 import dev.holdfast.api.OrderedMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A show's seats. Their states are stored in small pages, so that a change logs 64 bytes and yet
  * the largest show loads in one short scan. Questions are answered from a copy in memory, which is
- * safe because a turn that fails takes its instance with it. The copy has only the pages that are
- * stored, so a vast show with few seats taken is small.
+ * safe because a turn that fails takes its instance with it. The copy has only the blocks of pages
+ * in which something is stored, so a vast show with few seats taken is small.
  */
 final class Seats {
   private static final int PAGE_BYTES = 64;
   private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
 
+  /** So that the largest show has only a thousand blocks, which a small array can find. */
+  private static final int PAGES_PER_BLOCK = 16;
+
+  private static final int BLOCK_BYTES = PAGES_PER_BLOCK * PAGE_BYTES;
+  private static final int SEATS_PER_BLOCK = PAGES_PER_BLOCK * SEATS_PER_PAGE;
+
   private final OrderedMap<Integer, byte[]> pages; // a page that is absent is all free
   private final OrderedMap<Integer, Long> lastHeldAt; // by seat; stale while the seat is free
-  private final Map<Integer, SeatMap> copies = new HashMap<>(); // by page
+  private @Nullable SeatMap[] blocks = {};
   private int size;
   private int held;
   private int sold;
@@ -31,10 +37,12 @@ final class Seats {
   /** Builds the copy in memory, for a show of {@code size} seats. */
   void load(int size) {
     this.size = size;
+    blocks = new SeatMap[Math.ceilDiv(size, SEATS_PER_BLOCK)];
     for (Map.Entry<Integer, byte[]> stored : pages.entries()) {
-      var page = new SeatMap(stored.getValue().clone());
-      copies.put(stored.getKey(), page);
-      tally(page, 1);
+      SeatMap block = blockOf(stored.getKey());
+      tally(block, -1);
+      block.fill(offsetOf(stored.getKey()), stored.getValue());
+      tally(block, 1);
     }
   }
 
@@ -59,13 +67,13 @@ final class Seats {
   void mark(int[] seats, SeatState state) {
     for (int i = 0; i < seats.length; i++) {
       int number = seats[i] / SEATS_PER_PAGE;
-      SeatMap page = copies.computeIfAbsent(number, _ -> new SeatMap(new byte[PAGE_BYTES]));
-      tally(page, -1);
-      page.set(seats[i] % SEATS_PER_PAGE, state);
-      tally(page, 1);
+      SeatMap block = blockOf(number);
+      tally(block, -1);
+      block.set(seats[i] % SEATS_PER_BLOCK, state);
+      tally(block, 1);
       // Friends sit together, and so share a page.
       if (i + 1 == seats.length || seats[i + 1] / SEATS_PER_PAGE != number) {
-        pages.put(number, page.bytes());
+        pages.put(number, block.bytes(offsetOf(number), PAGE_BYTES));
       }
     }
   }
@@ -78,8 +86,8 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    SeatMap page = copies.get(seat / SEATS_PER_PAGE);
-    return page == null ? SeatState.FREE : page.get(seat % SEATS_PER_PAGE);
+    SeatMap block = blocks[seat / SEATS_PER_BLOCK];
+    return block == null ? SeatState.FREE : block.get(seat % SEATS_PER_BLOCK);
   }
 
   /** Returns the {@code heldAt} of the hold that has the seat, unless it is free. */
@@ -98,12 +106,30 @@ final class Seats {
   /** Returns the whole map, as a {@link SeatMap} packs it. */
   byte[] packed() {
     var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
-    copies.forEach((number, page) -> page.copyTo(packed, number * PAGE_BYTES));
+    for (int i = 0; i < blocks.length; i++) {
+      SeatMap block = blocks[i];
+      if (block != null) {
+        block.copyTo(packed, i * BLOCK_BYTES);
+      }
+    }
     return packed;
   }
 
-  private void tally(SeatMap page, int sign) {
-    held += sign * page.held();
-    sold += sign * page.sold();
+  private SeatMap blockOf(int page) {
+    SeatMap block = blocks[page / PAGES_PER_BLOCK];
+    if (block == null) {
+      block = new SeatMap(new byte[BLOCK_BYTES]);
+      blocks[page / PAGES_PER_BLOCK] = block;
+    }
+    return block;
+  }
+
+  private static int offsetOf(int page) {
+    return page % PAGES_PER_BLOCK * PAGE_BYTES;
+  }
+
+  private void tally(SeatMap block, int sign) {
+    held += sign * block.held();
+    sold += sign * block.sold();
   }
 }
