@@ -5,15 +5,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some neighbouring rows of a {@link Table}, in order, packed into two arrays. A hot object keeps
- * some hundred thousand rows for seconds each. As objects they would be just old enough for the
- * collector to trace and move, which took half a core.
- *
- * <p>A row has a slot of three numbers, and a record: its key without the table's prefix, and then
- * its value. A row with no value says that its key is absent.
- *
- * <p>A handler's read gets here, and its stack may overflow at any call. So each change makes all
- * its calls first, and then takes effect by plain assignments.
+ * Some neighbouring rows of {@link SortedRows}. A row has a slot of three numbers, and a record:
+ * its key without the table's prefix, and then its value.
  */
 final class Page {
   static final int ROWS_MAX = 64;

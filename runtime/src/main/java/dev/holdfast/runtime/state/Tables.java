@@ -105,8 +105,8 @@ final class Tables {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
     Table table = tables[index];
-    byte[] value = table.get(key);
-    if (value != Table.UNKNOWN) {
+    byte[] value = table.rows().get(key);
+    if (value != RowSet.UNKNOWN) {
       return value;
     }
     if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
@@ -119,8 +119,8 @@ final class Tables {
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
     int index = indexOf(key);
-    byte[] value = index < 0 ? null : tables[index].get(key);
-    return value != null && value != Table.UNKNOWN;
+    byte[] value = index < 0 ? null : tables[index].rows().get(key);
+    return value != null && value != RowSet.UNKNOWN;
   }
 
   /** Returns the first rows of a range within one kind. */
@@ -129,10 +129,7 @@ final class Tables {
     for (Key next = from; !rows.isFull() && next.isBelow(to); ) {
       Key bound = known.nextBound(next).min(to);
       if (known.contains(next)) {
-        for (int i = firstFrom(next); !rows.isFull() && startsBelow(i, bound); i++) {
-          tables[i].scan(next, bound, rows);
-        }
-        next = bound;
+        next = scanKnown(next, bound, rows);
       } else {
         boolean goesOn = known.isBound(next);
         var _ = read(next, bound, read -> rows.wouldBeFullWith(read) && (!goesOn || isAmple(read)));
@@ -164,12 +161,16 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
-    int full = Layout.isRequestKey(key) ? table.fullPageOf(key) : -1;
+    int full = Layout.isRequestKey(key) ? table.rows().fullPartOf(key) : -1;
     if (full >= 0) {
       evict(table, full);
     }
+    return put(table, key, value, stamp, applied);
+  }
+
+  private long put(Table table, Key key, byte @Nullable [] value, long stamp, long droppedBelow) {
     long before = table.weightBytes();
-    long kept = table.put(key, value, stamp, applied);
+    long kept = table.put(key, value, stamp, droppedBelow, hash);
     rowBytes += table.weightBytes() - before;
     return kept;
   }
@@ -188,6 +189,29 @@ final class Tables {
 
   long weightBytes() {
     return (long) TABLE_BYTES * tables.length + rowBytes + filterBytes();
+  }
+
+  /** Adds the rows of a known range, and returns where the scan is to go on. */
+  private Key scanKnown(Key from, Key to, Rows into) {
+    for (int i = firstFrom(from); !into.isFull() && startsBelow(i, to); i++) {
+      if (!(tables[i].rows() instanceof SortedRows sorted)) {
+        sort(tables[i]);
+        return from.max(tables[i].prefix); // Less may be known now.
+      }
+      sorted.scan(from, to, into);
+    }
+    return to;
+  }
+
+  private void sort(Table table) {
+    if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
+      for (int part = 0; part < table.rows().partCount(); part++) {
+        evict(table, part);
+      }
+    }
+    long before = table.weightBytes();
+    table.sort();
+    rowBytes += table.weightBytes() - before;
   }
 
   private long filterBytes() {
@@ -232,9 +256,7 @@ final class Tables {
   }
 
   private void cache(Table table, Key key, byte @Nullable [] value) {
-    long before = table.weightBytes();
-    table.cache(key, value);
-    rowBytes += table.weightBytes() - before;
+    var _ = put(table, key, value, Section.STORED, applied);
   }
 
   private void trim() {
@@ -253,10 +275,10 @@ final class Tables {
     Table[] bySize = tables.clone();
     Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * table.pageCount(); left > 0; left--) {
-        int page = table.nextToEvict();
-        if (page >= 0) {
-          evict(table, page);
+      for (int left = 2 * table.rows().partCount(); left > 0; left--) {
+        int part = table.rows().nextToEvict();
+        if (part >= 0) {
+          evict(table, part);
         }
         if (rowBytes <= rowBytesMax) {
           return;
@@ -268,12 +290,12 @@ final class Tables {
   }
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
-  private void evict(Table table, int page) {
+  private void evict(Table table, int part) {
     boolean needsFilter =
         table.filter == null
             && table.misses >= MISSES_UNTIL_FILTER
             && known.containsAll(table.prefix, table.end);
-    List<Key> keys = table.evictable(page, applied, needsFilter || table.filter != null);
+    List<Key> keys = table.rows().evictable(part, applied, needsFilter || table.filter != null);
     if (!keys.isEmpty()) {
       if (needsFilter) {
         addFilter(table, null);
@@ -285,13 +307,13 @@ final class Tables {
       forget(table, keys.getFirst(), keys.getLast().successor());
     }
     long before = table.weightBytes();
-    table.evict(page, applied);
+    table.rows().evict(part, applied);
     rowBytes += table.weightBytes() - before;
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
   private void forget(Table table, Key from, Key to) {
-    if (Layout.isRequestKey(from)) {
+    if (!table.isSorted() || Layout.isRequestKey(from)) {
       known.remove(table.prefix, table.end);
       return;
     }

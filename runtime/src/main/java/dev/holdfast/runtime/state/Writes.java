@@ -80,8 +80,8 @@ final class Writes {
   }
 
   byte @Nullable [] get(Key key) {
-    byte[] value = rows.getOrDefault(key, Table.UNKNOWN);
-    if (value != Table.UNKNOWN) {
+    byte[] value = rows.getOrDefault(key, RowSet.UNKNOWN);
+    if (value != RowSet.UNKNOWN) {
       return value;
     }
     return clearedOver(key) != null ? null : tables.get(key);

@@ -40,12 +40,13 @@ class TablesTest {
     var random = new Random(repetition.getCurrentRepetition());
     cacheBytes = List.of(0, 20_000, 200_000, 1 << 30).get(repetition.getCurrentRepetition() % 4);
     int keys = List.of(30, 300, 5_000).get(repetition.getCurrentRepetition() % 3);
+    int turnsWithoutScans = random.nextBoolean() ? 0 : 1_200;
     var committed = new TreeMap<Key, byte[]>();
     for (int turn = 0; turn < 1_500; turn++) {
       var model = new TreeMap<>(committed);
       state.begin(applied, cacheBytes);
       for (int left = random.nextInt(random.nextInt(20) == 0 ? 400 : 12); left >= 0; left--) {
-        step(random, keys, model);
+        step(random, keys, turn >= turnsWithoutScans, model);
       }
       if (random.nextInt(8) == 0) {
         state.rollBack();
@@ -142,6 +143,28 @@ class TablesTest {
   }
 
   @Test
+  void aLargeTableThatWasNeverScannedCanBePartlyDeletedAndThenScanned() {
+    cacheBytes = 1 << 30;
+    var random = new Random(1);
+    var model = new TreeMap<Key, byte[]>();
+    for (int n = 0; n < 40_000; n++) {
+      Key key = LANES.number(n % 2).number(random.nextInt());
+      model.put(key, new byte[100]);
+      turn(() -> state.write(key, new byte[100]));
+      if (n == 20_000) {
+        turn(() -> state.deleteAll(LANES.number(0)));
+        model.headMap(LANES.number(1)).clear();
+        reload();
+      } else if (n % 1_000 == 0) {
+        applyAll();
+      }
+    }
+
+    turn(() -> scan(LANES, LANES.end(), 5_000, model));
+    turn(() -> scan(LANES.number(1), LANES.end(), 5_000, model));
+  }
+
+  @Test
   void aFewMissesDoNotScanAHugeMapButManyBuildItsFilter() {
     LongStream.range(0, 50_000).forEach(n -> push(2 * n));
     reload();
@@ -174,11 +197,12 @@ class TablesTest {
     assertThat(state.weightBytes()).isLessThan(4 << 10);
   }
 
-  private void step(Random random, int keys, SortedMap<Key, byte[]> model) {
+  private void step(Random random, int keys, boolean scans, SortedMap<Key, byte[]> model) {
     Key prefix = PREFIXES.get(random.nextInt(PREFIXES.size()));
     Key stem = prefix.equals(NAMES) && random.nextInt(500) > 0 ? prefix.name("customer") : prefix;
     Key key = stem.number(random.nextInt(keys)).raw(new byte[random.nextInt(3) * 4]);
-    int choice = random.nextInt(4_000);
+    // Without scans the tables become hashed, and the first scan sorts them again.
+    int choice = random.nextInt(scans ? 4_000 : 3_100);
     if (choice < 1_600) {
       var value = new byte[random.nextInt(random.nextInt(10) == 0 ? 1_500 : 30)];
       random.nextBytes(value);

@@ -1,0 +1,59 @@
+package dev.holdfast.runtime.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a {@link Table} has in memory. Each has a {@linkplain Section stamp}, and one with
+ * no value says that its key is absent. They lie in <em>parts</em>, which are repacked and evicted
+ * one at a time, so that no turn pays for the whole table.
+ *
+ * <p>Rows are packed into arrays. A hot object keeps some hundred thousand for seconds each. As
+ * objects they would be just old enough for the collector to trace and move, which took half a
+ * core.
+ *
+ * <p>A handler's read gets here, and its stack may overflow at any call. So each change makes all
+ * its calls first, and then takes effect by plain assignments.
+ *
+ * <p>Where a method takes {@code applied}, the store has every row whose stamp is below that.
+ */
+sealed interface RowSet permits SortedRows, HashedRows {
+  /** Stands for the value of a key that has no row here. Compare it by identity. */
+  @SuppressWarnings("MutablePublicArray") // It has no element.
+  byte[] UNKNOWN = {};
+
+  /** Returns a key's value, null if it is absent, or {@link #UNKNOWN}. */
+  byte @Nullable [] get(Key key);
+
+  /**
+   * Sets a row, and returns its stamp. That is {@code stamp}, unless the row has one of the same
+   * section already. What was {@linkplain Section#STORED read from the store} replaces no row,
+   * since that may be newer. Applied rows with no value may be dropped to make room.
+   */
+  long put(Key key, byte @Nullable [] value, long stamp, long applied);
+
+  /** Drops every row from {@code from} up to but not {@code to}. */
+  void clear(Key from, Key to);
+
+  /** Puts every row into an empty set. */
+  void copyTo(RowSet other);
+
+  long weightBytes();
+
+  int partCount();
+
+  /** Goes on round the parts. Returns the next to be evicted, or -1 if that is spared this time. */
+  int nextToEvict();
+
+  /** Returns the part that a key belongs in if that is full, or else -1. */
+  int fullPartOf(Key key);
+
+  /**
+   * Returns the keys of the values that {@link #evict} would leave to the store. Unless {@code all}
+   * are wanted, it may return only the first and the last.
+   */
+  List<Key> evictable(int index, long applied, boolean all);
+
+  /** Drops those of a part's rows that the store has. */
+  void evict(int index, long applied);
+}

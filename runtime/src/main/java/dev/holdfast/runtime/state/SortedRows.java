@@ -1,0 +1,257 @@
+package dev.holdfast.runtime.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A table's rows in the order of their keys, as a list of {@linkplain Page pages}. */
+final class SortedRows implements RowSet {
+  private final Key prefix;
+
+  /** In order, and never none. The first also takes the keys below its own least. */
+  private Page[] pages;
+
+  /** The {@linkplain Stem head} of each page's least key, so that a search visits only one page. */
+  private long[] heads = new long[1];
+
+  private Stem stem;
+  private int pageCount = 1;
+  private long weightBytes;
+  private int nextToEvict;
+  private int nextToClean;
+  private int scatteredPuts;
+
+  SortedRows(Key prefix) {
+    this.prefix = prefix;
+    stem = Stem.of(prefix);
+    pages = new Page[] {new Page(prefix, stem, 1, 0)};
+    weightBytes = pages[0].weightBytes();
+  }
+
+  @Override
+  public long weightBytes() {
+    return weightBytes;
+  }
+
+  @Override
+  public int partCount() {
+    return pageCount;
+  }
+
+  /** Returns how many rows have been put elsewhere than at the end, since the last scan. */
+  int scatteredPuts() {
+    return scatteredPuts;
+  }
+
+  @Override
+  public byte @Nullable [] get(Key key) {
+    Page page = pages[pageOf(key)];
+    int row = page.find(key);
+    page.wasRead = true;
+    return row < 0 ? UNKNOWN : page.value(row);
+  }
+
+  @Override
+  public long put(Key key, byte @Nullable [] value, long stamp, long applied) {
+    int index = pageOf(key);
+    Page page = pages[index];
+    int row = page.find(key);
+    if (row >= 0 && stamp == Section.STORED) {
+      return page.stamp(row);
+    }
+    if (row < 0 && page.count() == Page.ROWS_MAX) {
+      split(index, key, ~row);
+      clean(applied);
+      return put(key, value, stamp, applied);
+    }
+    scatteredPuts += index < pageCount - 1 ? 1 : 0;
+    long before = page.weightBytes();
+    long kept = row >= 0 && Section.isSame(page.stamp(row), stamp) ? page.stamp(row) : stamp;
+    if (row < 0) {
+      page.insert(~row, key, value, kept);
+    } else {
+      page.replace(row, key, value, kept);
+    }
+    weightBytes += page.weightBytes() - before;
+    if (row >= 0 && !page.hasValues() && pageCount > 1) {
+      clean(applied);
+    }
+    return kept;
+  }
+
+  /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
+  void scan(Key from, Key to, Rows into) {
+    Key start = from.max(prefix);
+    int index = pageOf(start);
+    int found = pages[index].find(start);
+    boolean isBounded = to.startsWith(prefix);
+    scatteredPuts = 0;
+    for (int first = found < 0 ? ~found : found; ; first = 0) {
+      Page page = pages[index++];
+      page.wasRead = page.hasValues();
+      for (int row = first; page.hasValues() && row < page.count(); row++) {
+        byte[] value = page.value(row);
+        if (value != null) {
+          Key key = page.key(row);
+          if ((isBounded && !key.isBelow(to)) || !into.add(key, value)) {
+            return;
+          }
+        }
+      }
+      if (index == pageCount || (isBounded && !pages[index].low.isBelow(to))) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void copyTo(RowSet other) {
+    for (int index = 0; index < pageCount; index++) {
+      Page page = pages[index];
+      for (int row = 0; row < page.count(); row++) {
+        var _ = other.put(page.key(row), page.value(row), page.stamp(row), Section.STORED);
+      }
+    }
+  }
+
+  @Override
+  public void clear(Key from, Key to) {
+    for (int index = pageCount - 1; index >= 0; index--) {
+      Page page = pages[index];
+      replace(index, page.copy(page.low, 1, row -> !page.key(row).isIn(from, to)));
+    }
+  }
+
+  @Override
+  public int nextToEvict() {
+    int index = nextToEvict < pageCount ? nextToEvict : 0;
+    boolean isSpared = pages[index].wasRead;
+    pages[index].wasRead = false;
+    nextToEvict = index + 1;
+    return isSpared ? -1 : index;
+  }
+
+  @Override
+  public int fullPartOf(Key key) {
+    int index = pageOf(key);
+    return pages[index].count() == Page.ROWS_MAX ? index : -1;
+  }
+
+  @Override
+  public List<Key> evictable(int index, long applied, boolean all) {
+    Page page = pages[index];
+    var keys = new ArrayList<Key>(all ? page.count() : 2);
+    int skipped = -1;
+    for (int row = 0; row < page.count(); row++) {
+      if (page.stamp(row) < applied && page.hasValue(row)) {
+        if (all || keys.isEmpty()) {
+          keys.add(page.key(row));
+        } else {
+          skipped = row;
+        }
+      }
+    }
+    if (skipped >= 0) {
+      keys.add(page.key(skipped));
+    }
+    return keys;
+  }
+
+  @Override
+  public void evict(int index, long applied) {
+    Page page = pages[index];
+    for (int first = 0; first < page.count(); first++) {
+      if (page.stamp(first) < applied) {
+        replace(index, page.copy(page.low, 1, row -> page.stamp(row) >= applied));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Looks at a few pages for each that is added or emptied, so that deletions leave no trail. A
+   * queue's are at the front, where each of its scans would step over them.
+   */
+  private void clean(long applied) {
+    for (int i = 0; i < 2; i++) {
+      evictIfEmptied(0, applied);
+      nextToClean = nextToClean < pageCount ? nextToClean : 0;
+      evictIfEmptied(nextToClean++, applied);
+    }
+  }
+
+  private void evictIfEmptied(int index, long applied) {
+    if (!pages[index].hasValues()) {
+      evict(index, applied);
+    }
+  }
+
+  private int pageOf(Key key) {
+    long head = pageCount == 1 ? 0 : stem.headOf(key);
+    int first = 0;
+    int last = pageCount - 1;
+    // The newest rows are the busiest, and most tables grow at their end.
+    for (int index = last; first < last; index = (first + last + 1) >>> 1) {
+      if (head == heads[index] ? key.isBelow(pages[index].low) : head < heads[index]) {
+        last = index - 1;
+      } else {
+        first = index;
+      }
+    }
+    return first;
+  }
+
+  /** Makes room for a key that belongs at {@code row} of a full page. */
+  private void split(int index, Key key, int row) {
+    Page page = pages[index];
+    int half = Page.ROWS_MAX / 2;
+    boolean isAppend = row == Page.ROWS_MAX && index == pageCount - 1;
+    Page lower = isAppend ? page : page.copy(page.low, 2, it -> it < half);
+    Page upper = isAppend ? page.next(key) : page.copy(page.key(half), 2, it -> it >= half);
+    if (pageCount == pages.length) {
+      heads = Arrays.copyOf(heads, 2 * pageCount);
+      pages = Arrays.copyOf(pages, 2 * pageCount);
+    }
+    weightBytes += lower.weightBytes() + upper.weightBytes() - page.weightBytes();
+    long upperHead = stem.headOf(upper.low);
+    System.arraycopy(pages, index, pages, index + 1, pageCount - index);
+    for (int i = pageCount; i > index; i--) {
+      heads[i] = heads[i - 1];
+    }
+    heads[index + 1] = upperHead;
+    pages[index] = lower;
+    pages[index + 1] = upper;
+    pageCount++;
+    fitStem();
+  }
+
+  private void fitStem() {
+    Stem fitting = stem.between(pages[1].low, pages[pageCount - 1].low);
+    if (!fitting.equals(stem)) {
+      var fitted = new long[heads.length];
+      for (int index = 1; index < pageCount; index++) {
+        fitted[index] = fitting.headOf(pages[index].low);
+      }
+      heads = fitted;
+      stem = fitting;
+    }
+  }
+
+  /** Replaces a page with one that has fewer of its rows, or removes it if that has none. */
+  private void replace(int index, Page fewer) {
+    boolean stays = fewer.count() > 0 || pageCount == 1;
+    weightBytes += (stays ? fewer.weightBytes() : 0) - pages[index].weightBytes();
+    if (stays) {
+      pages[index] = fewer;
+      return;
+    }
+    System.arraycopy(pages, index + 1, pages, index, pageCount - index - 1);
+    for (int i = index + 1; i < pageCount; i++) {
+      heads[i - 1] = heads[i];
+    }
+    pages[--pageCount] = fewer;
+    nextToEvict -= index < nextToEvict ? 1 : 0;
+    nextToClean -= index < nextToClean ? 1 : 0;
+  }
+}
