@@ -1,6 +1,8 @@
 # A handler whose stack overflowed left a lock of the node's held
 
-An application's own class whose initializer overflowed is now mended by [reloading the application](../reloading-after-a-stop.md). One of the JDK's or Holdfast's is not.
+An application's own class whose initializer overflowed is now mended by [reloading the application](../reloading-after-a-stop.md). One of the JDK's or of a library's is not.
+The runtime's own are now initialized before any turn (`Initializers`). `StackOverflowTest` had broken one when it ran first in its JVM, after which every read of a stored cell failed.
+A list of classes would go stale, so they are found by following constant pools from the handlers' `Context`.
 
 **Fixed for the two locks that handlers often take:** that of the parsers' buffers, and that of the log's queue.
 

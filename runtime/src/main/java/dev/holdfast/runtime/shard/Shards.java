@@ -13,6 +13,7 @@ import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Reception;
 import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.message.ShardMessages;
 import dev.holdfast.runtime.migration.Migration;
 import dev.holdfast.runtime.parking.ParkedEvents;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
 public final class Shards implements Tenant.Factory, Reception {
+  static {
+    Initializers.runFrom(ObjectContext.class);
+  }
+
   private final ShardMap map;
   private final StoreReader store;
   private final Blueprint application;
