@@ -43,17 +43,20 @@ public final class Layout {
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
 
+  /** The table of the runtime's own few rows. */
+  private static final Key PREAMBLE = STATE.tag(0);
+
   /** The object's {@link Life}, and then its {@link Catalog}. */
-  public static final Key LIFE = STATE.tag(0);
+  public static final Key LIFE = PREAMBLE.tag(0);
 
   /** What the object has among the {@link #WORK}. */
-  public static final Key WORK_SUMMARY = STATE.tag(2);
+  public static final Key WORK_SUMMARY = PREAMBLE.tag(2);
 
   /** See {@link SchemaTable}. */
-  public static final Key SCHEMAS = STATE.tag(3);
+  public static final Key SCHEMAS = PREAMBLE.tag(3);
 
   /** The ordinal after which a timeline began: the number of the last question asked in it. */
-  public static final Key ASKED = STATE.tag(4);
+  public static final Key ASKED = PREAMBLE.tag(4);
 
   /** Name: the value. */
   public static final Key CELLS = STATE.tag('c');

@@ -26,7 +26,7 @@ final class Page {
   private static final int SLOT = 3;
   private static final int NO_VALUE = -1;
   private static final int LARGE_VALUE = -2;
-  private static final int OVERHEAD_BYTES = 160;
+  private static final int OVERHEAD_BYTES = 112;
   private static final byte[] NO_RECORDS = {};
   private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
 

@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's rows in the order of their keys, as a list of {@linkplain Page pages}. */
 final class SortedRows implements RowSet {
+  private static final long[] NO_HEADS = {};
+
   private final Key prefix;
 
   /** In order, and never none. The first also takes the keys below its own least. */
   private Page[] pages;
 
   /** The {@linkplain Stem head} of each page's least key, so that a search visits only one page. */
-  private long[] heads = new long[1];
+  private long[] heads = NO_HEADS;
 
   private Stem stem;
   private int pageCount = 1;
@@ -22,9 +24,9 @@ final class SortedRows implements RowSet {
   private int nextToClean;
   private int scatteredPuts;
 
-  SortedRows(Key prefix) {
-    this.prefix = prefix;
-    stem = Stem.of(prefix);
+  SortedRows(Stem table) {
+    prefix = table.shared();
+    stem = table;
     pages = new Page[] {new Page(prefix, stem, 1, 0)};
     weightBytes = pages[0].weightBytes();
   }

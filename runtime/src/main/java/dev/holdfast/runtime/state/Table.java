@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.state;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,12 @@ final class Table {
 
   /** One turn pays for a change of form, so a larger table keeps its form or is evicted first. */
   static final int CONVERTED_BYTES_MAX = 2 << 20;
+
+  private static final int EMPTY_BYTES = 160;
+  private static final int BOUNDS_BYTES = 144;
+
+  /** All objects share the bounds of the runtime's own tables, of which there are a few dozen. */
+  private static final Map<Key, Bounds> COMMON = new ConcurrentSkipListMap<>();
 
   final Key prefix;
   final Key end;
@@ -27,10 +35,18 @@ final class Table {
   private RowSet rows;
   private boolean needsOrder;
 
+  private record Bounds(Stem stem, Key end) {
+    Bounds(Key prefix) {
+      this(Stem.of(prefix), prefix.end());
+    }
+  }
+
   Table(Key prefix) {
-    this.prefix = prefix;
-    end = prefix.end();
-    rows = new SortedRows(prefix);
+    Bounds bounds =
+        isCommon(prefix) ? COMMON.computeIfAbsent(prefix, Bounds::new) : new Bounds(prefix);
+    this.prefix = bounds.stem.shared();
+    end = bounds.end;
+    rows = new SortedRows(bounds.stem);
   }
 
   RowSet rows() {
@@ -38,7 +54,7 @@ final class Table {
   }
 
   long weightBytes() {
-    return rows.weightBytes();
+    return EMPTY_BYTES + (isCommon(prefix) ? 0 : BOUNDS_BYTES) + rows.weightBytes();
   }
 
   boolean isSorted() {
@@ -58,16 +74,20 @@ final class Table {
 
   void sort() {
     needsOrder = true;
-    convertTo(new SortedRows(prefix));
+    convertTo(new SortedRows(Stem.of(prefix)));
   }
 
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to) {
     if (prefix.isIn(from, to) && !to.isBelow(end)) {
-      rows = new SortedRows(prefix);
+      rows = new SortedRows(Stem.of(prefix));
     } else {
       rows.clear(from, to);
     }
+  }
+
+  private static boolean isCommon(Key prefix) {
+    return prefix.length() <= 2;
   }
 
   private void convertTo(RowSet other) {

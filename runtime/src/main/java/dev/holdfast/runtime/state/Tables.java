@@ -29,9 +29,6 @@ final class Tables {
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
 
-  /** A table with its two keys, but without its pages. */
-  private static final int TABLE_BYTES = 256;
-
   private final ObjectStore store;
   private final KeyHash hash;
   private final Executor workers;
@@ -188,7 +185,7 @@ final class Tables {
   }
 
   long weightBytes() {
-    return (long) TABLE_BYTES * tables.length + rowBytes + filterBytes();
+    return rowBytes + filterBytes();
   }
 
   /** Adds the rows of a known range, and returns where the scan is to go on. */
@@ -351,6 +348,7 @@ final class Tables {
     Table[] more = Arrays.copyOf(tables, tables.length + 1);
     System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
     more[~index] = new Table(Layout.tableOf(key));
+    rowBytes += more[~index].weightBytes();
     tables = more;
     return more[~index];
   }
