@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -136,11 +137,13 @@ class AdmissionTest {
     }
     small.passMillis(100);
     small.log.syncs = false;
-    small.constructed = 0;
+    var fired = new ArrayList<String>();
+    small.onLine = fired::add;
 
     small.passMillis(2000);
 
-    assertThat(small.constructed).isBetween(500, 1500);
+    assertThat(fired).hasSizeBetween(500, 1500);
+    assertThat(small.a.shards.stats().cachedBytes()).isBetween(3L << 20, 5L << 20);
     small.log.syncs = true;
     small.log.syncThrough(small.log.length());
     small.passMillis(2000);
