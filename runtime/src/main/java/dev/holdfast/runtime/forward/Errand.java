@@ -128,8 +128,9 @@ public sealed interface Errand {
    *
    * @param predecessor the last earlier message between the same two objects for which the sender
    *     has no receipt as it makes this attempt, or {@link ItemNumber#NONE}
+   * @param canWait whether the receiver's entry may wait to share a sync
    */
-  record Delivery(Envelope envelope, ItemNumber predecessor) implements Errand {
+  record Delivery(Envelope envelope, ItemNumber predecessor, boolean canWait) implements Errand {
     private static Delivery read(Decoder in, @Nullable Envelope like) {
       var envelope =
           new Envelope(
@@ -140,7 +141,7 @@ public sealed interface Errand {
               like == null ? in.text() : in.text(like.handler()),
               in.bytes(),
               in.flag() ? Trace.read(in) : null);
-      return new Delivery(envelope, ItemNumber.decode(in));
+      return new Delivery(envelope, ItemNumber.decode(in), in.flag());
     }
 
     @Override
@@ -164,7 +165,7 @@ public sealed interface Errand {
       envelope.receiver().write(out);
       envelope.number().encode(out).choice(envelope.kind());
       out.text(envelope.handler()).bytes(envelope.payload()).flag(envelope.trace() != null);
-      predecessor.encode(Trace.write(envelope.trace(), out));
+      predecessor.encode(Trace.write(envelope.trace(), out)).flag(canWait);
     }
   }
 }

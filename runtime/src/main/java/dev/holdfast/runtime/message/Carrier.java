@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * them in bulk. For the loop only, but where a method says otherwise.
  *
  * <p>A busy sender's messages are gathered for a moment, and leave together. Their receivers then
- * share wake-ups, entries and syncs. See journal/what-a-ticket-costs.md.
+ * share wake-ups, entries and syncs, and the sender takes their receipts once a tick. See
+ * journal/what-a-ticket-costs.md.
  */
 final class Carrier {
   /** A sender that leaves this long between its messages, on average, never waits. */
@@ -44,7 +45,8 @@ final class Carrier {
   private final Outlet outlet;
   private final ArrayDeque<Shipment> held = new ArrayDeque<>();
   private final SequencedSet<Shipment> underWay = new LinkedHashSet<>();
-  private final ArrayDeque<Source> withOutcomes = new ArrayDeque<>();
+  private final ArrayDeque<Source> toPostAtFlush = new ArrayDeque<>();
+  private final ArrayDeque<Source> toPostAtTick = new ArrayDeque<>();
   private final SequencedSet<Source> gathering = new LinkedHashSet<>();
   private int holds;
 
@@ -76,6 +78,7 @@ final class Carrier {
     private List<Finished> finished = new ArrayList<>();
     private long quietAtNanos = host.ports().clock().nanos();
     private long gatheringSinceNanos;
+    private boolean postsAtFlush;
 
     Source(Postbox postbox, Listener listener) {
       this.postbox = postbox;
@@ -94,27 +97,31 @@ final class Carrier {
       }
       quietAtNanos = nowNanos + Math.min(debtNanos, 2 * GATHER_NANOS);
       if (!waits || gathered.size() >= GATHERED_MESSAGES_MAX) {
-        ship();
+        ship(waits);
       } else if (gathering.add(this)) {
         gatheringSinceNanos = nowNanos;
       }
     }
 
-    void ship() {
+    void ship(boolean canWait) {
       gathering.remove(this);
-      held.add(new Shipment(this, gathered));
+      held.add(new Shipment(this, gathered, canWait));
       gathered.clear();
       sendUnlessHeld();
     }
 
-    void add(Finished outcome) {
-      if (finished.isEmpty()) {
-        withOutcomes.add(this);
+    void add(Finished outcome, boolean canWait) {
+      if (!canWait && !postsAtFlush) {
+        postsAtFlush = true;
+        toPostAtFlush.add(this);
+      } else if (finished.isEmpty()) {
+        toPostAtTick.add(this);
       }
       finished.add(outcome);
     }
 
     void post() {
+      postsAtFlush = false;
       List<Finished> all = finished;
       finished = new ArrayList<>();
       int from = 0;
@@ -133,6 +140,7 @@ final class Carrier {
   /** Messages of one sender that leave together. */
   private final class Shipment {
     private final Source source;
+    private final boolean canWait;
 
     /** Those that have their outcomes are null. */
     private final @Nullable Outgoing[] attempts;
@@ -141,7 +149,8 @@ final class Carrier {
     private int unfinished;
     private long sentAtNanos;
 
-    Shipment(Source source, List<Outgoing> attempts) {
+    Shipment(Source source, List<Outgoing> attempts, boolean canWait) {
+      this.canWait = canWait;
       this.source = source;
       this.attempts = attempts.toArray(new Outgoing[0]);
       cancellers = new ArrayList<>(attempts.size());
@@ -157,7 +166,7 @@ final class Carrier {
         Outgoing attempt = Objects.requireNonNull(attempts[i]);
         cancellers.add(
             forwarder.carry(
-                new Errand.Delivery(attempt.envelope(), attempt.predecessor()),
+                new Errand.Delivery(attempt.envelope(), attempt.predecessor(), canWait),
                 outcome -> finish(place, outcome == Outcome.Receipt.ACCEPTED)));
       }
     }
@@ -173,7 +182,7 @@ final class Carrier {
       Outgoing attempt = attempts[place];
       if (attempt != null) {
         attempts[place] = null;
-        source.add(new Finished(attempt, isAccepted));
+        source.add(new Finished(attempt, isAccepted), canWait);
         if (--unfinished == 0) {
           underWay.remove(this);
         }
@@ -195,13 +204,14 @@ final class Carrier {
   void tick(long nowNanos) {
     while (!gathering.isEmpty()
         && nowNanos - gathering.getFirst().gatheringSinceNanos >= GATHER_NANOS) {
-      gathering.getFirst().ship();
+      gathering.getFirst().ship(true);
     }
     giveUpIfCrowded(nowNanos);
+    postUnlessHeld(toPostAtTick);
   }
 
   boolean isGathering() {
-    return !gathering.isEmpty();
+    return !gathering.isEmpty() || (holds == 0 && !toPostAtTick.isEmpty());
   }
 
   /** Gives up on slow receivers early if others may need the room that their messages hold. */
@@ -216,9 +226,7 @@ final class Carrier {
   /** Posts the outcomes that the loop's last burst has brought. */
   void flush() {
     sendUnlessHeld();
-    while (holds == 0 && !withOutcomes.isEmpty()) {
-      withOutcomes.remove().post();
-    }
+    postUnlessHeld(toPostAtFlush);
   }
 
   void hold() {
@@ -227,6 +235,12 @@ final class Carrier {
 
   void resume() {
     holds--;
+  }
+
+  private void postUnlessHeld(ArrayDeque<Source> sources) {
+    while (holds == 0 && !sources.isEmpty()) {
+      sources.remove().post();
+    }
   }
 
   private void sendUnlessHeld() {
