@@ -29,6 +29,8 @@ A parked message goes back into its sender's outbox, ahead of the later ones, an
 
 Nothing can notice a jar that has swapped two components of one type, since the backup has no names. That is why format 2 has them.
 
+A *running* cluster of 7a7a7a1 cannot be upgraded in place. Its coordinator's settings are shorter than any later build's, so a node stops before it opens its disk. That was a stack trace, and is now advice to back up and restore.
+
 ## The test
 
 `server/src/test/backups/make` ran one application on each of the five builds, with a timer, a call, messages, a question and an answer all stuck, and twenty parcels going round five objects. `OldBackupsIT` restores each, and sees every piece finish once.

@@ -26,4 +26,4 @@ The admin token's file is read at each request, which is rare enough. Polling wo
 ## `holdfast dev`
 
 It runs three real nodes and a real coordinator in one JVM, so the console, every command and the check of each new jar work as in production. The warm-up's throw-away nodes would start sooner, but have no admin port and keep no data.
-On ten cores, three starts answered their first request after 4.2, 3.9 and 2.9 s, against a target of 3. A rebuilt jar was served after 0.8 to 0.9 s. The nodes stop together and skip the handover, for which they would have nobody.
+On ten cores, three starts answered their first request after 4.2, 3.9 and 2.9 s, against a target of 3. With the coordinator starting while the nodes' libraries load, they took 2.3 to 2.5 s, but that was on 22 shared cores, so the two are no clean pair. A rebuilt jar was served after 0.8 to 0.9 s. The nodes stop together and skip the handover, for which they would have nobody.

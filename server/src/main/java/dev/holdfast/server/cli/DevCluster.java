@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.slf4j.LoggerFactory;
 
 /** Three real nodes and their coordinator, all in this process. */
 final class DevCluster implements AutoCloseable {
@@ -36,6 +37,7 @@ final class DevCluster implements AutoCloseable {
   DevCluster(ClusterFolder folder, Shape shape) {
     this.folder = folder;
     this.shape = shape;
+    var _ = LoggerFactory.getILoggerFactory(); // SLF4J complains if two threads race to set it up.
     founded = threads.submit(this::startCoordinator);
   }
 
