@@ -20,6 +20,7 @@ A new project gets Holdfast from `holdfast install`, and not from a `file:` repo
 An application reads a secret in `define`, and builds its authenticator from it. A new `Supplier` in the API would have helped only programs that were rewritten for it.
 The node could already [load an application afresh](reloading-after-a-stop.md) while it serves, so a changed file now causes that, and existing programs gain it.
 A value counts only once it has been read twice and is not empty, since `echo > file` passes through an empty key that anybody could sign with.
+The first version kept the fingerprint of the first load. A feed whose view depended on the secret would then have changed under the same stamp, so the fingerprint now follows the settings.
 
 The admin token's file is read at each request, which is rare enough. Polling would leave a moment in which a command with the new token fails.
 

@@ -65,7 +65,7 @@ public final class Node {
     feeds =
         new Feeds(
             replicator.self().node(),
-            application.build(),
+            application::build,
             replicator.map(),
             detours,
             runtimePorts.clock(),

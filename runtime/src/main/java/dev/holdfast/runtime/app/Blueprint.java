@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,7 +31,7 @@ public final class Blueprint {
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable Doorkeeper doorkeeper;
   private final ClassLoader classLoader;
-  private final long build;
+  private final LongSupplier build;
 
   /** Gives the newest load of the application. It is null where there is only ever one. */
   private final @Nullable Supplier<Blueprint> newest;
@@ -45,7 +46,7 @@ public final class Blueprint {
     rehearsal = declared.rehearsal;
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
     this.classLoader = classLoader;
-    this.build = build;
+    this.build = () -> build;
     newest = null;
   }
 
@@ -54,7 +55,8 @@ public final class Blueprint {
       Map<String, Destination> destinations,
       @Nullable Doorkeeper doorkeeper,
       Predicate<String> checkedState,
-      @Nullable Supplier<Blueprint> newest) {
+      @Nullable Supplier<Blueprint> newest,
+      LongSupplier build) {
     this.newest = newest;
     constructors = original.constructors;
     this.destinations = destinations;
@@ -65,7 +67,7 @@ public final class Blueprint {
     this.doorkeeper = doorkeeper;
     this.checkedState = checkedState;
     classLoader = original.classLoader;
-    build = original.build;
+    this.build = build;
   }
 
   /**
@@ -104,7 +106,8 @@ public final class Blueprint {
         replaced,
         doorkeeper == null ? null : new Doorkeeper(authenticator),
         checkedState,
-        newest);
+        newest,
+        build);
   }
 
   /**
@@ -112,7 +115,7 @@ public final class Blueprint {
    * that pass a test. Any thread may apply it, and its answers change as other jars start.
    */
   public Blueprint withCheckedState(Predicate<String> isChecked) {
-    return new Blueprint(this, destinations, doorkeeper, isChecked, newest);
+    return new Blueprint(this, destinations, doorkeeper, isChecked, newest, build);
   }
 
   /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
@@ -126,7 +129,12 @@ public final class Blueprint {
    */
   public Blueprint withReloads(Supplier<Blueprint> newest, Authenticator authenticator) {
     Doorkeeper keeper = doorkeeper == null ? null : new Doorkeeper(authenticator);
-    return new Blueprint(this, destinations, keeper, checkedState, newest);
+    return new Blueprint(this, destinations, keeper, checkedState, newest, build);
+  }
+
+  /** Returns the same application, for a node whose settings may change while it runs. */
+  public Blueprint withBuild(LongSupplier newestBuild) {
+    return new Blueprint(this, destinations, doorkeeper, checkedState, newest, newestBuild);
   }
 
   /**
@@ -149,7 +157,7 @@ public final class Blueprint {
 
   /** Returns a fingerprint of the code and the settings. It is never negative. */
   public long build() {
-    return build;
+    return build.getAsLong();
   }
 
   /** Returns the loader of the application's classes. */

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** One node's part in every feed, as an owner and as a relay. Use it only on the loop. */
@@ -33,7 +34,7 @@ public final class Feeds {
   private static final int SMALL_VIEW_BYTES = 32 << 10;
 
   private final NodeId self;
-  private final long build;
+  private final LongSupplier build;
   private final ShardMap map;
   private final Network network;
   private final Clock clock;
@@ -50,14 +51,14 @@ public final class Feeds {
   private long viewBytes;
 
   /**
-   * {@code build} is the fingerprint of the application. {@code submit} carries a request to its
+   * {@code build} gives the fingerprint of the application. {@code submit} carries a request to its
    * object's owner, wherever that is. Beyond {@code viewBytesMax} in views, only small topics are
    * taken on, and at twice as much the largest are ended. No push is sent to more than {@code
    * fanOut} nodes.
    */
   public Feeds(
       NodeId self,
-      long build,
+      LongSupplier build,
       ShardMap map,
       Network network,
       Clock clock,

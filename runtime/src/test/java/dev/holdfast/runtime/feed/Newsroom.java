@@ -250,7 +250,7 @@ final class Newsroom implements Clock, Network {
   Feeds node(String name, Network network, int viewBytesMax) {
     return new Feeds(
         new NodeId(name),
-        FIRST_BUILD,
+        () -> FIRST_BUILD,
         map,
         network,
         this,

@@ -478,7 +478,7 @@ public final class Rig implements Clock {
       var feeds =
           new Feeds(
               self.node(),
-              application.build(),
+              application::build,
               map,
               this,
               Rig.this,

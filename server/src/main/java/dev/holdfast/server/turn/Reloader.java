@@ -91,7 +91,9 @@ public final class Reloader implements AutoCloseable {
 
   /** Returns the application, whose authenticator and {@link Blueprint#newest} follow reloads. */
   public Blueprint blueprint() {
-    return first.withReloads(this::enterNewest, this::callerOf);
+    return first
+        .withReloads(this::enterNewest, this::callerOf)
+        .withBuild(() -> newest.blueprint.build());
   }
 
   /**

@@ -378,7 +378,7 @@ class WatchersTest {
     var feeds =
         new Feeds(
             new NodeId("only"),
-            0,
+            () -> 0,
             new ShardMap(1),
             null, // A node's pushes to itself need no network.
             new RealClock(),

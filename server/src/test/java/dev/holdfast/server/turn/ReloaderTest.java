@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
+import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.turn.HelperThread.Outcome;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,18 @@ class ReloaderTest {
     URL classes = Careful.class.getProtectionDomain().getCodeSource().getLocation();
     ApplicationLoader loader = ApplicationLoaderTest.loader(classes, Careful.class.getName());
     reloader = new Reloader(loader, new Load(loader), Load::new, Map.of(), "code");
+  }
+
+  /** A feed's view may depend on a setting, so relays must not take the new views for the old. */
+  @Test
+  void newSettingsGiveTheBuildThatANodeStartedWithThemHas() {
+    Blueprint running = reloader.blueprint();
+    long started = Blueprint.of(_ -> {}, Map.of("key", "new"), "code").build();
+    assertThat(running.build()).isNotEqualTo(started);
+
+    reloader.changeSettings(Map.of("key", "new"));
+
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> running.build() == started);
   }
 
   static String[] waysToRefill() {

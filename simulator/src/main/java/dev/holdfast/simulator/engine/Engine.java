@@ -69,7 +69,7 @@ final class Engine implements Clock, Network {
     var feeds =
         new Feeds(
             self.node(),
-            application.build(),
+            application::build,
             map,
             this,
             this,
