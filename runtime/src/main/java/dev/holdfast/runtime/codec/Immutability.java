@@ -34,6 +34,8 @@ final class Immutability {
 
   private Immutability() {}
 
+  static void initialize() {}
+
   static boolean holds(ValueType type, Object value) {
     return switch (type) {
       case RecordType record -> holdsForComponents(record, value);

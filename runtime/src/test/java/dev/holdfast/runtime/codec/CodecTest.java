@@ -142,6 +142,7 @@ class CodecTest {
   @Test
   void aValueThatItsAccessorWouldChangeAgainIsRefused() {
     record Taxed(long price) {
+      @SuppressWarnings("UnusedMethod") // The codec calls it.
       @Override
       public long price() {
         return price + 1;
