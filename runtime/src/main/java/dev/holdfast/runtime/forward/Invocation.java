@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.forward;
 
 import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class Invocation {
   final Consumer<Outcome> done;
   final long startedAtNanos;
+
+  // Copied from the errand, whose parts have left the cache by the time that its outcome comes.
+  final ObjectAddress object;
+  final int weightBytes;
+  final boolean urgent;
+
   Errand errand;
 
   /** The number of its last attempt, or 0. */
@@ -31,6 +38,9 @@ final class Invocation {
   Invocation(Errand errand, Consumer<Outcome> done, long startedAtNanos) {
     this.errand = errand;
     this.done = done;
+    object = errand.object();
+    weightBytes = errand.weightBytes();
+    urgent = errand.isUrgent();
     this.startedAtNanos = startedAtNanos;
   }
 

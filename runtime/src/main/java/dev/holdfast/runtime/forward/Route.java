@@ -79,7 +79,7 @@ final class Route {
   }
 
   void add(Invocation invocation) {
-    account(invocation.errand.weightBytes(), 1);
+    account(invocation.weightBytes, 1);
     throttle.offer(invocation);
     drainSoon();
     send(invocation.startedAtNanos);
@@ -224,7 +224,7 @@ final class Route {
     reviewedAtNanos = nowNanos;
     var late = new HashMap<ObjectAddress, Integer>();
     for (Invocation invocation : List.copyOf(sent.values())) {
-      ObjectAddress object = invocation.errand.object();
+      ObjectAddress object = invocation.object;
       if (nowNanos - invocation.startedAtNanos >= deadlineNanos) {
         giveUp(invocation);
       } else if ((late.containsKey(object) || nowNanos - invocation.attemptedAtNanos >= LATE_NANOS)
@@ -278,7 +278,7 @@ final class Route {
   }
 
   private void finish(Invocation invocation, Outcome outcome) {
-    account(-invocation.errand.weightBytes(), -1);
+    account(-invocation.weightBytes, -1);
     invocation.done.accept(outcome);
   }
 

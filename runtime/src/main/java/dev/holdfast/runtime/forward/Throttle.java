@@ -82,7 +82,7 @@ final class Throttle {
   void onOutcome(Invocation invocation, Outcome outcome, long nowNanos) {
     boolean refused = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if (refused) {
-      open(invocation.errand.object(), nowNanos);
+      open(invocation.object, nowNanos);
     }
     Window window = windowOf(invocation);
     if (window == null) {
@@ -119,9 +119,7 @@ final class Throttle {
   }
 
   private @Nullable Window windowOf(Invocation invocation) {
-    return windows.isEmpty() || invocation.errand.isUrgent()
-        ? null
-        : windows.get(invocation.errand.object());
+    return windows.isEmpty() || invocation.urgent ? null : windows.get(invocation.object);
   }
 
   /** An object with a full outbox still has time for reads, and for finishing what it has begun. */

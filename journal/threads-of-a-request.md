@@ -1,0 +1,78 @@
+# The threads of a request
+
+**Decision.** HTTP runs on the node's loop while that has room. Turns stay on workers, and a hot object keeps one to itself. One linger on the loop replaces the [beats and naps](beats.md).
+
+## The problem
+
+At 2a26d29 a forwarded hold changed threads ten times. At 20,000 bare holds a second, three nodes' threads were scheduled 55,000 times a second.
+A bare program with the same sockets and syncs showed that hand-offs cost two cores and gained nothing.
+
+## Method
+
+Runs differ by more than most designs do. So every design was put behind a knob, and a script changed the knobs every three seconds within a run, in a drawn order.
+A cell is thus only two seconds of one run, on 32 EPYC cores that ran nothing else. Trust the CPU and the medians more than the p99s, which are in milliseconds.
+"Cores" are those of the loops, the workers and the HTTP threads together.
+
+## First round, on the old engine
+
+f928c2d9 has all these designs, and the script. There were three runs of each workload. In the first of each the host withheld one to three cores, and those are left out: there every p99 was 7 to 30.
+
+| `holds`, 20,000 a second | p50 | p99 | cores | busiest loop | switches a second |
+|---|---|---|---|---|---|
+| as at 2a26d29 | 1.51; 1.59 | 4.7; 6.8 | 3.00; 3.06 | 0.60 | 55,000 |
+| HTTP on the loop | 1.39; 1.33 | 5.0; 5.2 | 2.36; 2.28 | 0.72 | 37,000 |
+| and no beat for the workers | 1.38; 1.21 | 5.8; 3.5 | 2.47; 2.42 | 0.75 | 40,000 |
+| **and a linger of 0.25 ms** | 2.13; 2.29 | 6.8; 5.7 | 1.92; 2.01 | 0.58 | 31,000 |
+| HTTP on the loop, the beat and the linger | 2.21; 2.08 | 5.1; 3.7 | 2.02; 1.95 | 0.56 | 31,000 |
+| HTTP and turns on the loop | 1.80; 1.59 | 24.5; 12.4 | 2.59; 2.54 | 0.91 | 42,000 |
+| the same, with turns on a beat | 1.98; 1.58 | 7.1; 10.5 | 2.16; 2.15 | 0.93 | 33,000 |
+| the same, with the linger instead | 2.26; 2.38 | 12.4; 9.5 | 2.17; 2.19 | 0.86 | 37,000 |
+
+| `sale`, 5,000 a second and 50,000 watchers | p50 | p99 | cores | busiest loop | switches a second |
+|---|---|---|---|---|---|
+| as at 2a26d29 | 2.44; 2.70 | 11.3; 14.8 | 5.81; 5.82 | 0.78 | 94,000 |
+| HTTP on the loop | 3.23; 2.32 | 11.2; 11.7 | 5.55; 5.07 | 0.81 | 85,000 |
+| and no beat for the workers | 2.28; 2.64 | 9.7; 10.8 | 5.08; 5.21 | 0.83 | 80,000 |
+| **and a linger of 0.25 ms** | 3.57; 3.35 | 13.2; 8.1 | 4.88; 4.62 | 0.68 | 76,000 |
+| HTTP on the loop, the beat and the linger | 3.50; 3.41 | 8.0; 7.3 | 5.01; 4.62 | 0.70 | 76,000 |
+| HTTP and turns on the loop | 2.90; 3.33 | 8.3; 20.4 | 4.80; 4.73 | 0.87 | 84,000 |
+| the same, with turns on a beat | 4.64; 3.14 | 15.8; 10.0 | 5.53; 4.80 | 0.80 | 86,000 |
+| the same, with the linger instead | 3.63; 3.93 | 9.4; 9.6 | 4.29; 4.37 | 0.75 | 78,000 |
+
+The linger costs about 0.9 ms at the median, saves 0.4 cores, and takes a fifth off the owner's loop, which is the thread that cannot be multiplied.
+With it, the workers' beat saved no CPU. Its p99s were lower in all four cells, but by less than cells vary, so it went, and with it the batching of results on their way back.
+
+## HTTP on the loop
+
+The loop sends the heartbeats, so no client may hold it up. We first listed what is dear (handshakes, large bodies, deep pipelines, tiny chunks), and found a new case each time. Three rules replaced the list.
+
+- A connection starts on an HTTP thread, and moves after its second answer. So the loop never sees a handshake, a watcher or a one-time client.
+- After 10 ms of one burst, a valve in front of TLS holds back whatever is read, and the connection takes it to another thread.
+- While bursts average over 0.75 ms, all connections leave. The loop's share of a core tells nothing, since it fills any spare time with small bursts.
+
+An application with an authenticator keeps to the HTTP threads, which wait for it. On the loop it would need as many hand-offs as it saves.
+
+**Two bugs came with it,** and showed on a starved core. A connection whose bytes were held back looked like a client that had stalled, and could get 408 for time that it had spent idle.
+And Netty puts a timer's task at the end of the queue, so a tick waited behind thousands of moving connections. Now an overdue tick runs after any burst.
+
+One request at a time, through each of three nodes in turn, in one run each with a Python client. Times are medians, in milliseconds.
+
+| | a hold | with a body of 1 MB | a listing of 4,000 |
+|---|---|---|---|
+| 2a26d29 | 1.82 | 7.1 | 11.1 |
+| a8c1cfa8 | 1.74 | 7.1 | 6.6 |
+| 2a26d29, TLS | 2.16 | 9.0 | 13.4 |
+| a8c1cfa8, TLS | 1.98 | 9.6 | 10.2 |
+
+## Turns on the loop
+
+This was [dropped once](three-other-designs.md) because a blocked handler would stop the heartbeats. That can be mended. In `Baton`, the loop's own thread lends the loop to a worker, and stands by.
+The worker counts its steps into and out of turns. If the count is the same odd number a millisecond later, the lender takes the loop back by compare-and-set, and is then the old design until it lends again.
+
+It works, and it loses. The owner's loop is the scarce thread, and turns filled it, pushed HTTP off it again, and doubled the p99 of `holds`.
+
+## What a request costs
+
+The profile is flat, and mostly the kernel's. Of the loops' time in `holds`, `send` is 27%, `epoll_wait` 13%, `recv` 5%, and waking the log and the workers 5%.
+Netty's parser is 3%, routing and encoding an answer 1.5% each, and forwarding about 5%. So we wrote no parser. Netty's search for leaked buffers was 1.5%, and is now off.
+The tick is 6 to 12%, spread over folds, evictions, wake-ups and replicas. We found no one part worth taking out.
