@@ -3,7 +3,6 @@ package dev.holdfast.server.turn;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ final class HotTasks {
 
   private final int dedicationsMax;
   private final List<Dedication> dedications = new CopyOnWriteArrayList<>();
-  private Map<Runnable, Use> uses = new IdentityHashMap<>();
+  private IdentityHashMap<Runnable, Use> uses = new IdentityHashMap<>();
   private long windowBeganAtNanos = System.nanoTime();
 
   private static final class Use {
