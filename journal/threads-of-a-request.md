@@ -70,6 +70,57 @@ This was [dropped once](three-other-designs.md) because a blocked handler would 
 The worker counts its steps into and out of turns. If the count is the same odd number a millisecond later, the lender takes the loop back by compare-and-set, and is then the old design until it lends again.
 
 It works, and it loses. The owner's loop is the scarce thread, and turns filled it, pushed HTTP off it again, and doubled the p99 of `holds`.
+A mixture, in which the loop runs turns only in the first 0.2 ms of a burst and only while no worker is awake, did no harm and no good (below). It is not worth a loop that changes threads.
+
+## A thread for a hot object
+
+On the new engine the hot show stopped at 11,000 answers a second, and no thread was over a fifth busy. Its batches went to whichever worker was free, and each found the show's state in another core's cache.
+We had read 3615063's dedicated workers as having "no evidence of a gain", and had left them out. That was wrong.
+
+Now a task that takes a tenth of a core keeps its worker (`HotTasks`). These are three runs of a sale that offered 30,000 a second, without watchers.
+
+| | the hot show's answers a second |
+|---|---|
+| any worker | 14,900; 14,100; 14,500 |
+| its own, which sleeps between batches | 22,100; 18,400; 19,800 |
+| **its own, which spins for 0.6 ms first** | 21,000; 17,700; 20,900 |
+
+A full thread never waits, so spinning can only matter below capacity. There it costs about 0.3 cores, for 0.2 ms at the median, and the evidence for its tail is weak. Only one thread for each eight cores may spin.
+
+## Second round, on the new engine
+
+a1240533 has these knobs. There were three sales at 10,000 a second with 50,000 watchers, and each row changes one thing. Cores are the means.
+
+| | p50 | p99 | cores | busiest loop |
+|---|---|---|---|---|
+| **as chosen** | 2.85; 2.79; 2.58 | 7.5; 5.9; 7.6 | 4.9 | 0.65 |
+| the same again | 2.90; 2.77; 2.97 | 7.6; 7.0; 6.8 | 4.9 | 0.64 |
+| no thread for the hot show | 3.87; 3.56; 3.79 | 12.6; 10.0; 18.9 | 4.5 | 0.62 |
+| it does not spin | 4.13; 2.92; 3.08 | 92.7; 6.7; 8.5 | 4.8 | 0.65 |
+| HTTP on its own threads | 3.29; 2.94; 3.59 | 9.4; 7.8; 8.0 | 5.8 | 0.55 |
+| a linger of 0.125 ms | 2.24; 2.07; 2.21 | 7.0; 7.1; 6.4 | 5.7 | 0.75 |
+| of 0.5 ms | 3.98; 4.09; 3.81 | 7.7; 8.3; 7.4 | 4.3 | 0.51 |
+| cold turns in the loop's spare time | 2.85; 2.90; 2.70 | 9.1; 6.5; 6.4 | 5.0 | 0.65 |
+| nice -10 for the threads that carry requests | 70.6; 2.84; 2.86 | 178; 5.7; 6.4 | 5.1 | 0.65 |
+| no short time slices for them | 3.06; 3.01; 2.68 | 7.7; 7.0; 6.2 | 4.8 | 0.63 |
+| feeds and store neither nice nor in a corner | 2.90; 2.85; 2.77 | 6.9; 6.7; 6.4 | 4.9 | 0.64 |
+| feeds and store in the idle class | 2.89; 2.67; 2.85 | 6.1; 5.2; 6.2 | 5.1 | 0.67 |
+| Reno on the links, in place of the host's BBR | 3.13; 2.67; 2.75 | 7.6; 5.3; 5.5 | 5.0 | 0.65 |
+
+In the first run the show fell behind twice, or once across two cells. We did not trace that.
+
+## Why a loop waits for a core while others are idle
+
+A profile of 2a26d29 had the owner's loop waiting 40% of the time beside five idle cores. We met the same on ten cores whose 22 neighbours were nearly full, and recorded every context switch for three seconds.
+
+- On average 2.3 of the ten cores were idle. Yet each loop was preempted 1,100 times a second, and then waited for 28% of all its time.
+- For 82% of that wait, some core was idle. The loop stood behind threads that had just been woken on its core: buyers, workers, other loops, the calls and the log. Compilers and the store were a seventh of it.
+- On a machine that ran nothing else, the same loops waited for 3 to 6% of the time.
+
+So the kernel puts a waking thread on a busy core, and is slow to move the one that it displaced. We think that this is `SIS_UTIL`, by which Linux looks at ever fewer cores as the whole cache domain fills,
+and here all 32 are one domain. This guest also has a patch that packs virtual cores. We changed no kernel setting, so neither is proved.
+In a small C program, pinning made it worse: a pinned thread waited 12 to 17% of the time and not 0 to 5, since it could no longer step aside. Cores that nothing else may use took up to 0.15 ms off the median and nothing off the p99.
+The cure that is ours is to wake fewer threads.
 
 ## What a request costs
 
