@@ -83,6 +83,23 @@ class GatheringTest {
     assertThat(rig.diary("y")).containsExactly("gathered");
   }
 
+  @Test
+  void gatheredMessagesAndTheirReceiptsTakeTwoEntriesAndHurryNoSync() {
+    makeBusy();
+    for (int i = 0; i < 100; i++) {
+      String receiver = "account" + i;
+      rig.turn("x", x -> x.notes.send(receiver, ""));
+    }
+    long entriesBefore = rig.log.length();
+    rig.log.leisurelyEntries = 0;
+
+    rig.passMillis(30);
+
+    assertThat(rig.store.countMessages()).isZero();
+    assertThat(rig.log.length() - entriesBefore).isEqualTo(2);
+    assertThat(rig.log.leisurelyEntries).isEqualTo(2);
+  }
+
   private void makeBusy() {
     rig.turn("x", x -> IntStream.range(0, 20).forEach(i -> x.notes.send("other" + i, "")));
   }
