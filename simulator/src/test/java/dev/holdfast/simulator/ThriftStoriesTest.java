@@ -4,8 +4,10 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,36 @@ class ThriftStoriesTest extends Stories {
     assertThat(status(a).end().position()).isGreaterThan(180);
     assertThat(appends).hasSize(100);
     itEndsWell();
+  }
+
+  @Test
+  void theFollowerThatNoMajorityNeedsGetsSeveralEntriesAtOnce() {
+    givenReplicas(3);
+    List<Frame> frames = overhear(any(Message.Append.class).or(any(Message.Ack.class)));
+
+    for (int seat = 0; seat < 200; seat++) {
+      hold(a, seat);
+      pass(millis(4));
+    }
+
+    assertThat(frames.size()).as("appends and acknowledgments").isLessThan(3 * 200);
+    itEndsWell();
+  }
+
+  @Test
+  void aWriteWaitsAtMostATickForTheFollowerThatHasStopped() {
+    givenReplicas(3);
+    int seat = 0;
+
+    for (Machine follower : List.of(b, c, b)) {
+      follower.pause();
+      long began = world.scheduler.now();
+      hold(a, seat++);
+
+      assertThat(world.scheduler.now() - began).isLessThan(Settings.TICK_NANOS + millis(5));
+      follower.resume();
+      pass(millis(300));
+    }
   }
 
   @Test

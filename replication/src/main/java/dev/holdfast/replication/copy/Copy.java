@@ -168,11 +168,19 @@ public final class Copy {
     }
   }
 
-  /** Hands new entries to the write-ahead log. */
+  /** Hands new entries to the write-ahead log, to be synced at once. */
   public void write() {
     if (hasUnwritten()) {
+      writeLingering();
+      ledger.hurry();
+    }
+  }
+
+  /** Hands new entries to the write-ahead log, to share the next sync or else the next tick's. */
+  public void writeLingering() {
+    if (hasUnwritten()) {
       writeAfter(written);
-      awaitSync(onProgress);
+      ledger.afterAnySync(onceSynced(onProgress));
     }
   }
 
@@ -314,16 +322,19 @@ public final class Copy {
   }
 
   private void awaitSync(Runnable action) {
+    ledger.afterSync(onceSynced(action));
+  }
+
+  private Runnable onceSynced(Runnable action) {
     long position = written;
     long truncationsThen = truncations;
-    ledger.afterSync(
-        unlessDropped(() -> {
-          // After a truncation, that position holds another entry, which this sync missed.
-          if (truncations == truncationsThen) {
-            synced = Math.max(synced, position);
-          }
-          action.run();
-        }));
+    return unlessDropped(() -> {
+      // After a truncation, that position holds another entry, which this sync missed.
+      if (truncations == truncationsThen) {
+        synced = Math.max(synced, position);
+      }
+      action.run();
+    });
   }
 
   private Runnable unlessDropped(Runnable action) {

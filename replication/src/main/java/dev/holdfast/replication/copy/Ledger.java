@@ -25,6 +25,7 @@ public final class Ledger {
   private List<Runnable> waiting = new ArrayList<>();
   private long syncedEnd;
   private long entriesWritten;
+  private boolean isSyncWanted;
   private boolean marking;
 
   public Ledger(WriteAheadLog log, MarkFile markFile, long run, LongSupplier clock) {
@@ -48,12 +49,26 @@ public final class Ledger {
   /** Runs {@code action} once all that is appended before the next flush is on disk. */
   void afterSync(Runnable action) {
     waiting.add(action);
+    isSyncWanted = true;
+  }
+
+  /**
+   * As {@link #afterSync}, but it waits for a sync that is wanted anyway, or for {@link #hurry}.
+   */
+  void afterAnySync(Runnable action) {
+    waiting.add(action);
+  }
+
+  /** Has the next flush sync for all who are waiting. */
+  public void hurry() {
+    isSyncWanted = !waiting.isEmpty();
   }
 
   public void flush() {
-    if (waiting.isEmpty()) {
+    if (!isSyncWanted) {
       return;
     }
+    isSyncWanted = false;
     List<Runnable> actions = waiting;
     waiting = new ArrayList<>();
     long end = log.end();

@@ -107,6 +107,8 @@ public sealed interface Message {
    * @param retainAfter some replica may still need the entries after this
    * @param round to be echoed (G3)
    * @param trustAt where the owner's log ended when it first heard from the addressee (D3)
+   * @param isAwaited false if a majority has it already, so that its sync and its answer may wait
+   *     for others to share
    */
   record Append(
       int shard,
@@ -117,7 +119,8 @@ public sealed interface Message {
       long durable,
       long retainAfter,
       long round,
-      long trustAt)
+      long trustAt,
+      boolean isAwaited)
       implements AboutShard {}
 
   /**

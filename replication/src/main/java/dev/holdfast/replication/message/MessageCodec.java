@@ -109,6 +109,7 @@ public final class MessageCodec {
         m.previous().write(out);
         out.list(m.entries(), Entry::write);
         out.number(m.durable()).number(m.retainAfter()).number(m.round()).number(m.trustAt());
+        out.flag(m.isAwaited());
       }
       case Ack m ->
           writeSubject(m, out.tag(ACK))
@@ -180,7 +181,8 @@ public final class MessageCodec {
               in.number(),
               in.number(),
               in.number(),
-              in.number());
+              in.number(),
+              in.flag());
       case ACK ->
           new Ack(
               in.count(),
@@ -231,7 +233,8 @@ public final class MessageCodec {
         m.durable(),
         m.retainAfter(),
         m.round(),
-        m.trustAt());
+        m.trustAt(),
+        m.isAwaited() ? 1 : 0);
   }
 
   private static Encoder writeSubject(Message.AboutShard message, Encoder out) {

@@ -8,6 +8,7 @@ import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class Follower implements Role {
   /** The log is known to be the same as this epoch's owner's up to here. */
   private long matched;
 
+  /** The owner is waiting to hear that the log is synced up to here. */
+  private long awaited;
+
+  private boolean isAckLingering;
   private long round;
   private long mark;
   private long trustAt = Long.MAX_VALUE;
@@ -116,7 +121,13 @@ final class Follower implements Role {
       mark = Math.max(mark, append.durable());
       lastAck = null;
     }
-    replica.flushSoon();
+    if (append.isAwaited()) {
+      awaited = matched;
+      host.hurrySync();
+      replica.flushSoon();
+    } else {
+      copy.writeLingering();
+    }
   }
 
   private void onSnapshotPart(Peer from, Message.SnapshotPart part) {
@@ -183,7 +194,19 @@ final class Follower implements Role {
 
   @Override
   public void onProgress() {
-    replica.flushSoon();
+    if (lastAck == null || lastAck.position() < awaited || lastAck.trust() != Trust.TRUSTED) {
+      replica.flushSoon();
+    } else if (owner != null && !isAckLingering && lastAck.position() < copy.synced()) {
+      isAckLingering = true;
+      host.piggyback.add(owner, this::sendLingeringAck);
+    }
+  }
+
+  private void sendLingeringAck() {
+    isAckLingering = false;
+    if (replica.hasRole(this)) {
+      flush();
+    }
   }
 
   @Override

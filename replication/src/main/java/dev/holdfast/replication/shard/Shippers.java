@@ -11,8 +11,9 @@ import dev.holdfast.replication.recovery.Trust;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Shippers {
   private final Replica replica;
   private final Host host;
-  private final Map<NodeId, Shipper> byNode = new LinkedHashMap<>();
+
+  /** Those whose acknowledgments have last made a majority come first. */
+  private final SequencedMap<NodeId, Shipper> byNode = new LinkedHashMap<>();
 
   Shippers(Replica replica) {
     this.replica = replica;
@@ -73,6 +76,32 @@ final class Shippers {
   void ship(long round) {
     for (Shipper shipper : byNode.values()) {
       shipper.ship(round);
+    }
+  }
+
+  /**
+   * Ships at once only to the quickest members that make a majority with this node. The others
+   * linger, and are then given to {@code later}. If any member is not steady, none lingers.
+   */
+  void shipToMajority(long round, Consumer<Shipper> later) {
+    int needed =
+        byNode.values().stream().allMatch(Shipper::isSteady)
+            ? (byNode.size() + 1) / 2
+            : byNode.size();
+    for (Shipper shipper : byNode.values()) {
+      if (needed-- > 0) {
+        shipper.ship(round);
+      } else {
+        shipper.linger(later);
+      }
+    }
+  }
+
+  /** The member's acknowledgment has completed a majority. */
+  void prefer(NodeId member) {
+    Shipper shipper = byNode.get(member);
+    if (shipper != null) {
+      byNode.putFirst(member, shipper);
     }
   }
 

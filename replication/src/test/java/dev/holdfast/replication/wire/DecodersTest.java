@@ -46,7 +46,7 @@ class DecodersTest {
           new Message.Invite(RECORD),
           new Message.Fence(RECORD),
           new Message.Promise(5, 2, 7, 9, List.of(POINT), Trust.LOST),
-          new Message.Append(5, 2, TO, POINT, ENTRIES, 290, 280, 7, 100),
+          new Message.Append(5, 2, TO, POINT, ENTRIES, 290, 280, 7, 100, true),
           new Message.Ack(5, 2, 9, 301, 7, 300, Trust.TRUSTED),
           new Message.Fetch(5, 2, POINT),
           new Message.Tail(5, 2, POINT, 3, ENTRIES),
